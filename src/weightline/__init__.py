@@ -1,0 +1,1 @@
+"""Model weights on every machine's disk, and servers only on pinned, verified copies."""

@@ -1,0 +1,3 @@
+from weightline.cli import main
+
+main()

@@ -1,0 +1,1 @@
+"""The agent process: one machine's store, pins and servers."""

@@ -1,0 +1,24 @@
+"""Chunk lists: a file's BLAKE3 hashes, one for each chunk, end to end."""
+
+from blake3 import blake3
+
+HASH_BYTES = 32
+MIN_CHUNK_BYTES = 64 * 1024
+MAX_CHUNK_BYTES = 1024 * 1024
+
+Buffer = bytes | bytearray | memoryview
+
+
+def chunk_bytes_for(file_bytes: int) -> int:
+    """Hundreds of chunks keep a pipeline's depth cheap; above 1 MiB a chunk falls out of the CPU's cache."""
+    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 512).bit_length()))
+
+
+def hash_chunks(data: Buffer, chunk_bytes: int) -> bytes:
+    """The part of a chunk list that covers `data`, which must begin on a chunk boundary."""
+    view = memoryview(data)
+    return b"".join(blake3(view[at : at + chunk_bytes]).digest() for at in range(0, len(view), chunk_bytes))
+
+
+def digest_of(chunk_list: Buffer) -> str:
+    return blake3(chunk_list).hexdigest()

@@ -1,0 +1,1 @@
+"""The controller process: API, agent connections and the scheduler's loop."""

@@ -1,0 +1,1 @@
+"""Local clusters, workloads and the simulator."""

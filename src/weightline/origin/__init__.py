@@ -1,0 +1,1 @@
+"""Object storage as the cluster uses it, and a throttled stand-in."""

@@ -1,0 +1,73 @@
+"""The mirrored records, with the indexes that every reader needs."""
+
+from collections import defaultdict
+from typing import Any
+
+from weightline.records.catalog import Change, Deletion, MirroredRecord
+from weightline.records.demand import Demand
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.starts import Start
+from weightline.records.versions import Version
+
+Transition = tuple[MirroredRecord | None, MirroredRecord | None]
+"""A record before and after a change."""
+
+
+class CatalogState:
+    def __init__(self) -> None:
+        self.versions: dict[str, Version] = {}
+        self.machines: dict[str, Machine] = {}
+        self.inventories: dict[str, Inventory] = {}
+        self.enrolments: dict[str, Enrolment] = {}
+        self.starts: dict[str, Start] = {}
+        self.deployments: dict[str, Deployment] = {}
+        self.demand: dict[str, Demand] = {}
+        self.tables: dict[type, dict[str, Any]] = {
+            Version: self.versions,
+            Machine: self.machines,
+            Inventory: self.inventories,
+            Enrolment: self.enrolments,
+            Start: self.starts,
+            Deployment: self.deployments,
+            Demand: self.demand,
+        }
+        # Dicts, not sets, so that iteration order repeats from run to run.
+        self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
+        self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
+        self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
+
+    def apply(self, change: Change) -> Transition:
+        """Records that are not mirrored change nothing and give (None, None)."""
+        table = self.tables.get(change.kind if isinstance(change, Deletion) else type(change))
+        if table is None:
+            return None, None
+        old = table.get(change.name)
+        if isinstance(change, Deletion):
+            table.pop(change.name, None)
+        else:
+            table[change.name] = change
+        new = table.get(change.name)
+        if table is self.starts:
+            self._index_start(old, new)
+        elif table is self.inventories:
+            self._index_inventory(change.name, old, new)
+        return old, new
+
+    def _index_start(self, old: Start | None, new: Start | None) -> None:
+        if old and old.machine:
+            del self.starts_on[old.machine][old.name]
+        if old and old.deployment:
+            del self.starts_of_deployment[old.deployment][old.name]
+        if new and new.machine:
+            self.starts_on[new.machine][new.name] = new
+        if new and new.deployment:
+            self.starts_of_deployment[new.deployment][new.name] = new
+
+    def _index_inventory(self, machine: str, old: Inventory | None, new: Inventory | None) -> None:
+        before = set(old.versions) if old else set()
+        after = set(new.versions) if new else set()
+        for version in before - after:
+            del self.holders[version][machine]
+        for version in after - before:
+            self.holders[version][machine] = None

@@ -1,0 +1,1 @@
+"""How nodes identify and talk to each other."""

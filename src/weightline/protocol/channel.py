@@ -1,0 +1,136 @@
+"""Typed messages over a mutually authenticated connection."""
+
+import asyncio
+import ssl
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar, cast
+
+from msgspec import msgpack
+
+from weightline.protocol.gate import POLL_S, Gate
+from weightline.protocol.identity import Identity, Role
+
+In = TypeVar("In")
+
+MAX_MESSAGE_BYTES = 64 * 1024 * 1024
+_encode = msgpack.Encoder().encode
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+class Channel(asyncio.Protocol, Generic[In]):
+    """Length-prefixed MessagePack. Callbacks, not tasks, because a controller holds thousands of these."""
+
+    peer: Identity
+
+    def __init__(
+        self,
+        decoder: "msgpack.Decoder[In]",
+        gate: Gate,
+        peer_role: Role,
+        on_open: "Callable[[Channel[In]], None] | None" = None,
+    ) -> None:
+        self.on_message: Callable[[In], None] = lambda _: None
+        self.on_close: Callable[[], None] = lambda: None
+        self.closed = False
+        self._decode = decoder.decode
+        self._gate = gate
+        self._peer_role = peer_role
+        self._on_open = on_open
+        self._received = bytearray()
+        self._held: deque[bytes] = deque()
+        self._ended = False
+        self._retry: asyncio.TimerHandle | None = None
+
+    def send(self, *messages: object) -> None:
+        if self.closed:
+            return
+        bodies = map(_encode, messages)
+        self._held.append(b"".join(len(body).to_bytes(4) + body for body in bodies))
+        self._write()
+
+    def close(self) -> None:
+        if not self.closed:
+            self.closed = True
+            self._release()
+            self.on_close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.peer = Identity.of_certificate(transport.get_extra_info("peercert"))
+        if self.peer.role != self._peer_role:
+            self.close()
+        elif self._on_open:
+            self._on_open(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._received += data
+        self._read()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._ended = True
+        self._read()
+
+    def _read(self) -> None:
+        if not self._gate.can_receive:
+            return self._wait_for_gate()
+        received = self._received
+        while len(received) >= 4 and not self.closed:
+            end = 4 + int.from_bytes(received[:4])
+            if end > MAX_MESSAGE_BYTES:
+                return self.close()
+            if len(received) < end:
+                break
+            body = received[4:end]
+            del received[:end]
+            self.on_message(self._decode(body))
+        if self._ended:
+            self.close()
+        return None
+
+    def _write(self) -> None:
+        if not self._gate.can_send:
+            return self._wait_for_gate()
+        while self._held and not self._transport.is_closing():
+            self._transport.write(self._held.popleft())
+        # A peer this far behind is stuck. Whatever it missed is sent afresh when it reconnects.
+        if not self._ended and self._transport.get_write_buffer_size() > MAX_MESSAGE_BYTES:
+            self._transport.abort()
+        return None
+
+    def _release(self) -> None:
+        # The other end must not learn of the close through a cut link.
+        if self._gate.can_send:
+            self._transport.close()
+        else:
+            asyncio.get_running_loop().call_later(POLL_S * 10, self._release)
+
+    def _wait_for_gate(self) -> None:
+        if self._retry is None and not self.closed:
+            self._retry = asyncio.get_running_loop().call_later(POLL_S, self._resume)
+
+    def _resume(self) -> None:
+        self._retry = None
+        self._write()
+        self._read()
+
+
+async def connect(address: str, context: ssl.SSLContext, make: Callable[[], Channel[In]]) -> Channel[In]:
+    """Raises OSError. The caller sets the time limit."""
+    channel = make()
+    while not (channel._gate.can_send and channel._gate.can_receive):
+        await asyncio.sleep(POLL_S)
+    host, port = split_address(address)
+    await asyncio.get_running_loop().create_connection(lambda: channel, host, port, ssl=context)
+    if channel.closed:
+        raise ConnectionError(f"{address} closed the connection, or has the wrong role")
+    return channel
+
+
+async def listen(address: str, context: ssl.SSLContext, make: Callable[[], Channel[Any]]) -> asyncio.Server:
+    host, port = split_address(address)
+    return await asyncio.get_running_loop().create_server(make, host, port, ssl=context, backlog=4096)

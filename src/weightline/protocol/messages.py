@@ -1,0 +1,77 @@
+"""What agents and controllers say to each other."""
+
+from weightline.records.base import Data
+from weightline.records.guidance import Guidance
+from weightline.records.machines import Inventory, MachineSpec
+from weightline.records.manifests import Manifest
+from weightline.records.orders import Orders
+from weightline.records.reasons import Reason
+from weightline.records.reports import Report
+
+HEARTBEAT_S = 0.5
+
+
+class Hello(Data, tag="hello"):
+    """Makes this connection the agent's active one; sent again when `spec` changes.
+
+    The machine's name comes from the certificate. A connection that has sent no Hello is a standby.
+    """
+
+    process_id: str
+    incarnation: int
+    generation: int
+    spec: MachineSpec
+
+
+class Heartbeat(Data, tag="beat"):
+    """The controller echoes it, but only while its mirror is current."""
+
+
+class Welcome(Data, tag="welcome"):
+    """Answers Hello, and is sent again when it changes. The agent then sends its Inventory and Report."""
+
+    generation: int
+    incarnation: int
+    controllers: tuple[str, ...]
+    revoked: tuple[str, ...] = ()
+    """Credentials that may no longer read weights."""
+
+
+class Rejection(Data, tag="rejection"):
+    """Answers Hello. The controller closes the connection next."""
+
+    reason: Reason
+
+
+class Manifests(Data, tag="manifests"):
+    """Precedes any Orders or Guidance that name a version which the previous ones did not."""
+
+    manifests: tuple[Manifest, ...]
+
+
+class ReadLogs(Data, tag=True):
+    start_id: str
+    max_bytes: int
+
+
+class VerifyCopies(Data, tag=True):
+    """Re-read every copy, or one version's, and repair what is damaged."""
+
+    version: str | None = None
+
+
+class Question(Data, tag="question"):
+    id: int
+    ask: ReadLogs | VerifyCopies
+
+
+class Answer(Data, tag="answer"):
+    id: int
+    text: str = ""
+    checked: tuple[str, ...] = ()
+    damaged: tuple[str, ...] = ()
+    refusal: Reason | None = None
+
+
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer
+ToAgent = Welcome | Rejection | Heartbeat | Manifests | Orders | Guidance | Question

@@ -1,0 +1,1 @@
+"""Turning a source of files into a saved version."""

@@ -1,0 +1,40 @@
+"""Everything that the catalog stores. A record's key is its tag and its name."""
+
+from weightline.records.base import Data
+from weightline.records.demand import Demand
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.starts import EndedStart, Request, Start
+from weightline.records.versions import Version
+
+CATALOG_FORMAT = 1
+
+
+class Fence(Data):
+    """Compared and replaced by every scheduler transaction."""
+
+    leader: str
+    epoch: int
+    sequence: int
+
+
+class Expiry(Data, tag="expiry"):
+    """Lists history records written together, so that they can be deleted oldest first without a scan."""
+
+    name: str
+    at: float
+    names: tuple[str, ...]
+    total: int
+    """How many names this and all earlier expiries of its series list."""
+
+
+MirroredRecord = Version | Machine | Inventory | Enrolment | Start | Deployment | Demand
+Record = MirroredRecord | EndedStart | Request | Expiry
+
+
+class Deletion(Data):
+    kind: type[Record]
+    name: str
+
+
+Change = Record | Deletion

@@ -1,0 +1,108 @@
+"""Every change that can be asked of the catalog. The scheduler applies them; each is safe to repeat."""
+
+from weightline.records.base import Data
+from weightline.records.deployments import RollLimits
+from weightline.records.machines import Duty, MachineSpec
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Reason
+from weightline.records.starts import Start, StartSpec
+
+
+class CreateStarts(Data, tag=True):
+    key: str
+    spec: StartSpec
+    replicas: int
+
+
+class StopStarts(Data, tag=True):
+    """Stops the listed starts, and every live start of `version`. Ids that are not live are passed over."""
+
+    ids: tuple[str, ...] = ()
+    version: str | None = None
+
+
+class SaveVersion(Data, tag=True):
+    manifest: Manifest
+    gpus: int
+    warm: int | None = None
+
+
+class WarmVersion(Data, tag=True):
+    version: str
+    copies: int
+    keep: bool
+
+
+class RetireVersion(Data, tag=True):
+    version: str
+
+
+class PurgeVersion(Data, tag=True):
+    """Marks a retired version with no live starts as purged. The caller then deletes its bytes."""
+
+    version: str
+
+
+class SetDeployment(Data, tag=True):
+    name: str
+    spec: StartSpec
+    replicas: int
+    limits: RollLimits
+
+
+class DeleteDeployment(Data, tag=True):
+    name: str
+
+
+class SetDuty(Data, tag=True):
+    machines: tuple[str, ...]
+    duty: Duty
+
+
+class DeclareDead(Data, tag=True):
+    machines: tuple[str, ...]
+
+
+class ForgetMachines(Data, tag=True):
+    """Removes machines that have no live starts, and revokes their credentials."""
+
+    machines: tuple[str, ...]
+
+
+class EnrolMachine(Data, tag=True):
+    machine: str
+    credential: str
+
+
+class RegisterAgent(Data, tag=True):
+    machine: str
+    credential: str
+    process_id: str
+    incarnation: int
+    """0 until this process has been given one."""
+    generation: int
+    spec: MachineSpec
+
+
+Command = (
+    CreateStarts
+    | StopStarts
+    | SaveVersion
+    | WarmVersion
+    | RetireVersion
+    | PurgeVersion
+    | SetDeployment
+    | DeleteDeployment
+    | SetDuty
+    | DeclareDead
+    | ForgetMachines
+    | EnrolMachine
+    | RegisterAgent
+)
+
+
+class Outcome(Data):
+    starts: tuple[Start, ...] = ()
+    """Those created or stopped."""
+    refusal: Reason | None = None
+    """If set, nothing changed."""

@@ -1,0 +1,29 @@
+"""The scheduler's advice to an agent. It is never committed, and no promise rests on it."""
+
+from weightline.records.base import Data
+from weightline.records.plans import FetchPlan
+
+
+class Wants(Data):
+    """What the planner would like on one machine's disk."""
+
+    fetch: tuple[str, ...] = ()
+    """Versions to get, for queued starts or ahead. A fetch that no start needs ends on leaving this list."""
+    reread: tuple[str, ...] = ()
+    """Copies to keep freshly verified, because starts are expected."""
+    evict: tuple[str, ...] = ()
+    """Copies, least valuable first."""
+    evict_for_warming: int = 0
+    """How many of `evict` a fetch that no start waits for may take."""
+    protect: tuple[str, ...] = ()
+    """Copies that are never evicted: kept by an operator, or the last of a version with a broken origin."""
+
+
+class Guidance(Data, tag="guidance"):
+    """Replaces all earlier guidance."""
+
+    epoch: int
+    sequence: int
+    wants: Wants
+    plans: dict[str, FetchPlan]
+    """By version, for everything in `wants.fetch`."""

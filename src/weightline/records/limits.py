@@ -1,0 +1,10 @@
+"""Bounds on what one request or cluster may hold, each well above real use."""
+
+MAX_REQUEST_BYTES = 8 * 1024 * 1024
+MAX_REPLICAS = 5_000
+MAX_FILES = 20_000
+MAX_QUEUED_STARTS = 100_000
+MAX_PAGE_ITEMS = 5_000
+MAX_GPUS = 1_024
+MAX_SPEC_BYTES = 2_048
+"""Params and labels together. They are repeated in each replica's record."""

@@ -1,0 +1,66 @@
+"""A machine, and the copies that it holds."""
+
+from enum import StrEnum
+
+from weightline.records.base import Data
+
+
+class MachineSpec(Data):
+    """What an agent says of its machine."""
+
+    rack: str
+    gpus: int
+    disk_bytes: int
+    """Room for weights: the disk cap less what the agent keeps for logs and records."""
+    disk_cap_bytes: int
+    peer_address: str
+    runtimes: dict[str, tuple[str, ...]]
+    """The params that each runtime lets a start set."""
+    default_runtime: str | None = None
+    labels: dict[str, str] = {}
+
+
+class Duty(StrEnum):
+    """What an operator wants of a machine."""
+
+    ACTIVE = "active"
+    CORDONED = "cordoned"
+    DRAINING = "draining"
+
+
+class Machine(Data, tag="machine"):
+    name: str
+    spec: MachineSpec
+    incarnation: int
+    process_id: str
+    """Random for each agent process, so that registering twice is harmless."""
+    duty: Duty = Duty.ACTIVE
+    dead: bool = False
+    lost: tuple[str, ...] = ()
+    """Starts lost when it was declared dead: the explicit order to stop them, kept until they are gone."""
+    set_aside_until: float = 0.0
+
+
+class Inventory(Data, tag="inventory"):
+    """A machine's whole, verified copies. A hint until a pin is granted."""
+
+    name: str
+    incarnation: int
+    sequence: int
+    versions: tuple[str, ...]
+    copies_dir: str
+    """The copy of a version is the folder `copy_folder(version)` in here."""
+
+
+def copy_folder(version: str) -> str:
+    # Version names have no "+" or "@", and a colon would split search paths and container mounts.
+    return version.replace("/", "+").replace(":", "@")
+
+
+class Enrolment(Data, tag="enrolment"):
+    """Which credential may speak for a machine."""
+
+    name: str
+    credential: str | None
+    """None once the machine is forgotten, which frees the name."""
+    revoked: tuple[str, ...] = ()

@@ -1,0 +1,15 @@
+"""What an agent should hold, taken from committed state."""
+
+from weightline.records.base import Data
+from weightline.records.machines import Machine
+from weightline.records.starts import Start
+
+
+class Orders(Data, tag="orders"):
+    """Replaces all orders with a lower (generation, revision)."""
+
+    generation: int
+    revision: int
+    machine: Machine
+    starts: tuple[Start, ...]
+    """Every live start on the machine."""

@@ -1,0 +1,63 @@
+"""Why something was refused, failed or is waiting."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+
+class Code(StrEnum):
+    # The request itself.
+    BAD_REQUEST = "bad_request"
+    TOO_LARGE = "too_large"
+    UNAUTHORIZED = "unauthorized"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    UNKNOWN_VERSION = "unknown_version"
+    UNKNOWN_START = "unknown_start"
+    UNKNOWN_MACHINE = "unknown_machine"
+    UNKNOWN_DEPLOYMENT = "unknown_deployment"
+    VERSION_CONFLICT = "version_conflict"
+    KEY_CONFLICT = "key_conflict"
+    CONFLICT = "conflict"
+    STARTS_EXPIRED = "starts_expired"
+    BAD_SOURCE = "bad_source"
+    BAD_CONFIG = "bad_config"
+    # The cluster.
+    CATALOG_UNAVAILABLE = "catalog_unavailable"
+    OVERLOADED = "overloaded"
+    NAME_IN_USE = "name_in_use"
+    # Placing a start.
+    NO_CAPACITY = "no_capacity"
+    NO_DISK_SPACE = "no_disk_space"
+    MODEL_TOO_LARGE = "model_too_large"
+    UNKNOWN_RUNTIME = "unknown_runtime"
+    UNKNOWN_PARAM = "unknown_param"
+    VERSION_RETIRED = "version_retired"
+    # Getting a copy.
+    ORIGIN_UNAVAILABLE = "origin_unavailable"
+    ORIGIN_CHANGED = "origin_changed"
+    DISK_ERROR = "disk_error"
+    STALLED = "stalled"
+    # Running a server.
+    SERVER_EXITED = "server_exited"
+    NOT_READY = "not_ready"
+    MACHINE_RESTARTED = "machine_restarted"
+    MACHINE_SILENT = "machine_silent"
+    MACHINE_DEAD = "machine_dead"
+    BAD_RELEASE = "bad_release"
+
+
+class Reason(Struct, frozen=True, gc=False):
+    code: Code
+    message: str
+
+
+class WeightlineError(Exception):
+    """An expected failure whose message is fit to show a user."""
+
+    def __init__(self, code: Code, message: str) -> None:
+        super().__init__(code, message)
+        self.reason = Reason(code, message)
+
+    def __str__(self) -> str:
+        return self.reason.message

@@ -1,0 +1,73 @@
+"""What an agent says of its present state. Each report replaces the last, so none has to arrive."""
+
+from enum import StrEnum
+
+from weightline.records.base import Data
+from weightline.records.plans import FetchDetail
+from weightline.records.reasons import Reason
+from weightline.records.starts import StartSpec
+
+
+class Phase(StrEnum):
+    WAITING = "waiting"
+    FETCHING = "fetching"
+    VERIFYING = "verifying"
+    PINNED = "pinned"
+    STARTING = "starting"
+    READY = "ready"
+    STOPPING = "stopping"
+    EXITED = "exited"
+    """Its processes are gone, or were never launched and never will be. Pin and GPUs are free."""
+    REJECTED = "rejected"
+    """This machine cannot serve the attempt, which was never pinned or has been unpinned."""
+
+
+class Holding(Data):
+    """One attempt of one start, as the agent sees it."""
+
+    start_id: str
+    attempt: int
+    spec: StartSpec
+    gpus: tuple[int, ...]
+    phase: Phase
+    endpoint: str | None = None
+    model_dir: str | None = None
+    reason: Reason | None = None
+
+
+class CopyWork(Data):
+    """A fetch or re-read under way, shared by every start of that version."""
+
+    version: str
+    phase: Phase
+    done_bytes: int
+    total_bytes: int
+    bytes_per_s: float = 0.0
+    reason: Reason | None = None
+    """Why it is not advancing."""
+    detail: FetchDetail | None = None
+
+
+class Report(Data, tag="report"):
+    machine: str
+    incarnation: int
+    sequence: int
+    generation: int
+    revision: int
+    """Of the newest orders that it reflects."""
+    holdings: tuple[Holding, ...] = ()
+    work: tuple[CopyWork, ...] = ()
+    fresh: tuple[str, ...] = ()
+    """Copies read recently enough to be pinned at once."""
+    used_bytes: int = 0
+    fetched_bytes: int = 0
+    """Received since this agent process began."""
+    read_bytes_per_s: float = 0.0
+    """How fast its re-reads have been."""
+
+
+class Presence(StrEnum):
+    HEARD = "heard"
+    UNKNOWN = "unknown"
+    """Its controller has stopped relaying, or it is between controllers."""
+    SILENT = "silent"

@@ -1,0 +1,73 @@
+"""One replica of a version, from request to end."""
+
+from enum import StrEnum
+
+from weightline.records.base import Data
+from weightline.records.reasons import Reason
+
+
+class State(StrEnum):
+    QUEUED = "queued"
+    PLACED = "placed"
+    RUNNING = "running"
+    STOPPING = "stopping"
+    STOPPED = "stopped"
+    FAILED = "failed"
+    LOST = "lost"
+    REFUSED = "refused"
+
+
+ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
+
+
+class StartSpec(Data):
+    version: str
+    gpus: int | None = None
+    """None takes the version's default. Always set in a Start."""
+    runtime: str | None = None
+    """None takes the machine's default."""
+    params: dict[str, str] = {}
+    labels: dict[str, str] = {}
+    """Labels that the machine must carry."""
+
+
+class Start(Data, tag="start"):
+    name: str
+    """The start's id. Ids sort by time of creation."""
+    spec: StartSpec
+    state: State
+    created_at: float
+    machine: str | None = None
+    attempt: int = 0
+    gpus: tuple[int, ...] = ()
+    incarnation: int = 0
+    """The machine's incarnation when `placed` was committed. Only that agent process may launch it."""
+    endpoint: str | None = None
+    model_dir: str | None = None
+    reason: Reason | None = None
+    deployment: str | None = None
+    fetched: bool = False
+    """Whether it had to wait for bytes to reach a machine."""
+    decisions: tuple[str, ...] = ()
+    """Why each of the latest attempts went where it did."""
+    fetched_at: float | None = None
+    placed_at: float | None = None
+    running_at: float | None = None
+    stop_at: float | None = None
+    """While `stopping`: no SIGTERM before this time, so that traffic can drain."""
+    ended_at: float | None = None
+
+
+class EndedStart(Data, tag="ended"):
+    """Kept apart from live starts, out of the mirror."""
+
+    name: str
+    start: Start
+
+
+class Request(Data, tag="request"):
+    """Remembers the answer to an idempotency key."""
+
+    name: str
+    body_digest: str
+    start_ids: tuple[str, ...]

@@ -1,0 +1,1 @@
+"""Moving verified chunks between machines."""
