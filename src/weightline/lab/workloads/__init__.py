@@ -1,0 +1,1 @@
+"""The workload format, its generators and the summary of a run."""
