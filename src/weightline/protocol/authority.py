@@ -1,7 +1,6 @@
 """Issuing certificates."""
 
 import ipaddress
-import os
 import secrets
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
@@ -12,6 +11,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Credentials, Identity, Role
 
 _PEM = serialization.Encoding.PEM
@@ -67,12 +67,6 @@ class Authority:
         write_secret(credentials.certificate, self.sign(identity, key.public_key(), hosts))
         write_secret(credentials.authority, self.pem)
         return credentials
-
-
-def write_secret(path: Path, content: bytes) -> None:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(content)
 
 
 def _draft(
