@@ -1,8 +1,21 @@
 """What a version's bytes are."""
 
+import re
+from collections.abc import Sequence
+
 from weightline.records.base import Data
+from weightline.records.limits import MAX_FILES
+from weightline.records.names import check_version, shown
+from weightline.records.reasons import Code, WeightlineError
 
 MANIFEST_FORMAT = 1
+MAX_FILE_BYTES = 1 << 42
+MAX_PATH_BYTES = 1_024
+MAX_SEGMENT_BYTES = 255
+MAX_ALL_PATHS_BYTES = 2 * 1024 * 1024
+
+_SHA256 = re.compile("[0-9a-f]{64}")
+_UNPRINTABLE = re.compile("[\\x00-\\x1f\\x7f\\ud800-\\udfff]")
 
 
 class FileEntry(Data):
@@ -32,3 +45,56 @@ class Manifest(Data):
         return [(f.path, f.bytes, f.sha256) for f in self.files] == [
             (f.path, f.bytes, f.sha256) for f in other.files
         ]
+
+
+def check_files(version: str, files: Sequence[tuple[str, int, str]]) -> None:
+    """Refuses a list of (path, bytes, SHA-256) that cannot be a version."""
+    check_version(version)
+    check_paths([path for path, _, _ in files])
+    sizes: dict[str, int] = {}
+    for path, size, sha256 in files:
+        if not 0 <= size <= MAX_FILE_BYTES:
+            raise _refusal(path, f"has {size} bytes; a file has from 0 to {MAX_FILE_BYTES}")
+        if not _SHA256.fullmatch(sha256):
+            raise _refusal(path, f"has the SHA-256 {shown(sha256)}; give 64 lower-case hexadecimal digits")
+        if sizes.setdefault(sha256, size) != size:
+            raise _refusal(path, "has the SHA-256 of another file but a different size")
+
+
+def check_paths(paths: Sequence[str]) -> None:
+    """Refuses paths that could not all be laid out inside one folder."""
+    if not paths:
+        raise WeightlineError(Code.BAD_REQUEST, "a version needs at least one file")
+    if len(paths) > MAX_FILES:
+        raise WeightlineError(Code.TOO_LARGE, f"{len(paths)} files are more than the limit of {MAX_FILES}")
+    seen: set[str] = set()
+    for path in paths:
+        _check_path(path)
+        if path in seen:
+            raise _refusal(path, "is listed twice")
+        seen.add(path)
+    if sum(len(path.encode()) for path in paths) > MAX_ALL_PATHS_BYTES:
+        raise WeightlineError(Code.TOO_LARGE, f"the paths together exceed {MAX_ALL_PATHS_BYTES} bytes")
+    for path in paths:
+        folder = path
+        while folder := folder.rpartition("/")[0]:
+            if folder in seen:
+                raise _refusal(folder, f"is both a file and the folder of {shown(path)}")
+
+
+def _check_path(path: str) -> None:
+    segments = path.split("/")
+    if path.startswith("/"):
+        raise _refusal(path, "is absolute; paths are relative to the model's folder")
+    if ".." in segments:
+        raise _refusal(path, "has '..'; paths stay inside the model's folder")
+    if "" in segments or "." in segments:
+        raise _refusal(path, "has an empty or '.' part")
+    if _UNPRINTABLE.search(path):
+        raise _refusal(path, "has a control character or is not UTF-8; rename or exclude the file")
+    if len(path.encode()) > MAX_PATH_BYTES or any(len(s.encode()) > MAX_SEGMENT_BYTES for s in segments):
+        raise _refusal(path, f"is over {MAX_PATH_BYTES} bytes, or has a part of over {MAX_SEGMENT_BYTES}")
+
+
+def _refusal(path: str, problem: str) -> WeightlineError:
+    return WeightlineError(Code.BAD_REQUEST, f"the path {shown(path)} {problem}")

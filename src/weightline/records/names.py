@@ -1,0 +1,39 @@
+"""What versions, machines, racks and deployments may be called."""
+
+import re
+
+from weightline.records.reasons import Code, WeightlineError
+
+MAX_VERSION_LENGTH = 200
+MAX_NAME_LENGTH = 64
+"""A machine's name is its certificate's common name, which holds no more."""
+
+_WORD = r"[A-Za-z0-9_][A-Za-z0-9._-]*"
+_NAME = re.compile(_WORD)
+_VERSION = re.compile(rf"{_WORD}(?:/{_WORD})*:{_WORD}")
+_WORD_RULE = "letters, digits, '.', '_' and '-', not beginning with '.' or '-'"
+
+
+def check_version(name: str) -> None:
+    if len(name) > MAX_VERSION_LENGTH:
+        problem = f"it is longer than {MAX_VERSION_LENGTH} characters"
+    elif _VERSION.fullmatch(name):
+        return
+    elif _VERSION.fullmatch(f"{name}:v1"):
+        problem = f"it has no tag; write NAME:TAG, such as {name}:v1"
+    else:
+        problem = f"write NAME:TAG, such as meta/llama-3.1:v1, each part of {_WORD_RULE}"
+    raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} is not a version name: {problem}")
+
+
+def check_name(kind: str, name: str) -> None:
+    if len(name) > MAX_NAME_LENGTH or not _NAME.fullmatch(name):
+        raise WeightlineError(
+            Code.BAD_REQUEST,
+            f"{shown(name)} is not a {kind} name: use 1 to {MAX_NAME_LENGTH} {_WORD_RULE}",
+        )
+
+
+def shown(text: str) -> str:
+    """A user's text in a message: quoted, on one line and of bounded length."""
+    return repr(text if len(text) <= 240 else text[:240] + "...")
