@@ -1,5 +1,6 @@
 """Issuing certificates."""
 
+import hashlib
 import ipaddress
 import secrets
 from collections.abc import Sequence
@@ -7,13 +8,20 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Credentials, Identity, Role
+from weightline.records.reasons import Code, WeightlineError
 
+AUTHORITY_DAYS = 3650
+RENEWED_DAYS = 365
+# Without any host in a certificate, TLS clients take its common name for one. A machine could then
+# enrol under a controller's host name and pose as the API.
+_NO_HOST = "node.weightline.invalid"
 _PEM = serialization.Encoding.PEM
 
 
@@ -26,24 +34,36 @@ class Authority:
     def __init__(self, folder: Path) -> None:
         self.pem = (folder / "ca.pem").read_bytes()
         self._certificate = x509.load_pem_x509_certificate(self.pem)
-        key = serialization.load_pem_private_key((folder / "ca-key.pem").read_bytes(), None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        self._key = key
+        self._key = load_key(folder / "ca-key.pem")
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
-        key = ec.generate_private_key(ec.SECP256R1())
+        key = create_key(folder / "ca-key.pem")
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"weightline {secrets.token_hex(4)}")])
+        signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
         certificate = (
-            _draft(name, name, key.public_key(), days=3650)
+            _draft(name, name, key.public_key(), AUTHORITY_DAYS)
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(signs_only, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
             .sign(key, hashes.SHA256())
         )
-        write_secret(folder / "ca-key.pem", _key_pem(key))
         write_secret(folder / "ca.pem", certificate.public_bytes(_PEM))
         return cls(folder)
 
-    def sign(self, identity: Identity, key: ec.EllipticCurvePublicKey, hosts: Sequence[str] = ()) -> bytes:
+    def copy_to(self, folder: Path) -> None:
+        write_secret(folder / "ca.pem", self.pem)
+        write_secret(folder / "ca-key.pem", _key_pem(self._key))
+
+    def sign(
+        self,
+        role: Role,
+        name: str,
+        key: ec.EllipticCurvePublicKey,
+        hosts: Sequence[str] = (),
+        days: int = RENEWED_DAYS,
+    ) -> bytes:
+        identity = Identity(role, name, credential_of(key))
         subject = x509.Name(
             [
                 x509.NameAttribute(NameOID.ORGANIZATION_NAME, identity.role),
@@ -52,21 +72,65 @@ class Authority:
             ]
         )
         usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
-        draft = _draft(subject, self._certificate.subject, key, days=365).add_extension(
-            usages, critical=False
+        issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        return (
+            _draft(subject, self._certificate.subject, key, days)
+            .add_extension(usages, critical=False)
+            .add_extension(issuer, critical=False)
+            .add_extension(x509.SubjectAlternativeName(map(_host, hosts or [_NO_HOST])), critical=False)
+            .sign(self._key, hashes.SHA256())
+            .public_bytes(_PEM)
         )
-        if hosts:
-            draft = draft.add_extension(x509.SubjectAlternativeName(map(_host, hosts)), critical=False)
-        return draft.sign(self._key, hashes.SHA256()).public_bytes(_PEM)
 
-    def issue(self, folder: Path, role: Role, name: str, hosts: Sequence[str] = ()) -> Credentials:
-        key = ec.generate_private_key(ec.SECP256R1())
+    def issue(
+        self, folder: Path, role: Role, name: str, hosts: Sequence[str] = (), days: int = RENEWED_DAYS
+    ) -> Credentials:
         credentials = Credentials(folder)
-        identity = Identity(role, name, secrets.token_hex(8))
-        write_secret(credentials.key, _key_pem(key))
-        write_secret(credentials.certificate, self.sign(identity, key.public_key(), hosts))
+        key = create_key(credentials.key)
+        write_secret(credentials.certificate, self.sign(role, name, key.public_key(), hosts, days))
         write_secret(credentials.authority, self.pem)
         return credentials
+
+
+def credential_of(key: ec.EllipticCurvePublicKey) -> str:
+    """Named after the key, so that a repeated enrolment and a renewal are the same request."""
+    encoded = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return hashlib.sha256(encoded).hexdigest()[:32]
+
+
+def create_key(path: Path, *, durable: bool = False) -> ec.EllipticCurvePrivateKey:
+    key = ec.generate_private_key(ec.SECP256R1())
+    write_secret(path, _key_pem(key), durable=durable)
+    return key
+
+
+def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+    except ValueError:
+        key = None
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise WeightlineError(Code.BAD_CONFIG, f"{path} is damaged, or is not a key that Weightline made")
+    return key
+
+
+def signing_request(name: str, key: ec.EllipticCurvePrivateKey) -> str:
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    request = x509.CertificateSigningRequestBuilder().subject_name(subject).sign(key, hashes.SHA256())
+    return request.public_bytes(_PEM).decode()
+
+
+def read_signing_request(pem: str) -> tuple[str, ec.EllipticCurvePublicKey]:
+    """The name asked for, and a key that the sender has proved to hold. Nothing else in it is trusted."""
+    try:
+        request = x509.load_pem_x509_csr(pem.encode())
+        (name,) = request.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        key = request.public_key()
+        if isinstance(key, ec.EllipticCurvePublicKey) and key.key_size >= 256 and request.is_signature_valid:
+            return str(name.value), key
+    except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
+        pass
+    raise WeightlineError(Code.BAD_REQUEST, "not a signing request with one name, signed by its P-256 key")
 
 
 def _draft(

@@ -63,8 +63,6 @@ class ControllerConfig(Config, kw_only=True):
     origin: OriginAccess
     authority: FilePath | None = None
     """The folder of the node authority. Without it this controller enrols no machines."""
-    etcd_authority: FilePath | None = None
-    """With it the controller renews its etcd certificate."""
     agent_origin: OriginAccess | None = None
     """Read-only access that agents are given at enrolment."""
     listen_api: Address | None = None

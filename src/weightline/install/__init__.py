@@ -1,0 +1,1 @@
+"""Setting up a cluster: authorities, tokens, and each node's configuration and credentials."""

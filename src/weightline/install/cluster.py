@@ -1,0 +1,162 @@
+"""A cluster's secrets, and from them one self-contained folder for each node."""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from weightline.protocol import config
+from weightline.protocol.authority import AUTHORITY_DAYS, Authority
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import (
+    AgentConfig,
+    ControllerConfig,
+    MemberConfig,
+    OriginAccess,
+    OriginConfig,
+    Tokens,
+)
+from weightline.protocol.enrolment import new_join_token
+from weightline.protocol.files import write_secret
+from weightline.protocol.identity import Role
+
+CLUSTER_FORMAT = 1
+CONFIG_NAME = "config.toml"
+
+
+class Installation:
+    """Makes new secrets in `folder`. Each `add_` method fills `folder/NAME` and returns its config file.
+
+    Paths inside a node's folder are relative, so it works wherever it is copied. `settings` are further
+    keys of the node's configuration.
+    """
+
+    def __init__(
+        self,
+        folder: Path,
+        members: Sequence[MemberConfig],
+        origin_url: str,
+        origin_options: dict[str, str] | None = None,
+        own_origin: bool = True,
+    ) -> None:
+        """`own_origin` is false for object storage, which takes its own credentials and not our tokens."""
+        self.folder = folder
+        self.members = tuple(members)
+        self._origin = OriginAccess(url=origin_url, options=origin_options or {})
+        self._own_origin = own_origin
+        self._nodes = Authority.create(folder / "authorities" / "nodes")
+        self._etcd = Authority.create(folder / "authorities" / "etcd")
+        self.tokens = Tokens(
+            read=(_new_token(),),
+            start=(_new_token(),),
+            admin=(_new_token(),),
+            join=(new_join_token(self._nodes.pem.decode()),),
+        )
+        self._origin_tokens = {"read": _new_token(), "write": _new_token()}
+
+    def add_controller(self, name: str, dir: Path | str, **settings: Any) -> Path:
+        home = self.folder / name
+        member = next(member for member in self.members if member.name == name)
+        etcd_hosts = {split_address(address)[0] for address in (member.etcd_client, member.etcd_peer)}
+        self._nodes.issue(home / "credentials", Role.CONTROLLER, name, api_hosts(member))
+        # Its authority's key stays off the controllers, so nothing there could renew it.
+        self._etcd.issue(
+            home / "etcd-credentials",
+            Role.CONTROLLER,
+            name,
+            sorted(etcd_hosts | {"127.0.0.1", "localhost"}),
+            AUTHORITY_DAYS,
+        )
+        self._nodes.copy_to(home / "authority")
+        config.save(home / "tokens.toml", self.tokens)
+        controller = ControllerConfig(
+            name=name,
+            dir=str(dir),
+            credentials="credentials",
+            etcd_credentials="etcd-credentials",
+            authority="authority",
+            members=self.members,
+            tokens_file="tokens.toml",
+            origin=self._grant_origin(home, "write"),
+            agent_origin=self._grant_origin(home, "read"),
+            **settings,
+        )
+        return _save(home, controller)
+
+    def add_origin(self, dir: Path | str, listen: str, **settings: Any) -> Path:
+        home = self.folder / "origin"
+        url = urlsplit(self._origin.url)
+        if url.scheme == "https":
+            self._nodes.issue(
+                home / "credentials", Role.AGENT, "origin+", [url.hostname or ""], AUTHORITY_DAYS
+            )
+            settings["credentials"] = "credentials"
+        admin = (*self.tokens.admin, self._origin_tokens["write"])
+        config.save(home / "tokens.toml", msgspec.structs.replace(self.tokens, admin=admin, join=()))
+        origin = OriginConfig(
+            dir=str(dir),
+            listen=listen,
+            tokens_file="tokens.toml",
+            read_token_file=self._write_origin_token(home, "read"),
+            **settings,
+        )
+        return _save(home, origin)
+
+    def add_agent(self, name: str, dir: Path | str, **settings: Any) -> Path:
+        """For a local cluster. A real machine makes its own key and enrols."""
+        home = self.folder / name
+        self._nodes.issue(home / "credentials", Role.AGENT, name, days=AUTHORITY_DAYS)
+        settings.setdefault("controllers", tuple(member.address for member in self.members))
+        agent = AgentConfig(
+            name=name,
+            dir=str(dir),
+            credentials="credentials",
+            origin=self._grant_origin(home, "read"),
+            **settings,
+        )
+        return _save(home, agent)
+
+    def write_cluster_file(self, path: Path, **extra: Any) -> None:
+        """What clients need, with the admin token."""
+        described: dict[str, Any] = {
+            "format": CLUSTER_FORMAT,
+            "api": [member.api for member in self.members],
+            "token": self.tokens.admin[0],
+            "origin": self._origin.url,
+        }
+        if self._origin.options:
+            described["origin_options"] = self._origin.options
+        if any(url.startswith("https:") for url in (*described["api"], self._origin.url)):
+            write_secret(path.with_name("ca.pem"), self._nodes.pem)
+            described["ca_file"] = "ca.pem"
+        write_secret(path, msgspec.json.format(msgspec.json.encode(described | extra)) + b"\n")
+
+    def _grant_origin(self, home: Path, right: str) -> OriginAccess:
+        if not self._own_origin:
+            return self._origin
+        return msgspec.structs.replace(
+            self._origin,
+            token_file=self._write_origin_token(home, right),
+            ca_file="credentials/ca.pem" if self._origin.url.startswith("https:") else None,
+        )
+
+    def _write_origin_token(self, home: Path, right: str) -> str:
+        name = f"origin-{right}.token"
+        write_secret(home / name, f"{self._origin_tokens[right]}\n".encode())
+        return name
+
+
+def api_hosts(member: MemberConfig) -> list[str]:
+    return sorted({urlsplit(member.api).hostname or "", split_address(member.address)[0]})
+
+
+def _new_token() -> str:
+    return secrets.token_hex(24)
+
+
+def _save(home: Path, node: config.Config) -> Path:
+    config.save(home / CONFIG_NAME, node)
+    return home / CONFIG_NAME
