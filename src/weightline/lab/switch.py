@@ -1,0 +1,125 @@
+"""Carries the traffic of a local cluster's etcd members, which cannot read a gate themselves.
+
+It listens on the members' advertised addresses, works out which node is calling, and holds the bytes that
+either node's gate forbids. Callers that are no controller are clients, which a cut does not affect.
+"""
+
+import asyncio
+import os
+import re
+import socket
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+
+import uvloop
+
+from weightline.lab.addresses import hold, split
+from weightline.lab.blueprint import Kind, Layout
+from weightline.lab.processes import NodeProcesses, Process
+from weightline.protocol.gate import POLL_S, Gate
+
+_READ_BYTES = 1 << 20
+
+
+class Switch:
+    def __init__(self, layout: Layout) -> None:
+        self._blueprint = layout.read_blueprint()
+        self._processes = NodeProcesses(layout, self._blueprint)
+        self._controllers = self._blueprint.of(Kind.CONTROLLER)
+        self._gates = {node.name: Gate(str(layout.gate(node.name))) for node in self._controllers}
+        self._known: dict[Process, str] = {}
+
+    async def run(self) -> None:
+        with ExitStack() as claims:
+            for node in self._blueprint.of(Kind.ORIGIN, Kind.CONTROLLER):
+                # A node that listens already needs no claim.
+                with suppress(OSError):
+                    claims.enter_context(hold(node.addresses["http"]))
+            for node in self._controllers:
+                for side in ("client", "peer"):
+                    carry = partial(self._carry, node.name, node.addresses[f"etcd_{side}"])
+                    await asyncio.start_server(
+                        carry, *split(node.addresses[f"switch_{side}"]), limit=_READ_BYTES
+                    )
+            await asyncio.Event().wait()
+
+    async def _carry(
+        self, callee: str, address: str, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter
+    ) -> None:
+        try:
+            from_callee, to_callee = await asyncio.open_connection(*split(address), limit=_READ_BYTES)
+        except OSError:
+            to_caller.transport.abort()
+            return
+        ends = to_caller.get_extra_info("peername"), to_caller.get_extra_info("sockname")
+        caller = asyncio.create_task(asyncio.to_thread(self._find_caller, *ends))
+
+        def is_open(towards_callee: bool) -> bool:
+            if not caller.done():
+                return all(gate.can_send and gate.can_receive for gate in self._gates.values())
+            name = caller.result()
+            if name is None or name == callee:
+                return True
+            sender, receiver = (name, callee) if towards_callee else (callee, name)
+            return self._gates[sender].can_send and self._gates[receiver].can_receive
+
+        await asyncio.gather(
+            _pump(from_caller, to_callee, partial(is_open, True)),
+            _pump(from_callee, to_caller, partial(is_open, False)),
+        )
+
+    def _find_caller(self, source: tuple[str, int] | None, target: tuple[str, int]) -> str | None:
+        if source is None:
+            return None
+        pattern = rf"{_in_proc(source)} {_in_proc(target)} (?:\S+ +){{6}}(\d+)"
+        # The table is not a snapshot: a row can be skipped while other sockets come and go.
+        rows = (re.search(pattern, Path("/proc/net/tcp").read_text()) for _ in range(3))
+        if (row := next(filter(None, rows), None)) is None:
+            return None
+        link = f"socket:[{row[1]}]"
+        if (name := self._owner(link)) is None:
+            self._known = self._processes.find(self._gates)
+            name = self._owner(link)
+        return name
+
+    def _owner(self, link: str) -> str | None:
+        return next((name for process, name in self._known.items() if _has_open(process.pid, link)), None)
+
+
+async def _pump(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_open: Callable[[], bool]
+) -> None:
+    """Closing is traffic too: the far side learns of it only when the way is open."""
+    while True:
+        try:
+            data = await reader.read(_READ_BYTES)
+        except OSError:
+            data = b""
+        while not is_open():
+            await asyncio.sleep(POLL_S)
+        if not data or writer.is_closing():
+            writer.close()
+            return
+        writer.write(data)
+        with suppress(OSError):
+            await writer.drain()
+
+
+def _in_proc(address: tuple[str, int]) -> str:
+    return f"{int.from_bytes(socket.inet_aton(address[0]), sys.byteorder):08X}:{address[1]:04X}"
+
+
+def _has_open(pid: int, link: str) -> bool:
+    with suppress(OSError):
+        for descriptor in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                if os.readlink(f"/proc/{pid}/fd/{descriptor}") == link:
+                    return True
+    return False
+
+
+if __name__ == "__main__":
+    uvloop.run(Switch(Layout(sys.argv[1])).run())
