@@ -1,1 +1,75 @@
-"""The weightline command."""
+"""The `weightline` command. Each command's module is imported only when it runs."""
+
+import os
+import signal
+import sys
+from typing import NoReturn
+
+from cyclopts import App, CycloptsError, Group, Parameter
+
+from weightline.records.reasons import WeightlineError
+
+_COMMANDS = {
+    "Try it": {"lab": "demo up down fault bench", "simulate": "simulate"},
+    "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
+    "Servers": {"starts": "start stop starts explain logs", "deployments": "scale deployments"},
+    "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
+    "Real clusters": {"nodes": "init controller agent origin", "catalog": "catalog"},
+}
+"""Heading, module and commands. A command is the function, or App, of that name in the module."""
+
+
+def build_app() -> App:
+    app = App(
+        name="weightline",
+        help="Keeps model weights on each machine's disk and starts servers only on a pinned, verified copy.",
+        default_parameter=Parameter(negative_iterable=()),
+        result_action="return_value",
+        version=_version,
+    )
+    for position, (heading, modules) in enumerate(_COMMANDS.items()):
+        group = Group(heading, sort_key=position)
+        for module, commands in modules.items():
+            for command in commands.split():
+                target = f"weightline.cli.{module}:{command.replace('-', '_')}"
+                # `--version` after a command names a model version.
+                app.command(target, name=command, group=group, version_flags=())
+    return app
+
+
+def main() -> None:
+    try:
+        status = build_app()(_command_first(sys.argv[1:]), exit_on_error=False, print_error=False)
+        sys.stdout.flush()
+    except WeightlineError as error:
+        _fail(f"{error} [{error.reason.code}]", 1)
+    except CycloptsError as error:
+        _fail(str(error), 2)
+    except KeyboardInterrupt:
+        _fail("interrupted", 128 + signal.SIGINT)
+    except BrokenPipeError:
+        # The reader has all that it wants; keep Python from failing on its last flush.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(128 + signal.SIGPIPE)
+    except OSError as error:
+        _fail(str(error), 1)
+    sys.exit(status if isinstance(status, int) else 0)
+
+
+def _command_first(words: list[str]) -> list[str]:
+    """Lets `--cluster FILE` and `--json` stand before the command too."""
+    first = 0
+    while first < len(words) and words[first].partition("=")[0] in ("--cluster", "--json"):
+        first += 2 if words[first] == "--cluster" else 1
+    return words[first:] + words[:first]
+
+
+def _fail(cause: str, status: int) -> NoReturn:
+    print(f"weightline: {' '.join(cause.split())}", file=sys.stderr)
+    sys.exit(status)
+
+
+def _version() -> str:
+    from importlib.metadata import version
+
+    return version("weightline")

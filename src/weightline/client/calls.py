@@ -1,0 +1,298 @@
+"""One method for each call of the HTTP API."""
+
+import os
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Literal, Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from weightline.client.cluster_file import ClusterFile
+from weightline.client.controllers import HEDGE_S, Call, Controllers
+from weightline.client.events import EventStream
+from weightline.client.tracker import OnChange, Tracker
+from weightline.records import views
+from weightline.records.limits import MAX_PAGE_ITEMS
+from weightline.records.manifests import FileEntry
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
+from weightline.records.views import Page, StartView
+
+Reply = TypeVar("Reply")
+Params = Mapping[str, str | int | float]
+MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
+
+LONG_CALL_S = 3600.0
+"""For calls that read or delete whole models."""
+
+
+class Client:
+    """Talks to any controller that answers. Safe to share between threads.
+
+    Every failure is a WeightlineError. CATALOG_UNAVAILABLE from a call that changes something means
+    that the outcome is unknown.
+    """
+
+    def __init__(
+        self, api: str | Sequence[str], token: str, *, ca_file: str | None = None, timeout_s: float = 9.0
+    ) -> None:
+        token = token.strip()
+        if not (token.isascii() and token.isprintable()):
+            raise WeightlineError(Code.BAD_CONFIG, "the token has characters that no token has")
+        self._controllers = Controllers([api] if isinstance(api, str) else api, ca_file)
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._timeout_s = timeout_s
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
+        """With no path, uses the file that WEIGHTLINE_CLUSTER names."""
+        cluster = ClusterFile.load(path)
+        return cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._controllers.close()
+
+    # Starts
+
+    def start(
+        self,
+        version: str,
+        replicas: int = 1,
+        *,
+        gpus: int | None = None,
+        runtime: str | None = None,
+        params: Params | None = None,
+        labels: Mapping[str, str] | None = None,
+        key: str | None = None,
+    ) -> list[StartView]:
+        """Returns once every replica is committed, as queued or refused."""
+        key = _new_key() if key is None else key
+        body = views.StartsBody(version, replicas, gpus, runtime, dict(params or {}), dict(labels or {}), key)
+        try:
+            return self.call("POST", "/v1/starts", Page[StartView], body).items
+        except WeightlineError as error:
+            if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                raise
+            message = f"{error}; the outcome is unknown, so retry with the key {key}"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+
+    def wait(self, starts: Iterable[StartView], timeout_s: float | None = None) -> list[StartView]:
+        """Returns the starts once none is queued or placed. Raises TimeoutError."""
+        with self.tracker() as tracker:
+            return tracker.wait(starts, timeout_s=timeout_s)
+
+    def tracker(self, on_change: OnChange | None = None) -> Tracker:
+        """Follows any number of starts on one event stream."""
+        return Tracker(self.events, self.lookup, on_change)
+
+    def events(self, after: str | None = None) -> EventStream:
+        """Every change to a start from now, or from an earlier stream's `last_id`."""
+        return EventStream(self._controllers, self._headers, after, self._timeout_s)
+
+    def get_start(self, start_id: str) -> StartView:
+        return self.call("GET", f"/v1/starts/{_segment(start_id)}", StartView)
+
+    def lookup(self, ids: Iterable[str]) -> list[StartView]:
+        """The starts that exist among `ids`, in their order."""
+        return [
+            start
+            for batch in _batches(ids)
+            for start in self.call("POST", "/v1/lookups", Page[StartView], views.LookupBody(batch)).items
+        ]
+
+    def starts(
+        self,
+        *,
+        version: str | None = None,
+        state: State | str | None = None,
+        machine: str | None = None,
+        deployment: str | None = None,
+    ) -> Iterator[StartView]:
+        """Oldest first. `state` may list several with commas, and knows `live` and `ended`."""
+        filters = {"version": version, "state": state, "machine": machine, "deployment": deployment}
+        return self._pages("/v1/starts", Page[StartView], filters)
+
+    def stop(self, ids: str | Iterable[str] = (), *, version: str | None = None) -> list[StartView]:
+        """Stops or cancels these starts, and every live start of `version`."""
+        bodies = [views.StopBody(batch) for batch in _batches(ids)]
+        if version is not None:
+            bodies.append(views.StopBody(version=version))
+        return [
+            start for body in bodies for start in self.call("POST", "/v1/stops", Page[StartView], body).items
+        ]
+
+    def explain(self, start_id: str) -> views.Explanation:
+        return self.call("GET", f"/v1/starts/{_segment(start_id)}/explanation", views.Explanation)
+
+    def logs(self, start_id: str, max_bytes: int = 65_536) -> views.Logs:
+        return self.call("GET", f"/v1/starts/{_segment(start_id)}/logs?max_bytes={max_bytes}", views.Logs)
+
+    # Versions and copies
+
+    def versions(self) -> Iterator[views.VersionView]:
+        return self._pages("/v1/versions", Page[views.VersionView], {})
+
+    def get_version(self, version: str) -> views.VersionView:
+        return self.call("GET", f"/v1/versions/{_segment(version)}", views.VersionView)
+
+    def save_version(
+        self,
+        version: str,
+        files: Iterable[FileEntry | views.FileView],
+        *,
+        gpus: int = 1,
+        warm: int | None = None,
+    ) -> views.VersionView:
+        """Commits the manifest of files that are already at the origin."""
+        listed = tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files)
+        body = views.VersionBody(listed, version, gpus=gpus, warm=warm)
+        path = f"/v1/versions/{_segment(version)}"
+        # The controller checks every file at the origin first.
+        return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
+
+    def warm(self, version: str, copies: int, *, keep: bool = False) -> views.VersionView:
+        body = views.WarmBody(copies, keep)
+        return self.call("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
+
+    def retire(self, version: str) -> views.VersionView:
+        return self.call("POST", f"/v1/versions/{_segment(version)}/retire", views.VersionView)
+
+    def purge(self, version: str) -> views.Purged:
+        return self._long_call(f"/v1/versions/{_segment(version)}/purge", views.Purged, None)
+
+    def copies(self, *, version: str | None = None, machine: str | None = None) -> Iterator[views.CopyView]:
+        return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})
+
+    def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:
+        """Has machines re-read their copies and repair what is damaged."""
+        body = views.VerifyBody(tuple(machines), version)
+        return self._long_call("/v1/verifications", Page[views.Verified], body).items
+
+    # Deployments
+
+    def scale(
+        self,
+        name: str,
+        version: str,
+        replicas: int,
+        *,
+        gpus: int | None = None,
+        runtime: str | None = None,
+        params: Params | None = None,
+        labels: Mapping[str, str] | None = None,
+        max_surge: int | None = None,
+        max_unavailable: int = 0,
+        drain_s: float = 5.0,
+    ) -> views.DeploymentView:
+        """Sets the whole desired state of a deployment."""
+        body = views.DeploymentBody(
+            version,
+            replicas,
+            gpus,
+            runtime,
+            dict(params or {}),
+            dict(labels or {}),
+            max_surge=max_surge,
+            max_unavailable=max_unavailable,
+            drain_s=drain_s,
+        )
+        return self.call("PUT", f"/v1/deployments/{_segment(name)}", views.DeploymentView, body)
+
+    def deployments(self) -> Iterator[views.DeploymentView]:
+        return self._pages("/v1/deployments", Page[views.DeploymentView], {})
+
+    def get_deployment(self, name: str) -> views.DeploymentView:
+        return self.call("GET", f"/v1/deployments/{_segment(name)}", views.DeploymentView)
+
+    def delete_deployment(self, name: str) -> list[StartView]:
+        """Returns the replicas that it stops."""
+        return self.call("DELETE", f"/v1/deployments/{_segment(name)}", Page[StartView]).items
+
+    # The fleet
+
+    def machines(self, *, state: str | None = None, rack: str | None = None) -> Iterator[views.MachineView]:
+        return self._pages("/v1/machines", Page[views.MachineView], {"state": state, "rack": rack})
+
+    def get_machine(self, name: str) -> views.MachineView:
+        return self.call("GET", f"/v1/machines/{_segment(name)}", views.MachineView)
+
+    def manage(self, action: MachineAction, machines: str | Iterable[str]) -> list[views.MachineView]:
+        """Returns those of the machines that still exist afterwards."""
+        body = views.MachinesBody((machines,) if isinstance(machines, str) else tuple(machines))
+        return self.call("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
+
+    def cluster(self) -> views.ClusterView:
+        """Answers even without a catalog majority."""
+        return self.call("GET", "/v1/cluster", views.ClusterView)
+
+    def status(self) -> views.StatusView:
+        return self.call("GET", "/v1/status", views.StatusView)
+
+    # Plumbing
+
+    def call(
+        self,
+        method: str,
+        path: str,
+        reply: type[Reply],
+        body: object = None,
+        *,
+        timeout_s: float | None = None,
+        hedge_s: float = HEDGE_S,
+    ) -> Reply:
+        """Any call of the API, with failover."""
+        headers = dict(self._headers)
+        if method != "GET":
+            # A copy of this call may sit in a paused controller, and must not undo a later one.
+            headers["Idempotency-Key"] = _new_key()
+            headers["Content-Type"] = "application/json"
+        try:
+            encoded = None if body is None else msgspec.json.encode(body)
+        except UnicodeEncodeError as error:
+            raise WeightlineError(Code.BAD_REQUEST, f"{error.object!r} is not valid text") from None
+        call = Call(method, path, encoded, headers, timeout_s or self._timeout_s)
+        answer = self._controllers.ask(call, hedge_s)
+        try:
+            return msgspec.json.decode(answer.body, type=reply)
+        except msgspec.DecodeError as error:
+            message = f"cannot read the reply of {answer.controller.url}: {error}"
+            raise WeightlineError(Code.BAD_CONFIG, message) from None
+
+    def _long_call(self, path: str, reply: type[Reply], body: object) -> Reply:
+        """Too costly to do twice at once, so a quick call finds a working controller first."""
+        self.call("POST", "/v1/lookups", Page[StartView], views.LookupBody(()))
+        return self.call("POST", path, reply, body, timeout_s=LONG_CALL_S, hedge_s=60)
+
+    def _pages(
+        self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]
+    ) -> Iterator[Reply]:
+        query = {name: value for name, value in filters.items() if value is not None}
+        query["limit"] = str(MAX_PAGE_ITEMS)
+        while True:
+            reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
+            yield from reply.items
+            if reply.next is None:
+                return
+            query["cursor"] = reply.next
+
+
+def _new_key() -> str:
+    return f"{int(time.time()):x}-{os.urandom(12).hex()}"
+
+
+def _segment(name: str) -> str:
+    if not name:
+        raise WeightlineError(Code.BAD_REQUEST, "a name or id is empty")
+    return quote(name, safe=":", errors="replace")
+
+
+def _batches(names: str | Iterable[str]) -> list[tuple[str, ...]]:
+    listed = (names,) if isinstance(names, str) else tuple(names)
+    return [listed[first : first + MAX_PAGE_ITEMS] for first in range(0, len(listed), MAX_PAGE_ITEMS)]

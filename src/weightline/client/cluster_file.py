@@ -1,0 +1,46 @@
+"""The file that tells a client where a cluster is."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+
+CLUSTER_VARIABLE = "WEIGHTLINE_CLUSTER"
+
+
+class ClusterFile(Data):
+    api: tuple[str, ...]
+    token: str
+    ca_file: str | None = None
+    """The authority that signed the controllers' certificates. Relative to the cluster file."""
+    origin: str | None = None
+    origin_token: str | None = None
+    """For publishing to a stand-in origin, if it differs from `token`."""
+    origin_options: dict[str, str] = {}
+
+    def __repr__(self) -> str:
+        return f"ClusterFile(api={self.api})"
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str] | None = None) -> "ClusterFile":
+        """Reads `path`, or else what WEIGHTLINE_CLUSTER names. A folder stands for its cluster.json."""
+        path = path or os.environ.get(CLUSTER_VARIABLE)
+        if not path:
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"no cluster given; pass --cluster FILE or set {CLUSTER_VARIABLE}"
+            )
+        file = Path(path).expanduser()
+        if file.is_dir():
+            file /= "cluster.json"
+        try:
+            cluster = msgspec.json.decode(file.read_bytes(), type=cls)
+        except OSError as error:
+            raise WeightlineError(Code.BAD_CONFIG, f"cannot read {file}: {error.strerror}") from None
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise WeightlineError(Code.BAD_CONFIG, f"{file} is not a cluster file: {error}") from None
+        if cluster.ca_file is None:
+            return cluster
+        return msgspec.structs.replace(cluster, ca_file=str(file.parent / cluster.ca_file))

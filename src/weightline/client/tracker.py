@@ -1,0 +1,157 @@
+"""Keeps a set of starts up to date from one event stream."""
+
+import threading
+from collections.abc import Callable, Collection, Iterable
+from queue import SimpleQueue
+from typing import Self
+
+from weightline.client.events import EventStream
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES, State
+from weightline.records.views import StartView
+
+OnChange = Callable[[StartView], None]
+
+SETTLED = frozenset(State) - {State.QUEUED, State.PLACED}
+RETRY_S = 0.2
+
+_ORDER = {state: index for index, state in enumerate(State)}
+
+
+def _is_later(new: StartView, old: StartView) -> bool:
+    return (_ORDER[new.state], new.attempt) > (_ORDER[old.state], old.attempt)
+
+
+class Tracker:
+    """Safe to share between threads. It outlasts any outage, and looks up whatever it may have missed.
+
+    `on_change` is called for each followed start's first form and each later state or attempt, never
+    for an earlier one, one call at a time. It must be quick.
+    """
+
+    def __init__(
+        self,
+        events: Callable[[], EventStream],
+        lookup: Callable[[Iterable[str]], list[StartView]],
+        on_change: OnChange | None,
+    ) -> None:
+        self._events = events
+        self._lookup = lookup
+        self._on_change = on_change
+        self._changed = threading.Condition()
+        self._followed: dict[str, StartView] = {}
+        self._failure: BaseException | None = None
+        self._closed = threading.Event()
+        self._stream: EventStream | None = None
+        self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
+        for work in (self._listen, self._check):
+            threading.Thread(target=self._guard, args=(work,), daemon=True).start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._closed.set()
+        self._to_check.put(None)
+        self._fail(RuntimeError("the tracker is closed"))
+        if self._stream:
+            self._stream.close()
+
+    def follow(self, starts: Iterable[StartView]) -> None:
+        """Returns at once."""
+        with self._changed:
+            added = [start for start in starts if start.id not in self._followed]
+            for start in added:
+                self._accept(start)
+        # Their events may have passed already.
+        self._to_check.put([start.id for start in added if start.state not in ENDED_STATES])
+
+    def forget(self, ids: Iterable[str]) -> None:
+        with self._changed:
+            for start_id in ids:
+                self._followed.pop(start_id, None)
+
+    def latest(self, start_id: str) -> StartView:
+        return self._followed[start_id]
+
+    def wait(
+        self,
+        starts: Iterable[StartView],
+        until: Collection[State] = SETTLED,
+        timeout_s: float | None = None,
+    ) -> list[StartView]:
+        """Follows the starts, and returns them once each is in `until` or has ended. Raises TimeoutError."""
+        starts = list(starts)
+        self.follow(starts)
+        pending = [start.id for start in starts]
+        goal = {*until, *ENDED_STATES}
+
+        def reached() -> bool:
+            while pending and self._followed[pending[-1]].state in goal:
+                pending.pop()
+            if pending and self._failure:
+                raise self._failure
+            return not pending
+
+        with self._changed:
+            if not self._changed.wait_for(reached, timeout_s):
+                start = self._followed[pending[-1]]
+                raise TimeoutError(f"{start.id} is still {start.state} after {timeout_s:g} s")
+            return [self._followed[start.id] for start in starts]
+
+    def _accept(self, start: StartView) -> None:
+        self._followed[start.id] = start
+        if self._on_change:
+            self._on_change(start)
+        self._changed.notify_all()
+
+    def _see(self, start: StartView) -> None:
+        with self._changed:
+            known = self._followed.get(start.id)
+            if known and _is_later(start, known):
+                self._accept(start)
+
+    def _listen(self) -> None:
+        self._stream = self._events()
+        with self._stream as stream:
+            if self._closed.is_set():
+                return
+            with self._changed:
+                self._to_check.put(
+                    [id for id, each in self._followed.items() if each.state not in ENDED_STATES]
+                )
+            for start in stream:
+                self._see(start)
+
+    def _check(self) -> None:
+        while (ids := self._to_check.get()) is not None:
+            while not self._to_check.empty():
+                ids += self._to_check.get() or []
+            if self._closed.is_set():
+                return
+            try:
+                for start in self._lookup(ids):
+                    self._see(start)
+            except WeightlineError:
+                self._to_check.put(ids)
+                raise
+
+    def _guard(self, work: Callable[[], None]) -> None:
+        while not self._closed.is_set():
+            try:
+                work()
+            except WeightlineError as error:
+                if error.reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.STARTS_EXPIRED):
+                    return self._fail(error)
+                self._closed.wait(RETRY_S)
+            except Exception as error:
+                return self._fail(error)
+        return None
+
+    def _fail(self, error: BaseException) -> None:
+        with self._changed:
+            self._failure = self._failure or error
+            self._changed.notify_all()

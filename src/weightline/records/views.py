@@ -1,0 +1,266 @@
+"""What the HTTP API takes and gives. Outside programs rely on these names."""
+
+from enum import StrEnum
+from typing import Annotated, Generic, TypeVar, dataclass_transform
+
+from msgspec import Meta, Struct, field
+
+from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
+from weightline.records.reasons import Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import State
+
+Item = TypeVar("Item")
+
+Name = Annotated[str, Meta(min_length=1, max_length=256)]
+Gpus = Annotated[int, Meta(ge=0, le=MAX_GPUS)]
+Count = Annotated[int, Meta(ge=0, le=1_000_000)]
+Size = Annotated[int, Meta(ge=0, le=2**60)]
+Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_PAGE_ITEMS)]
+
+
+@dataclass_transform(frozen_default=True, field_specifiers=(field,))
+class View(Struct, frozen=True, gc=False):
+    """A reply. Every field is always sent, and readers ignore fields that they don't know."""
+
+
+@dataclass_transform(frozen_default=True, field_specifiers=(field,))
+class Body(Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
+    """A request. A misspelt field is refused instead of being silently dropped."""
+
+
+class Failure(View):
+    reason: Reason
+
+
+class Page(View, Generic[Item]):
+    items: list[Item]
+    next: str | None = None
+
+
+class ProgressView(View):
+    phase: Phase
+    done_bytes: int
+    total_bytes: int
+    eta_s: float | None
+    sources: tuple[str, ...] = ()
+
+
+class StartView(View):
+    """One replica of a version. Times are Unix seconds."""
+
+    id: str
+    version: str
+    state: State
+    machine: str | None
+    attempt: int
+    gpus: tuple[int, ...]
+    endpoint: str | None
+    progress: ProgressView | None
+    reason: Reason | None
+    runtime: str | None
+    deployment: str | None
+    model_dir: str | None
+    fetched: bool
+    created_at: float
+    fetched_at: float | None
+    placed_at: float | None
+    running_at: float | None
+    ended_at: float | None
+
+
+class StartsBody(Body):
+    """For a day, the same `key` returns the same starts."""
+
+    version: Name
+    replicas: Annotated[int, Meta(ge=1, le=MAX_REPLICAS)]
+    gpus: Gpus | None = None
+    runtime: Name | None = None
+    params: dict[str, str | int | float] | None = None
+    labels: dict[str, str] | None = None
+    key: Name | None = None
+
+
+class StopBody(Body):
+    """Stops the listed starts, and every live start of `version`."""
+
+    ids: Names = ()
+    version: Name | None = None
+
+
+class LookupBody(Body):
+    ids: Names
+
+
+class RuledOut(View):
+    """Machines that cannot take a start now, or would have to fetch first, for the same reason."""
+
+    why: str
+    count: int
+    machines: tuple[str, ...]
+
+
+class Explanation(View):
+    """`decisions` says why each of the latest attempts went where it did; `seconds`, what took the time."""
+
+    start: StartView
+    decisions: tuple[str, ...]
+    seconds: dict[str, float]
+    others: tuple[RuledOut, ...]
+
+
+class Logs(View):
+    id: str
+    machine: str
+    text: str
+
+
+class FileView(View):
+    path: Annotated[str, Meta(min_length=1, max_length=4096)]
+    bytes: Size
+    sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+
+
+class VersionView(View):
+    version: str
+    bytes: int
+    gpus: int
+    files: tuple[FileView, ...]
+    published_at: float
+    copies: int
+    keep: int
+    retired: bool
+    purged: bool
+    origin_broken: bool
+
+
+class VersionBody(View):
+    """Files already uploaded to the origin. Other fields are ignored, so that a reply can be put back."""
+
+    files: Annotated[tuple[FileView, ...], Meta(min_length=1, max_length=MAX_FILES)]
+    version: Name | None = None
+    bytes: Size | None = None
+    gpus: Gpus = 1
+    warm: Count | None = None
+
+
+class WarmBody(Body):
+    copies: Count
+    keep: bool = False
+
+
+class Purged(View):
+    version: str
+    freed_bytes: int
+
+
+class MachineState(StrEnum):
+    READY = "ready"
+    SILENT = "silent"
+    DEAD = "dead"
+    CORDONED = "cordoned"
+    DRAINING = "draining"
+
+
+class MachineView(View):
+    name: str
+    rack: str
+    state: MachineState
+    gpus: int
+    free_gpus: int
+    disk_bytes: int
+    used_bytes: int
+    fetched_bytes: int
+    copies: int
+    starts: int
+    labels: dict[str, str]
+    runtimes: tuple[str, ...]
+    set_aside: bool
+
+
+class MachinesBody(Body):
+    machines: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_PAGE_ITEMS)]
+
+
+class CopyView(View):
+    version: str
+    machine: str
+    path: str
+    pins: tuple[str, ...]
+
+
+class VerifyBody(Body):
+    """With no `machines`, every machine that holds a copy."""
+
+    machines: Names = ()
+    version: Name | None = None
+
+
+class Verified(View):
+    """`reason` is set if the machine could not be asked."""
+
+    machine: str
+    checked: tuple[str, ...]
+    damaged: tuple[str, ...]
+    reason: Reason | None
+
+
+class DeploymentBody(Body):
+    version: Name
+    replicas: Annotated[int, Meta(ge=0, le=MAX_REPLICAS)]
+    gpus: Gpus | None = None
+    runtime: Name | None = None
+    params: dict[str, str | int | float] | None = None
+    labels: dict[str, str] | None = None
+    key: Name | None = None
+    max_surge: Count | None = None
+    max_unavailable: Count = 0
+    drain_s: Annotated[float, Meta(ge=0, le=3600)] = 5.0
+
+
+class DeploymentView(View):
+    """`counts` covers its live starts by state; `up_to_date`, those running as now specified."""
+
+    name: str
+    version: str
+    replicas: int
+    gpus: int | None
+    runtime: str | None
+    params: dict[str, str]
+    labels: dict[str, str]
+    max_surge: int | None
+    max_unavailable: int
+    drain_s: float
+    counts: dict[str, int]
+    up_to_date: int
+    halted: bool
+    reason: Reason | None
+    updated_at: float
+
+
+class ControllerView(View):
+    name: str
+    state: str
+    api: str
+
+
+class ClusterView(View):
+    """`leader` is null, and `notices` says why, when this controller cannot reach a catalog majority."""
+
+    leader: str | None
+    controllers: tuple[ControllerView, ...]
+    notices: tuple[str, ...]
+
+
+class StatusView(ClusterView):
+    """Machines and live starts are counted by state."""
+
+    machines: dict[str, int]
+    starts: dict[str, int]
+    gpus: int
+    free_gpus: int
+    disk_bytes: int
+    used_bytes: int
+    versions: int
+    copies: int
+    deployments: int
