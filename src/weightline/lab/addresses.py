@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 
 from weightline.lab.blueprint import Kind, Node, Options
+from weightline.protocol.channel import split_address
 
 LOCALHOST = "127.0.0.1"
 _PORTS = range(10_000, 32_768)
@@ -33,23 +34,18 @@ def plan_nodes(options: Options, claims: ExitStack) -> tuple[Node, ...]:
     return tuple(nodes)
 
 
-def split(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host, int(port)
-
-
 def hold(address: str) -> socket.socket:
     """Keeps a port from other clusters while its node is down. The node itself can still bind it."""
     claim = socket.socket()
     claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    claim.bind(split(address))
+    claim.bind(split_address(address))
     return claim
 
 
 def is_listening(address: str) -> bool:
     with socket.socket() as probe:
         probe.settimeout(0.2)
-        return probe.connect_ex(split(address)) == 0
+        return probe.connect_ex(split_address(address)) == 0
 
 
 def _free_addresses(host: str, ports: Iterable[int], claims: ExitStack | None) -> Iterator[str]:

@@ -94,6 +94,11 @@ class NodeProcesses:
         # Start times repeat after a reboot; the mark does not.
         return process if process.alive and _mark(process.pid) == self._marks[name] else None
 
+    def is_paused(self, name: str) -> bool:
+        process = self.own(name)
+        status = process and _status(process.pid)
+        return status is not None and status.state == b"T"
+
     def find(self, names: Iterable[str]) -> dict[Process, str]:
         """Every live process of these nodes, with its node's name."""
         wanted = {self._marks[name]: name for name in names}

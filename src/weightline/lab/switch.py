@@ -16,9 +16,10 @@ from pathlib import Path
 
 import uvloop
 
-from weightline.lab.addresses import hold, split
+from weightline.lab.addresses import hold
 from weightline.lab.blueprint import Kind, Layout
 from weightline.lab.processes import NodeProcesses, Process
+from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 
 _READ_BYTES = 1 << 20
@@ -42,7 +43,7 @@ class Switch:
                 for side in ("client", "peer"):
                     carry = partial(self._carry, node.name, node.addresses[f"etcd_{side}"])
                     await asyncio.start_server(
-                        carry, *split(node.addresses[f"switch_{side}"]), limit=_READ_BYTES
+                        carry, *split_address(node.addresses[f"switch_{side}"]), limit=_READ_BYTES
                     )
             await asyncio.Event().wait()
 
@@ -50,7 +51,7 @@ class Switch:
         self, callee: str, address: str, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter
     ) -> None:
         try:
-            from_callee, to_callee = await asyncio.open_connection(*split(address), limit=_READ_BYTES)
+            from_callee, to_callee = await asyncio.open_connection(*split_address(address), limit=_READ_BYTES)
         except OSError:
             to_caller.transport.abort()
             return
