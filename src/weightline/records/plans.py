@@ -1,6 +1,15 @@
-"""Who feeds whom in a fan-out."""
+"""Who feeds whom in a fan-out.
+
+A version is cut into a few stripes. Each flows down a tree of its own, so every machine can send as much
+as it receives.
+"""
 
 from weightline.records.base import Data
+
+
+def stripe_count(version_bytes: int) -> int:
+    """More stripes use more cores, but fill the pipeline more slowly, which only a small version feels."""
+    return 8 if version_bytes >= 8 * 1024**3 else 4
 
 
 class Peer(Data):
@@ -9,10 +18,33 @@ class Peer(Data):
     address: str
 
 
+class Route(Data):
+    """Where one machine gets one stripe."""
+
+    peers: tuple[Peer, ...] = ()
+    """The planned source, then those to try if it fails. None at all means the origin."""
+    origin_after_s: float = 0.0
+    """How long to go without any of them before turning to the origin."""
+
+
 class FetchPlan(Data):
     """Where one machine gets one version."""
 
-    sources: tuple[Peer, ...] = ()
+    routes: tuple[Route, ...] = (Route(),)
+    """By stripe, repeated if there are too few."""
+    awaited: bool = False
+    """A start waits for what this machine forwards, here or further down."""
+
+
+class StripeState(Data, array_like=True):
+    lacking_bytes: int
+    source: str | None = None
+    """The machine that it is reading from; None for the origin, or while it has no source."""
+    bytes_per_s: int = 0
+    starved: float = 0.0
+    """The share of the time for which the source had nothing to send."""
+    measured_s: float = 0.0
+    """The span that the rate and the share cover."""
 
 
 class FetchDetail(Data):
@@ -20,3 +52,4 @@ class FetchDetail(Data):
 
     sources: tuple[str, ...] = ()
     """For people: the machines, or "origin", that it is reading from."""
+    stripes: tuple[StripeState, ...] = ()
