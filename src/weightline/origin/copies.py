@@ -1,0 +1,93 @@
+"""Finding the stored copies of files, and checking that they are whole."""
+
+from bisect import bisect_right
+from collections.abc import Collection
+from itertools import groupby
+
+import msgspec
+
+from weightline.chunks import digest_of
+from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
+from weightline.origin.layout import FILES, Copy, Kind, Record, copies_in, data_key
+from weightline.origin.tasks import in_parallel
+
+_FEW_FILES = 48
+
+
+class Place(msgspec.Struct):
+    """Where a copy's bytes are."""
+
+    bucket: Bucket
+    key: str
+    version: str | None = None
+
+
+class Copies:
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+        self._linked_buckets: dict[str, Bucket] = {}
+
+    async def find(self, hashes: Collection[str]) -> dict[str, list[Copy]]:
+        """Every copy of each SHA-256, the best first."""
+        wanted = sorted(set(hashes))
+        if len(wanted) <= _FEW_FILES:
+            listings = await in_parallel(lambda sha256: self._bucket.keys(f"{FILES}/{sha256}"), wanted)
+        else:
+            lanes = [list(lane) for _, lane in groupby(wanted, key=lambda sha256: int(sha256[0], 16) // 4)]
+            listings = await in_parallel(self._skim, lanes)
+        found = copies_in(sorted({key for keys in listings for key in keys}))
+        return {sha256: found.get(sha256, []) for sha256 in wanted}
+
+    async def _skim(self, wanted: list[str]) -> list[str]:
+        """Lists pages, jumping over stretches with none of these hashes: at most a request for each."""
+        folders = [f"{FILES}/{sha256}" for sha256 in wanted]
+        members = set(folders)
+        keys: list[str] = []
+        after = folders[0]
+        while True:
+            page = [meta["path"] for meta in await anext(self._bucket.list(FILES, after), [])]
+            keys += [key for key in page if key.rpartition("/")[0] in members]
+            if len(page) < PAGE_KEYS:
+                return keys
+            after = page[-1]
+            if after.rpartition("/")[0] not in members:
+                if (following := bisect_right(folders, after)) == len(folders):
+                    return keys
+                after = folders[following]
+
+    async def dependable(self, copies: list[Copy]) -> Copy | None:
+        """The first that a new version can count on."""
+        for copy in copies:
+            if not copy.doomed and await self._is_whole(copy):
+                return copy
+        return None
+
+    async def _is_whole(self, copy: Copy) -> bool:
+        if copy.kind is Kind.INLINE:
+            return True
+        try:
+            place = await self.place(copy)
+            return bool((await place.bucket.head(place.key, place.version))["size"] == copy.bytes)
+        except Gone:
+            return False
+
+    async def place(self, copy: Copy) -> Place:
+        if copy.kind is Kind.INLINE:
+            return Place(self._bucket, copy.key)
+        link = (await self.record(copy)).link if copy.kind is Kind.LINKED else None
+        if link is None:
+            return Place(self._bucket, data_key(copy.id))
+        if link.bucket_url not in self._linked_buckets:
+            self._linked_buckets[link.bucket_url] = self._bucket.elsewhere(link.bucket_url)
+        return Place(self._linked_buckets[link.bucket_url], link.key, link.version)
+
+    async def record(self, copy: Copy) -> Record:
+        if copy.kind is Kind.INLINE:
+            return Record(bytes.fromhex(copy.hash))
+        try:
+            record = msgspec.msgpack.decode(await self._bucket.get(copy.key), type=Record)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            record = None
+        if record is None or digest_of(record.chunk_list) != copy.digest:
+            raise Gone("has a damaged chunk list")
+        return record

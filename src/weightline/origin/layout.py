@@ -1,0 +1,120 @@
+"""The keys under which an origin keeps things.
+
+    files/SHA256/NAME   one stored copy of a file, or a mark on one
+    data/ID             the bytes of a copy, unless they fit in one chunk
+    holds/VERSION/ID    the hashes that a version needs, written before they are looked up
+    versions/VERSION    the manifest that owns a name, for ever
+    hints/HASH          shortcuts for publishers; losing one costs only time
+
+No copy's key is ever used twice. So a delete that arrives late cannot hit a newer upload, and bytes can be
+streamed in before their hash is known, with no rename: the key under files/ is written last.
+"""
+
+import os
+import time
+from collections.abc import Iterable
+from enum import StrEnum
+
+from blake3 import blake3
+
+from weightline.chunks import digest_of
+from weightline.records.base import Data
+from weightline.records.manifests import FileEntry
+
+FORMAT = "v1"
+FILES = f"{FORMAT}/files"
+HOLDS = f"{FORMAT}/holds"
+
+_MARK = "doomed"
+"""Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
+
+
+class Kind(StrEnum):
+    INLINE = "inline"
+    """The object is the file itself, of one chunk at most."""
+    LINKED = "linked"
+    """The object is a Record that points into someone else's versioned bucket."""
+    STORED = "stored"
+    """The object is a Record, and the bytes are under data/."""
+
+
+class Link(Data):
+    bucket_url: str
+    key: str
+    version: str
+
+
+class Record(Data):
+    chunk_list: bytes
+    link: Link | None = None
+    hints: tuple[str, ...] = ()
+
+
+class Copy(Data):
+    """All of this is spelt out in the copy's key, so that a listing is enough to build a manifest."""
+
+    sha256: str
+    kind: Kind
+    id: str
+    bytes: int
+    chunk_bytes: int
+    hash: str
+    """The file's digest. For an inline copy, its whole chunk list."""
+    doomed: bool = False
+    """A purge may delete it at any time, so no new version may count on it."""
+
+    @property
+    def key(self) -> str:
+        return f"{FILES}/{self.sha256}/{self.kind}.{self.id}.{self.bytes}.{self.chunk_bytes}.{self.hash}"
+
+    @property
+    def mark_key(self) -> str:
+        return f"{FILES}/{self.sha256}/{_MARK}.{self.id}"
+
+    @property
+    def digest(self) -> str:
+        return digest_of(bytes.fromhex(self.hash)) if self.kind is Kind.INLINE else self.hash
+
+    def entry(self, path: str) -> FileEntry:
+        return FileEntry(path, self.bytes, self.sha256, self.chunk_bytes, self.digest)
+
+
+def copies_in(keys: Iterable[str]) -> dict[str, list[Copy]]:
+    """By SHA-256, from sorted keys under files/. The origin's own copies come first, and then the newest."""
+    doomed: set[str] = set()
+    copies: dict[str, list[Copy]] = {}
+    for key in keys:
+        sha256, _, name = key.removeprefix(f"{FILES}/").partition("/")
+        match name.split("."):
+            case [kind, copy_id] if kind == _MARK:
+                doomed.add(copy_id)
+            case [Kind.INLINE | Kind.LINKED | Kind.STORED as kind, copy_id, size, chunk_bytes, hashed]:
+                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, copy_id in doomed)
+                copies.setdefault(sha256, []).append(copy)
+    for found in copies.values():
+        found.sort(key=lambda copy: (copy.kind is not Kind.LINKED, copy.id), reverse=True)
+    return copies
+
+
+def new_id() -> str:
+    return f"{time.time_ns() // 1_000_000:012x}{os.urandom(8).hex()}"
+
+
+def data_key(copy_id: str) -> str:
+    return f"{FORMAT}/data/{copy_id}"
+
+
+def holds_folder(version: str) -> str:
+    return f"{HOLDS}/{_hashed(version)}"
+
+
+def version_key(version: str) -> str:
+    return f"{FORMAT}/versions/{_hashed(version)}.json"
+
+
+def hint_key(fact: str) -> str:
+    return f"{FORMAT}/hints/{_hashed(fact)}"
+
+
+def _hashed(text: str) -> str:
+    return blake3(text.encode()).hexdigest(20)

@@ -1,0 +1,181 @@
+"""The origin: where the bytes of every version are kept, and what makes a name mean the same bytes for ever.
+
+A purge and a publish of the same bytes may overlap, and either may pause anywhere. Each writes before it
+looks: a publish writes a hold and then looks for marks, a purge writes marks and then looks for holds.
+So at least one sees the other, and either the purge spares the copy or the publish uploads another.
+"""
+
+import time
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import suppress
+
+import msgspec
+
+from weightline.chunks import Buffer
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.copies import Copies
+from weightline.origin.layout import Copy, Kind
+from weightline.origin.tasks import in_parallel
+from weightline.protocol.config import OriginAccess
+from weightline.protocol.gate import Gate
+from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+
+_REMEMBER_S = 5.0
+"""Short, so that a fetch which meets rotten bytes soon finds the copy that repairs them."""
+
+
+class Origin:
+    def __init__(self, access: OriginAccess, gate: Gate | None = None, *, token: str | None = None) -> None:
+        """Nodes give their gate. Clients give none, and may give the token itself."""
+        self.bucket = Bucket(access, gate, token)
+        self.copies = Copies(self.bucket)
+        self._known: dict[str, list[Copy]] = {}
+        self._known_until = 0.0
+
+    async def read(self, file: FileEntry, offset: int, length: int) -> AsyncIterator[Buffer]:
+        """Exactly that range. The caller checks it against the chunk list."""
+        if length == 0:
+            return
+        problem = Gone("is gone")
+        async for copy in self._candidates(file):
+            try:
+                place = await self.copies.place(copy)
+                async for piece in place.bucket.stream(place.key, offset, length, file.bytes, place.version):
+                    offset += len(piece)
+                    length -= len(piece)
+                    yield piece
+                return
+            except Gone as error:
+                problem = error
+        raise _changed(file, problem)
+
+    async def chunk_list(self, file: FileEntry) -> bytes:
+        if file.bytes == 0:
+            return b""
+        problem = Gone("is gone")
+        async for copy in self._candidates(file):
+            try:
+                return (await self.copies.record(copy)).chunk_list
+            except Gone as error:
+                problem = error
+        raise _changed(file, problem)
+
+    async def _candidates(self, file: FileEntry) -> AsyncIterator[Copy]:
+        """The copies seen lately, and then any others that a fresh look finds."""
+        if time.monotonic() > self._known_until:
+            self._known, self._known_until = {}, time.monotonic() + _REMEMBER_S
+        tried = self._known.get(file.digest, [])
+        for copy in tried:
+            yield copy
+        found = (await self.copies.find([file.sha256]))[file.sha256]
+        self._known[file.digest] = found = [copy for copy in found if copy.digest == file.digest]
+        for copy in found:
+            if copy not in tried:
+                yield copy
+
+    async def complete_manifest(self, version: str, files: Sequence[tuple[str, int, str]]) -> Manifest:
+        """Builds the manifest of uploaded (path, bytes, SHA-256), and keeps purges away from them.
+
+        Only a key that an upload wrote after hashing the bytes links a SHA-256 to a digest. So a request with
+        a wrong hash finds nothing, and leaves nothing that another version could pick up.
+        """
+        check_files(version, files)
+        hashes = sorted({sha256 for _, _, sha256 in files})
+        hold = f"{layout.holds_folder(version)}/{layout.new_id()}"
+        try:
+            await self.bucket.put(hold, msgspec.json.encode(hashes))
+        except Gone:
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{self.bucket.access.url} does not exist") from None
+        try:
+            found = await self.copies.find(hashes)
+            chosen = dict(zip(found, await in_parallel(self.copies.dependable, found.values()), strict=True))
+            entries = tuple(_entry(path, size, chosen[sha256]) for path, size, sha256 in sorted(files))
+        except WeightlineError:
+            with suppress(WeightlineError):
+                await self.bucket.delete(hold)
+            raise
+        return Manifest(MANIFEST_FORMAT, version, entries)
+
+    async def claim(self, manifest: Manifest) -> None:
+        """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog."""
+        if await self.bucket.create(layout.version_key(manifest.version), msgspec.json.encode(manifest)):
+            return
+        owner = await self.claimed(manifest.version)
+        if owner is None:
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{manifest.version} is being written; try again")
+        if not owner.same_bytes(manifest):
+            raise name_taken(manifest.version)
+
+    async def claimed(self, version: str) -> Manifest | None:
+        try:
+            return msgspec.json.decode(await self.bucket.get(layout.version_key(version)), type=Manifest)
+        except Gone:
+            return None
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise WeightlineError(
+                Code.ORIGIN_CHANGED, f"the origin's record of {version} is damaged; publish under another tag"
+            ) from None
+
+    async def purge(self, manifest: Manifest, others: Iterable[Manifest]) -> int:
+        """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.
+
+        `others` are the versions that the catalog has and has not purged. It is safe to repeat.
+        """
+        live = list(others)
+        unshared = {file.sha256 for file in manifest.files}
+        for other in live:
+            unshared.difference_update(file.sha256 for file in other.files)
+        await in_parallel(self.bucket.delete, await self.bucket.keys(layout.holds_folder(manifest.version)))
+        doomed = [copy for copies in (await self.copies.find(unshared)).values() for copy in copies]
+        if not doomed:
+            return 0
+        await in_parallel(lambda copy: self.bucket.put(copy.mark_key, b""), doomed)
+        known = {layout.holds_folder(other.version) for other in live}
+        holds = [key for key in await self.bucket.keys(layout.HOLDS) if key.rpartition("/")[0] not in known]
+        held = set[str]().union(*await in_parallel(self._held_by, holds))
+        return sum(await in_parallel(self._delete, [copy for copy in doomed if copy.sha256 not in held]))
+
+    async def _held_by(self, hold: str) -> list[str]:
+        try:
+            return msgspec.json.decode(await self.bucket.get(hold), type=list[str])
+        except Gone:
+            return []
+
+    async def _delete(self, copy: Copy) -> int:
+        """In an order that lets a repeated purge finish the job."""
+        with suppress(Gone):
+            await in_parallel(self.bucket.delete, (await self.copies.record(copy)).hints)
+        if copy.kind is Kind.STORED:
+            await self.bucket.delete(layout.data_key(copy.id))
+        await self.bucket.delete(copy.key)
+        await self.bucket.delete(copy.mark_key)
+        return 0 if copy.kind is Kind.LINKED else copy.bytes
+
+
+def name_taken(version: str) -> WeightlineError:
+    return WeightlineError(
+        Code.VERSION_CONFLICT,
+        f"{version} is already saved with other bytes, and a version never changes; publish under a new tag",
+    )
+
+
+def _entry(path: str, size: int, copy: Copy | None) -> FileEntry:
+    if copy is None:
+        raise WeightlineError(
+            Code.CONFLICT, f"the origin has no file with the SHA-256 of {shown(path)}; publish uploads it"
+        )
+    if copy.bytes != size:
+        raise WeightlineError(
+            Code.BAD_REQUEST, f"the file with the SHA-256 of {shown(path)} has {copy.bytes} bytes, not {size}"
+        )
+    return copy.entry(path)
+
+
+def _changed(file: FileEntry, problem: Gone) -> WeightlineError:
+    return WeightlineError(
+        Code.ORIGIN_CHANGED,
+        f"{shown(file.path)} {problem} at the origin; restore it with `weightline publish --repair`",
+    )
