@@ -1,10 +1,11 @@
-"""Every change that can be asked of the catalog. The scheduler applies them; each is safe to repeat."""
+"""Every change that can be asked of the catalog. The scheduler applies each once for each key."""
 
 from weightline.records.base import Data
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty, MachineSpec
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Reason
+from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec
 
 
@@ -84,6 +85,13 @@ class RegisterAgent(Data, tag=True):
     spec: MachineSpec
 
 
+class AdoptServers(Data, tag=True):
+    """Takes on servers that the catalog has no record of, as after a restore from backup."""
+
+    machine: str
+    holdings: tuple[Holding, ...]
+
+
 Command = (
     CreateStarts
     | StopStarts
@@ -98,11 +106,14 @@ Command = (
     | ForgetMachines
     | EnrolMachine
     | RegisterAgent
+    | AdoptServers
 )
 
 
 class Outcome(Data):
     starts: tuple[Start, ...] = ()
     """Those created or stopped."""
+    repeated: tuple[str, ...] = ()
+    """If the key had been used: the ids of the starts that its first use gave."""
     refusal: Reason | None = None
     """If set, nothing changed."""

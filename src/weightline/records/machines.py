@@ -36,6 +36,8 @@ class Machine(Data, tag="machine"):
     """Random for each agent process, so that registering twice is harmless."""
     duty: Duty = Duty.ACTIVE
     dead: bool = False
+    dead_revision: int = 0
+    """An agent whose orders are newer than this knows that it was declared dead."""
     lost: tuple[str, ...] = ()
     """Starts lost when it was declared dead: the explicit order to stop them, kept until they are gone."""
     set_aside_until: float = 0.0

@@ -1,0 +1,88 @@
+"""Telling a machine that breaks servers from a release that breaks everywhere."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.records.catalog import MirroredRecord
+from weightline.records.machines import Machine
+from weightline.records.starts import Start, StartSpec, State
+
+STRIKES = 3
+SET_ASIDE_S = 600.0
+MAX_RELEASES = 10_000
+
+Release = tuple[str, str | None, int | None, tuple[tuple[str, str], ...]]
+
+
+@dataclass
+class _Record:
+    failed_on: dict[str, None] = field(default_factory=dict)
+    worked_on: str | None = None
+
+
+class FaultyMachines:
+    """A machine is set aside after three failures in a row of releases that work on another machine."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._releases: dict[Release, _Record] = {}
+        self._strikes: dict[str, list[Release]] = {}
+        self._set_aside: dict[str, None] = {}
+        ledger.listeners.append(self._changed)
+
+    def suspects(self, spec: StartSpec) -> Collection[str]:
+        """Machines to try last. A faulty one has a warm copy and free GPUs, so it would draw every start."""
+        record = self._releases.get(_release(spec)) if self._strikes else None
+        if record is None or (record.worked_on is None and len(record.failed_on) >= STRIKES):
+            return ()
+        return record.failed_on
+
+    def failed(self, start: Start, machine: str) -> None:
+        self._record(start.spec).failed_on[machine] = None
+        strikes = self._strikes.setdefault(machine, [])
+        strikes.append(_release(start.spec))
+        del strikes[: -4 * STRIKES]
+
+    def sweep(self) -> None:
+        ledger = self._ledger
+        machines = ledger.state.machines
+        for name in [name for name in self._set_aside if machines[name].set_aside_until <= ledger.now]:
+            ledger.write(replace(machines[name], set_aside_until=0.0))
+        for name, strikes in list(self._strikes.items()):
+            blamed = sum(self._works_elsewhere(release, name) for release in strikes)
+            # However the evidence looks, most of the fleet stays in use.
+            if blamed >= STRIKES and len(self._set_aside) < max(1, len(machines) // 3):
+                del self._strikes[name]
+                ledger.write(replace(machines[name], set_aside_until=ledger.now + SET_ASIDE_S))
+
+    def _works_elsewhere(self, release: Release, machine: str) -> bool:
+        record = self._releases.get(release)
+        return record is not None and record.worked_on not in (None, machine, *record.failed_on)
+
+    def _record(self, spec: StartSpec) -> _Record:
+        release = _release(spec)
+        record = self._releases[release] = self._releases.pop(release, None) or _Record()
+        if len(self._releases) > MAX_RELEASES:
+            del self._releases[next(iter(self._releases))]
+        return record
+
+    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        if isinstance(new, Start):
+            if new.state is State.RUNNING and new.machine:
+                record = self._record(new.spec)
+                record.worked_on = new.machine
+                record.failed_on.pop(new.machine, None)
+                self._strikes.pop(new.machine, None)
+        elif isinstance(new, Machine) and new.set_aside_until:
+            self._set_aside[new.name] = None
+        elif isinstance(old, Machine):
+            self._set_aside.pop(old.name, None)
+            if new is None:
+                self._strikes.pop(old.name, None)
+
+
+def _release(spec: StartSpec) -> Release:
+    return spec.version, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))

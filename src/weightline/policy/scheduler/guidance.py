@@ -1,0 +1,145 @@
+"""Joining what the planner wants on each disk with the fan-out's plan for getting it there."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from weightline.policy.fanout import Fanout, Receiver
+from weightline.policy.planner import Planner
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.telemetry import work_on
+from weightline.records.guidance import Guidance, Wants
+from weightline.records.plans import FetchPlan, Peer
+from weightline.records.reports import Phase
+from weightline.records.starts import State
+
+REPLAN_S = 0.25
+MIN_HOLDERS_OFFERED = 32
+_NO_WANTS = Wants()
+
+
+@dataclass
+class _Swarm:
+    receivers: dict[str, None] = field(default_factory=dict)
+    sources: dict[str, None] = field(default_factory=dict)
+    """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
+    replan_at: float = 0.0
+
+
+class Guide:
+    """Lives for one term of leadership."""
+
+    def __init__(
+        self, ledger: Ledger, planner: Planner, liveness: Liveness, fanout: Fanout, rng: Random
+    ) -> None:
+        self._ledger = ledger
+        self._planner = planner
+        self._liveness = liveness
+        self._fanout = fanout
+        self._rng = rng
+        self._wants: dict[str, Wants] = {}
+        self._plans: dict[str, dict[str, FetchPlan]] = {}
+        self._fetching: dict[str, tuple[str, ...]] = {}
+        self._swarms: dict[str, _Swarm] = {}
+        self._unsent: dict[str, None] = {}
+        self._sequence = 0
+
+    def resend(self, machine: str) -> None:
+        self._unsent[machine] = None
+
+    def review(self, name: str) -> None:
+        """Makes the machine a receiver of what it should fetch, and of what it is repairing by itself."""
+        ledger = self._ledger
+        machine = ledger.state.machines.get(name)
+        versions: tuple[str, ...] = ()
+        if machine and self._is_reachable(name):
+            report = ledger.report_of(machine)
+            under_way = (
+                work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
+            )
+            wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
+            versions = tuple(version for version in wanted if version in ledger.state.versions)
+        before = self._fetching.pop(name, ())
+        if versions:
+            self._fetching[name] = versions
+        for version in versions:
+            if version not in before:
+                swarm = self._swarms.setdefault(version, _Swarm())
+                swarm.receivers[name] = None
+                swarm.replan_at = 0.0
+        for version in before:
+            if version not in versions:
+                swarm = self._swarms[version]
+                del swarm.receivers[name]
+                swarm.sources[name] = None
+                self._plans.get(name, {}).pop(version, None)
+                if not self._is_reachable(name):
+                    swarm.replan_at = 0.0
+
+    def step(self) -> dict[str, Guidance]:
+        ledger = self._ledger
+        for machine, wants in self._planner.wants(ledger.now).items():
+            self._wants[machine] = wants
+            self._unsent[machine] = None
+            self.review(machine)
+        for version, swarm in list(self._swarms.items()):
+            if not swarm.receivers:
+                del self._swarms[version]
+                self._fanout.end(version)
+                self._planner.set_slow(version, set())
+            elif swarm.replan_at <= ledger.now:
+                self._replan(version, swarm)
+        self._sequence += 1
+        unsent, self._unsent = self._unsent, {}
+        return {
+            name: Guidance(
+                ledger.epoch,
+                self._sequence,
+                self._wants.get(name, _NO_WANTS),
+                dict(self._plans.get(name, {})),
+            )
+            for name in unsent
+        }
+
+    def _replan(self, version: str, swarm: _Swarm) -> None:
+        ledger = self._ledger
+        swarm.replan_at = ledger.now + REPLAN_S
+        receivers = {
+            name: Receiver(
+                self._peer(name), self._is_awaited(name, version), work_on(ledger.reports.get(name), version)
+            )
+            for name in swarm.receivers
+        }
+        holders = {name: self._peer(name) for name in self._sources(version, swarm)}
+        for name, plan in self._fanout.plan(
+            ledger.state.versions[version], receivers, holders, ledger.now
+        ).items():
+            self._plans.setdefault(name, {})[version] = plan
+            self._unsent[name] = None
+        self._planner.set_slow(version, self._fanout.slow(version))
+
+    def _sources(self, version: str, swarm: _Swarm) -> list[str]:
+        holders = self._ledger.state.holders[version]
+
+        def can_serve(name: str) -> bool:
+            return name in holders and name not in swarm.receivers and self._is_reachable(name)
+
+        sources = dict.fromkeys(filter(can_serve, swarm.sources))
+        enough = MIN_HOLDERS_OFFERED + 2 * len(swarm.receivers)
+        if len(sources) < min(enough, len(holders)):
+            sample = self._rng.sample(list(holders), min(len(holders), 2 * enough))
+            sources |= dict.fromkeys(filter(can_serve, sample))
+        swarm.sources = sources
+        return list(sources)
+
+    def _is_reachable(self, name: str) -> bool:
+        machine = self._ledger.state.machines.get(name)
+        return machine is not None and not machine.dead and not self._liveness.is_silent(name)
+
+    def _is_awaited(self, machine: str, version: str) -> bool:
+        starts = self._ledger.state.starts_on[machine].values()
+        return any(start.state is State.QUEUED and start.spec.version == version for start in starts)
+
+    def _peer(self, name: str) -> Peer:
+        spec = self._ledger.state.machines[name].spec
+        return Peer(name, spec.rack, spec.peer_address)

@@ -1,0 +1,107 @@
+"""The life of a start, driven by what its agent reports."""
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.waiting import Waiting
+from weightline.records.commands import AdoptServers
+from weightline.records.machines import Duty, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import Start, State
+
+DRAIN_S = 5.0
+_SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
+
+
+class Lifecycle:
+    def __init__(self, ledger: Ledger, starts: Starts, waiting: Waiting, faulty: FaultyMachines) -> None:
+        self._ledger = ledger
+        self._starts = starts
+        self._waiting = waiting
+        self._faulty = faulty
+
+    def reconcile(self, machine: Machine) -> None:
+        ledger = self._ledger
+        live = ledger.state.starts_on[machine.name]
+        report = None if machine.dead else ledger.report_of(machine)
+        for holding in report.holdings if report else ():
+            start = live.get(holding.start_id)
+            if start is None or start.attempt != holding.attempt:
+                continue
+            if start.state is State.QUEUED:
+                self._follow_queued(machine, start, holding)
+            else:
+                self._follow_placed(machine, start, holding)
+        for start in list(live.values()):
+            if start.state is State.QUEUED:
+                self._waiting.move_if_stranded(start)
+            elif machine.duty is Duty.DRAINING and start.deployment is None:
+                self._starts.stop(start, DRAIN_S)
+
+    def adopt(self, command: AdoptServers) -> None:
+        ledger = self._ledger
+        (machine,) = ledger.machines((command.machine,))
+        for held in command.holdings:
+            if held.start_id in ledger.state.starts or held.start_id in machine.lost or machine.dead:
+                continue
+            for rival in list(ledger.state.starts_on[machine.name].values()):
+                if rival.state is State.QUEUED and set(rival.gpus) & set(held.gpus):
+                    self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
+            ledger.write(
+                Start(
+                    held.start_id,
+                    held.spec,
+                    State.PLACED,
+                    ledger.now,
+                    machine.name,
+                    held.attempt,
+                    held.gpus,
+                    decisions=(f"{machine.name}: found running, with no record in the catalog",),
+                    placed_at=ledger.now,
+                )
+            )
+
+    def _follow_queued(self, machine: Machine, start: Start, holding: Holding) -> None:
+        now = self._ledger.now
+        if holding.phase is Phase.PINNED and machine.duty is not Duty.DRAINING:
+            self._ledger.write(
+                replace(
+                    start,
+                    state=State.PLACED,
+                    incarnation=machine.incarnation,
+                    model_dir=holding.model_dir,
+                    fetched_at=start.fetched_at or (now if start.fetched else None),
+                    placed_at=now,
+                )
+            )
+        elif holding.phase in (Phase.REJECTED, Phase.EXITED):
+            reason = holding.reason or Reason(Code.STALLED, f"machine {machine.name} gave up the attempt")
+            if reason.code is Code.DISK_ERROR:
+                self._faulty.failed(start, machine.name)
+            self._waiting.rejected(start, machine.name, reason)
+        elif holding.phase is Phase.FETCHING and not start.fetched:
+            self._ledger.write(replace(start, fetched=True))
+
+    def _follow_placed(self, machine: Machine, start: Start, holding: Holding) -> None:
+        ledger = self._ledger
+        if holding.phase is Phase.READY and start.state is State.PLACED:
+            ledger.write(
+                replace(
+                    start,
+                    state=State.RUNNING,
+                    endpoint=holding.endpoint,
+                    model_dir=holding.model_dir,
+                    running_at=ledger.now,
+                )
+            )
+        elif holding.phase in (Phase.EXITED, Phase.REJECTED):
+            if start.state is State.STOPPING:
+                ledger.end(start, State.STOPPED, None)
+                return
+            reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
+            if start.state is State.PLACED and reason.code in _SERVER_FAULTS:
+                self._faulty.failed(start, machine.name)
+            ledger.end(start, State.FAILED, reason)

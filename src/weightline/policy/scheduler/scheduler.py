@@ -1,0 +1,249 @@
+"""The scheduler's outside: what a controller, or a simulation of one, calls."""
+
+from dataclasses import dataclass
+from random import Random
+from typing import assert_never
+
+from weightline.policy.fanout import Fanout
+from weightline.policy.planner import Planner
+from weightline.policy.scheduler import machines, versions
+from weightline.policy.scheduler.deployments import Deployments
+from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.guidance import Guide
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.lifecycle import Lifecycle
+from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.settings import SchedulerSettings
+from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.waiting import Waiting
+from weightline.policy.state import CatalogState
+from weightline.records import commands
+from weightline.records.catalog import Change, MirroredRecord
+from weightline.records.commands import Command, Outcome
+from weightline.records.guidance import Guidance
+from weightline.records.limits import MAX_QUEUED_STARTS
+from weightline.records.machines import Inventory, Machine
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Presence, Report
+from weightline.records.starts import Start
+
+SWEEP_S = 0.5
+SAVE_DEMAND_S = 60.0
+
+
+@dataclass(frozen=True)
+class Step:
+    changes: list[Change]
+    """To commit whole, under the fence, before any outcome since the last step is passed on."""
+    guidance: dict[str, Guidance]
+    """May be sent at once."""
+
+
+class Scheduler:
+    """On a standby it only observes. A leader's decisions take effect here before they are committed,
+    so after a commit that fails, the caller must `follow` the committed state again.
+    """
+
+    def __init__(self, settings: SchedulerSettings, rng: Random) -> None:
+        self._settings = settings
+        self._rng = rng
+        ledger = self._ledger = Ledger()
+        self.state = ledger.state
+        self.planner = Planner(ledger.state, settings.planner, rng)
+        ledger.listeners += [lambda old, new: self.planner.changed(old, new, ledger.now), self._changed]
+        self.liveness = Liveness(ledger, self.planner, settings.dead_after_s)
+        self._faulty = FaultyMachines(ledger)
+        self._starts = Starts(ledger, self.planner, self._faulty)
+        self._waiting = Waiting(ledger, self._starts, self.liveness, settings.stall_timeout_s)
+        self._lifecycle = Lifecycle(ledger, self._starts, self._waiting, self._faulty)
+        self._deployments = Deployments(ledger, self.planner, self._starts, self.liveness)
+        self._guide: Guide | None = None
+        self._inventories: dict[str, Inventory] = {}
+        self._heard: set[str] = set()
+        self._due: dict[str, None] = {}
+        """Machines with news that no step has looked at."""
+        self._sweep_at = 0.0
+        self._save_demand_at = 0.0
+
+    def observe(self, change: Change, now: float) -> None:
+        """A committed change, while another scheduler leads."""
+        self._ledger.now = now
+        self._ledger.observe(change)
+
+    def committed(self, generation: int, revision: int, now: float) -> None:
+        """After every transaction, whoever wrote it."""
+        ledger = self._ledger
+        ledger.now = now
+        restored = generation != ledger.generation
+        ledger.committed(generation, revision)
+        if restored:
+            for name in self.state.machines:
+                self.liveness.review(name)
+
+    def lead(self, epoch: int, now: float) -> None:
+        ledger, settings = self._ledger, self._settings
+        ledger.now, ledger.epoch = now, epoch
+        rates = (
+            settings.planner.link_bytes_per_s,
+            settings.rack_bytes_per_s,
+            settings.planner.origin_bytes_per_s,
+        )
+        self._guide = Guide(ledger, self.planner, self.liveness, Fanout(self._rng, *rates), self._rng)
+        self._due = dict.fromkeys(self.state.machines)
+        self._save_demand_at = now + SAVE_DEMAND_S
+        self.planner.lead(now)
+
+    def follow(self, committed: CatalogState, now: float) -> None:
+        self._ledger.now = now
+        self._guide = None
+        self._ledger.reset_to(committed)
+
+    def hear(self, news: Report | Inventory, now: float) -> None:
+        """Each machine's news must come in order; `Telemetry.hear` sees to that."""
+        self._ledger.now = now
+        if isinstance(news, Inventory):
+            self._inventories[news.name] = news
+            self._due[news.name] = None
+            return
+        last = self._ledger.reports.get(news.machine)
+        self._ledger.reports[news.machine] = news
+        self._due[news.machine] = None
+        self.planner.heard(news, now)
+        if last is None or (last.generation, last.incarnation) != (news.generation, news.incarnation):
+            self.liveness.review(news.machine)
+
+    def set_presence(self, machine: str, presence: Presence, now: float) -> None:
+        self._ledger.now = now
+        if presence is Presence.HEARD:
+            self._heard.add(machine)
+        else:
+            self._heard.discard(machine)
+        self.liveness.set_presence(machine, presence)
+        self._deployments.touch_machine(machine)
+        self._due[machine] = None
+
+    def reconnected(self, machine: str) -> None:
+        """Guidance may have been lost with its old connection."""
+        if self._guide:
+            self._guide.resend(machine)
+
+    def submit(self, command: Command, now: float) -> Outcome:
+        self._ledger.now = now
+        # Starts that have ended free their GPUs before new ones are placed.
+        self._reconcile_machines()
+        try:
+            return Outcome(tuple(self._apply(command) or ()))
+        except WeightlineError as error:
+            return Outcome(refusal=error.reason)
+
+    def step(self, now: float) -> Step:
+        ledger = self._ledger
+        ledger.now = now
+        if self._guide is None:
+            raise RuntimeError("only the leader decides")
+        if now >= self._sweep_at:
+            self._sweep()
+        self._reconcile_machines()
+        for start, spot in self.planner.moves(now):
+            self._starts.attempt(start, spot, "it will be ready sooner there")
+        self._deployments.reconcile()
+        guidance = self._guide.step()
+        return Step(ledger.take_batch(), guidance)
+
+    def _apply(self, command: Command) -> list[Start] | None:
+        ledger = self._ledger
+        match command:
+            case commands.CreateStarts():
+                return self._create(command)
+            case commands.StopStarts():
+                return self._stop(command)
+            case commands.SaveVersion():
+                versions.save(ledger, command)
+            case commands.WarmVersion():
+                versions.warm(ledger, command)
+            case commands.RetireVersion():
+                versions.retire(ledger, command)
+            case commands.PurgeVersion():
+                versions.purge(ledger, command)
+            case commands.SetDeployment():
+                self._deployments.set(command)
+            case commands.DeleteDeployment():
+                self._deployments.delete(command)
+            case commands.SetDuty():
+                machines.set_duty(ledger, command)
+            case commands.DeclareDead():
+                for machine in ledger.machines(command.machines):
+                    self.liveness.declare_dead(machine, "was declared dead by an operator")
+            case commands.ForgetMachines():
+                machines.forget(ledger, command)
+            case commands.EnrolMachine():
+                machines.enrol(ledger, command)
+            case commands.RegisterAgent():
+                machines.register(ledger, command, heard=command.machine in self._heard)
+            case commands.AdoptServers():
+                self._lifecycle.adopt(command)
+            case _:
+                assert_never(command)
+        return None
+
+    def _create(self, command: commands.CreateStarts) -> list[Start]:
+        spec = self._starts.resolve(command.spec)
+        if self._waiting.queued + command.replicas > MAX_QUEUED_STARTS:
+            raise WeightlineError(
+                Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
+            )
+        self.planner.requested(spec, command.replicas, self._ledger.now)
+        starts, reason = self._starts.admit(spec, command.replicas)
+        if reason:
+            starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
+        return starts
+
+    def _stop(self, command: commands.StopStarts) -> list[Start]:
+        live = self.state.starts
+        chosen = {name: live[name] for name in command.ids if name in live}
+        if command.version is not None:
+            chosen |= {name: start for name, start in live.items() if start.spec.version == command.version}
+            if not chosen:
+                self._ledger.version(command.version)
+        return [self._starts.stop(start) for start in chosen.values()]
+
+    def _reconcile_machines(self) -> None:
+        ledger, known = self._ledger, self.state.machines
+        while self._due:
+            due, self._due = self._due, {}
+            # Every new copy is known before any start looks for a better place.
+            for name in due:
+                inventory = self._inventories.get(name)
+                if inventory and name in known and inventory.incarnation == known[name].incarnation:
+                    saved = self.state.inventories.get(name)
+                    if not saved or (inventory.incarnation, inventory.sequence) > (
+                        saved.incarnation,
+                        saved.sequence,
+                    ):
+                        ledger.write(inventory)
+            for name in due:
+                if name in known and known[name].dead:
+                    self.liveness.revive_if_reconciled(known[name])
+                if name in known:
+                    self._lifecycle.reconcile(known[name])
+                if self._guide:
+                    self._guide.review(name)
+
+    def _sweep(self) -> None:
+        ledger = self._ledger
+        self._sweep_at = ledger.now + SWEEP_S
+        for machine in self.liveness.overdue():
+            self.liveness.declare_dead(machine, "stopped answering and was declared dead")
+        self._reconcile_machines()
+        self._waiting.sweep()
+        self._faulty.sweep()
+        self._deployments.sweep()
+        if ledger.now >= self._save_demand_at:
+            self._save_demand_at = ledger.now + SAVE_DEMAND_S
+            ledger.write(self.planner.demand(ledger.now))
+
+    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        if isinstance(record := new or old, Machine):
+            self._due[record.name] = None
+            if new is None:
+                self._inventories.pop(record.name, None)

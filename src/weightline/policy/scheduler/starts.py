@@ -1,0 +1,87 @@
+"""Creating, moving and stopping starts."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from weightline.policy.planner import Planner, Spot
+from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start, StartSpec, State
+
+MAX_DECISIONS = 4
+
+
+class Starts:
+    def __init__(self, ledger: Ledger, planner: Planner, faulty: FaultyMachines) -> None:
+        self._ledger = ledger
+        self._planner = planner
+        self._faulty = faulty
+        self._created = 0
+
+    def resolve(self, spec: StartSpec) -> StartSpec:
+        version = self._ledger.version(spec.version)
+        return replace(spec, gpus=version.gpus) if spec.gpus is None else spec
+
+    def admit(
+        self, spec: StartSpec, count: int, deployment: str | None = None
+    ) -> tuple[list[Start], Reason | None]:
+        """As many queued starts as there is room for, and why not more."""
+        if self._ledger.version(spec.version).retired:
+            return [], Reason(Code.VERSION_RETIRED, f"version {spec.version} is retired")
+        admitted: list[Start] = []
+        while len(admitted) < count:
+            spot = self.find_spot(spec)
+            if isinstance(spot, Reason):
+                return admitted, spot
+            admitted.append(self.attempt(self._new(spec, deployment), spot))
+        return admitted, None
+
+    def refuse(self, spec: StartSpec, reason: Reason) -> Start:
+        return self._ledger.end(self._new(spec, None), State.REFUSED, reason)
+
+    def find_spot(self, spec: StartSpec, avoid: Collection[str] = ()) -> Spot | Reason:
+        if suspects := self._faulty.suspects(spec):
+            spot = self._planner.place(spec, self._ledger.now, {*avoid, *suspects})
+            if isinstance(spot, Spot):
+                return spot
+        return self._planner.place(spec, self._ledger.now, avoid)
+
+    def attempt(self, start: Start, spot: Spot, cause: str | None = None) -> Start:
+        """The new attempt number voids any pin that an earlier machine holds or is about to take."""
+        if start.state is not State.QUEUED:
+            raise RuntimeError(f"start {start.name} is {start.state} and must not move")
+        decision = f"{spot.machine}: {spot.why}" + (f" (moved because {cause})" if cause else "")
+        moved = replace(
+            start,
+            machine=spot.machine,
+            gpus=spot.gpus,
+            attempt=start.attempt + 1,
+            reason=None,
+            fetched=start.fetched or spot.fetch,
+            decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
+        )
+        self._ledger.write(moved)
+        return moved
+
+    def unassign(self, start: Start, reason: Reason) -> None:
+        if start.machine is not None or start.reason != reason:
+            self._ledger.write(replace(start, machine=None, gpus=(), reason=reason))
+
+    def stop(self, start: Start, drain_s: float = 0.0) -> Start:
+        if start.state is State.QUEUED:
+            return self._ledger.end(start, State.STOPPED, None)
+        if start.state is State.STOPPING and (drain_s or start.stop_at is None):
+            return start
+        stop_at = self._ledger.now + drain_s if drain_s and start.state is State.RUNNING else None
+        stopping = replace(start, state=State.STOPPING, stop_at=stop_at)
+        self._ledger.write(stopping)
+        return stopping
+
+    def _new(self, spec: StartSpec, deployment: str | None) -> Start:
+        # The epoch keeps two schedulers' ids apart even if their clocks disagree.
+        self._created += 1
+        ledger = self._ledger
+        name = f"s-{int(ledger.now * 1000):011x}{ledger.epoch % 0x1000:03x}{self._created % 0x100000:05x}"
+        return Start(name, spec, State.QUEUED, ledger.now, deployment=deployment)

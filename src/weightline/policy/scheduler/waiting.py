@@ -1,0 +1,114 @@
+"""Starts that wait: moving them off machines that will not deliver, and failing them in the end."""
+
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from weightline.policy.planner import Spot
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.starts import Starts
+from weightline.policy.telemetry import work_on
+from weightline.records.catalog import MirroredRecord
+from weightline.records.machines import Duty
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start, State
+
+MOVE_STALLED_AFTER_S = 20.0
+MAX_REJECTIONS = 8
+
+
+@dataclass(slots=True)
+class _Wait:
+    advanced_s: float
+    attempted_s: float
+    mark: tuple[str, int] | None = None
+    rejected_by: list[str] = field(default_factory=list)
+
+
+class Waiting:
+    def __init__(self, ledger: Ledger, starts: Starts, liveness: Liveness, stall_timeout_s: float) -> None:
+        self._ledger = ledger
+        self._starts = starts
+        self._liveness = liveness
+        self._stall_timeout_s = stall_timeout_s
+        self._queued: dict[str, _Wait] = {}
+        self._draining: dict[str, None] = {}
+        ledger.listeners.append(self._changed)
+
+    @property
+    def queued(self) -> int:
+        return len(self._queued)
+
+    def rejected(self, start: Start, machine: str, reason: Reason) -> None:
+        wait = self._queued[start.name]
+        wait.rejected_by.append(machine)
+        origin_changed = reason.code is Code.ORIGIN_CHANGED
+        version = self._ledger.state.versions[start.spec.version]
+        if origin_changed and not version.origin_broken:
+            self._ledger.write(replace(version, origin_broken=True))
+        spot = self._starts.find_spot(start.spec, wait.rejected_by)
+        hopeless = isinstance(spot, Spot) and origin_changed and spot.fetch
+        if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
+            self._ledger.end(start, State.FAILED, reason)
+        else:
+            self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
+
+    def move_if_stranded(self, start: Start) -> None:
+        machine = self._ledger.state.machines.get(start.machine or "")
+        if machine is None:
+            self._move(start, "it had no machine", give_up_machine=True)
+        elif machine.dead or machine.duty is Duty.DRAINING:
+            self._move(
+                start, f"{machine.name} is {'dead' if machine.dead else 'draining'}", give_up_machine=True
+            )
+        elif self._liveness.is_silent(machine.name):
+            self._move(start, f"{machine.name} went silent", give_up_machine=False)
+
+    def sweep(self) -> None:
+        ledger = self._ledger
+        live = ledger.state.starts
+        for name in list(self._queued):
+            self.move_if_stranded(live[name])
+            self._check_progress(live[name], self._queued[name])
+        for start in [live[name] for name in self._draining]:
+            # Ending the drain by a commit spares the agent from trusting its clock against ours.
+            if (start.stop_at or 0.0) <= ledger.now:
+                self._starts.stop(start)
+
+    def _check_progress(self, start: Start, wait: _Wait) -> None:
+        ledger = self._ledger
+        work = work_on(ledger.reports.get(start.machine or ""), start.spec.version)
+        if work and work.done_bytes and (work.phase, work.done_bytes) != wait.mark:
+            wait.mark, wait.advanced_s = (work.phase, work.done_bytes), ledger.working_s
+        known_cause = start.reason or (work and work.reason)
+        if ledger.working_s - wait.advanced_s >= self._stall_timeout_s:
+            silent = self._liveness.is_silent(start.machine or "")
+            message = f"machine {start.machine} made no progress for {self._stall_timeout_s:g} s"
+            reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
+            ledger.end(start, State.FAILED, reason)
+        elif (
+            not known_cause
+            and ledger.working_s - max(wait.advanced_s, wait.attempted_s) >= MOVE_STALLED_AFTER_S
+        ):
+            self._move(start, f"{start.machine} made no progress", give_up_machine=False)
+
+    def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
+        avoid = self._queued[start.name].rejected_by + ([start.machine] if start.machine else [])
+        spot = self._starts.find_spot(start.spec, avoid)
+        if isinstance(spot, Spot):
+            self._starts.attempt(start, spot, cause)
+        elif give_up_machine:
+            self._starts.unassign(start, spot)
+
+    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        if isinstance(new, Start) and new.state is State.QUEUED:
+            now = self._ledger.working_s
+            wait = self._queued.setdefault(new.name, _Wait(now, now))
+            if isinstance(old, Start) and old.attempt != new.attempt:
+                wait.attempted_s = now
+        elif isinstance(old, Start):
+            self._queued.pop(old.name, None)
+            self._draining.pop(old.name, None)
+        if isinstance(new, Start) and new.stop_at is not None:
+            self._draining[new.name] = None

@@ -1,0 +1,166 @@
+"""What every controller knows of the agents beyond the catalog: who is heard, and how their work goes."""
+
+from collections.abc import Callable, Iterable
+
+from weightline.records.base import Data
+from weightline.records.machines import Inventory
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.starts import Start, State
+
+RECONNECT_S = 1.5
+"""How long an agent whose connection closed has to show up at another controller."""
+FAILOVER_S = 4.0
+"""The same when its controller went quiet, which the agent first has to notice."""
+STALL_NOTICE_S = 5.0
+
+
+class Progress(Data):
+    phase: str
+    done_bytes: int
+    total_bytes: int
+    eta_s: float | None = None
+    sources: tuple[str, ...] = ()
+
+
+class Telemetry:
+    """A machine is heard while some controller that is itself relaying claims it.
+
+    `awake_s` is a clock that stands still while this process does, so its own pause silences nobody.
+    """
+
+    def __init__(self, on_presence: Callable[[str, Presence], None] = lambda *_: None) -> None:
+        self.reports: dict[str, Report] = {}
+        self.inventories: dict[str, Inventory] = {}
+        self._on_presence = on_presence
+        self._claimed: dict[str, dict[str, None]] = {}
+        self._relaying: set[str] = set()
+        self._presence: dict[str, Presence] = {}
+        self._silent_at: dict[str, float] = {}
+        self._advanced_at: dict[str, dict[str, float]] = {}
+        self._attempted_at: dict[str, float] = {}
+
+    def presence(self, machine: str) -> Presence:
+        return self._presence.get(machine, Presence.UNKNOWN)
+
+    def homes(self, machine: str) -> list[str]:
+        """The controllers that an agent is connected to: one, or two while it changes over."""
+        return [
+            name for name, claimed in self._claimed.items() if machine in claimed and name in self._relaying
+        ]
+
+    def expect(self, machine: str, awake_s: float) -> None:
+        """The catalog lists this machine, so it is silent unless it shows up soon."""
+        if machine not in self._presence:
+            self._presence[machine] = Presence.UNKNOWN
+            self._silent_at[machine] = awake_s + FAILOVER_S
+
+    def forget(self, machine: str) -> None:
+        for table in (self.reports, self.inventories, self._presence, self._silent_at, self._advanced_at):
+            table.pop(machine, None)
+
+    def claim(self, controller: str, machines: Iterable[str]) -> None:
+        claimed = self._claimed.setdefault(controller, {})
+        for machine in machines:
+            claimed[machine] = None
+            self._set(machine, Presence.HEARD)
+
+    def release(self, controller: str, machines: Iterable[str], silent_at: float) -> None:
+        claimed = self._claimed.setdefault(controller, {})
+        for machine in machines:
+            claimed.pop(machine, None)
+            self._doubt(machine, silent_at)
+
+    def claimed_by(self, controller: str) -> list[str]:
+        return list(self._claimed.get(controller, ()))
+
+    def set_relaying(self, controller: str, relaying: bool, awake_s: float) -> None:
+        if relaying == (controller in self._relaying):
+            return
+        if relaying:
+            self._relaying.add(controller)
+            self.claim(controller, self.claimed_by(controller))
+        else:
+            self._relaying.discard(controller)
+            for machine in self.claimed_by(controller):
+                self._doubt(machine, awake_s + FAILOVER_S)
+
+    def tick(self, awake_s: float) -> None:
+        for machine in [machine for machine, at in self._silent_at.items() if at <= awake_s]:
+            self._set(machine, Presence.SILENT)
+
+    def hear(self, news: Report | Inventory, now: float) -> bool:
+        """False for news that something newer has overtaken on another path."""
+        if isinstance(news, Inventory):
+            if not _is_newer(news, self.inventories.get(news.name)):
+                return False
+            self.inventories[news.name] = news
+            return True
+        last = self.reports.get(news.machine)
+        if not _is_newer(news, last):
+            return False
+        self.reports[news.machine] = news
+        times = self._advanced_at.pop(news.machine, {})
+        if news.work:
+            before = {(work.version, work.phase, work.done_bytes) for work in last.work} if last else set()
+            self._advanced_at[news.machine] = {
+                work.version: times[work.version]
+                if (work.version, work.phase, work.done_bytes) in before
+                else now
+                for work in news.work
+            }
+        return True
+
+    def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
+        if new and new.state is State.QUEUED:
+            if old is None or old.attempt != new.attempt:
+                self._attempted_at[new.name] = now
+        elif old:
+            self._attempted_at.pop(old.name, None)
+
+    def progress(self, start: Start, total_bytes: int, now: float) -> tuple[Progress | None, Reason | None]:
+        """How far a start that is not yet running has come, and why it stands still if it does."""
+        if start.state not in (State.QUEUED, State.PLACED):
+            return None, start.reason
+        if start.machine is None:
+            return Progress(Phase.WAITING, 0, total_bytes), start.reason
+        reason = None
+        if self.presence(start.machine) is Presence.SILENT:
+            reason = Reason(Code.MACHINE_SILENT, f"machine {start.machine} has stopped answering")
+        if start.state is State.PLACED:
+            return Progress(Phase.STARTING, total_bytes, total_bytes), reason
+        work = work_on(self.reports.get(start.machine), start.spec.version)
+        advanced_at = self._advanced_at[start.machine][work.version] if work else 0.0
+        still_s = now - max(advanced_at, self._attempted_at.get(start.name, now))
+        reason = reason or (work and work.reason) or None
+        if reason is None and still_s > STALL_NOTICE_S:
+            doing = work.phase if work else "taking up the start"
+            reason = Reason(
+                Code.STALLED, f"machine {start.machine} has made no progress {doing} for {still_s:.0f} s"
+            )
+        if work is None:
+            return Progress(Phase.WAITING, 0, total_bytes), reason
+        eta_s = (
+            round((work.total_bytes - work.done_bytes) / work.bytes_per_s, 1) if work.bytes_per_s else None
+        )
+        sources = work.detail.sources if work.detail else ()
+        return Progress(work.phase, work.done_bytes, work.total_bytes, eta_s, sources), reason
+
+    def _doubt(self, machine: str, silent_at: float) -> None:
+        if self.presence(machine) is Presence.HEARD and not self.homes(machine):
+            self._set(machine, Presence.UNKNOWN)
+            self._silent_at[machine] = silent_at
+
+    def _set(self, machine: str, presence: Presence) -> None:
+        self._silent_at.pop(machine, None)
+        if self._presence.get(machine) is not presence:
+            self._presence[machine] = presence
+            self._on_presence(machine, presence)
+
+
+def work_on(report: Report | None, version: str) -> CopyWork | None:
+    return next((work for work in report.work if work.version == version), None) if report else None
+
+
+def _is_newer(news: Report | Inventory, last: Report | Inventory | None) -> bool:
+    return last is None or (news.incarnation, news.sequence) > (last.incarnation, last.sequence)
