@@ -155,7 +155,7 @@ class Bucket:
     def _read_token(self) -> str | None:
         if self._given_token or self.access.token_file is None:
             return self._given_token
-        return Path(self.access.token_file).read_text().strip()
+        return Path(self.access.token_file).read_text().strip().partition("\n")[0].strip()
 
     def _connect(self) -> "ObjectStore":
         from obstore.store import S3Store, from_url

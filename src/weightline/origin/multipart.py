@@ -1,0 +1,75 @@
+"""Uploads in parts. Each part goes straight to its place in one file, so finishing copies nothing."""
+
+import asyncio
+import os
+import time
+
+from aiohttp import web
+
+from weightline.origin.disk import Disk, Draft
+
+_ABANDONED_S = 3600.0
+_FIRST_PART_S = 60.0
+
+
+class Upload:
+    """Every part but the last has the size of the first."""
+
+    def __init__(self, key: str, draft: Draft) -> None:
+        self.key = key
+        self.draft = draft
+        self.touched_at = time.monotonic()
+        self.sizes: dict[int, int] = {}
+        self._stride = 0
+        self._begun = asyncio.Event()
+        self.closed = False
+
+    async def offset_of(self, number: int, size: int) -> int:
+        self.touched_at = time.monotonic()
+        if number == 1 and not self._begun.is_set():
+            self._stride = size
+            self._begun.set()
+        try:
+            await asyncio.wait_for(self._begun.wait(), _FIRST_PART_S)
+        except TimeoutError:
+            raise web.HTTPBadRequest(text="send the first part first") from None
+        if number < 1 or size > self._stride:
+            raise web.HTTPBadRequest(text="every part but the last must have the size of the first")
+        return (number - 1) * self._stride
+
+    async def write(self, offset: int, pieces: list[bytes]) -> None:
+        """A part that was given up and sent again may still be arriving when the upload ends."""
+        if self.closed:
+            raise web.HTTPNotFound(text="the upload has ended")
+        await asyncio.to_thread(self.draft.write, offset, pieces)
+
+    def close(self, parts: int) -> None:
+        numbers = range(1, parts + 1)
+        if self.sizes.keys() != set(numbers) or any(self.sizes[n] != self._stride for n in numbers[:-1]):
+            raise web.HTTPBadRequest(text="a part is missing or short")
+        self.closed = True
+
+
+class Uploads:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._open: dict[str, Upload] = {}
+
+    def begin(self, key: str) -> str:
+        for upload_id, upload in list(self._open.items()):
+            if upload.touched_at < time.monotonic() - _ABANDONED_S:
+                self.end(upload_id)
+        upload_id = os.urandom(12).hex()
+        self._open[upload_id] = Upload(key, self._disk.draft())
+        return upload_id
+
+    def get(self, upload_id: str, key: str) -> Upload:
+        upload = self._open.get(upload_id)
+        if upload is None or upload.key != key:
+            raise web.HTTPNotFound(text="no such upload; it does not outlive a restart of the origin")
+        return upload
+
+    def end(self, upload_id: str) -> None:
+        if upload := self._open.pop(upload_id, None):
+            upload.closed = True
+            upload.draft.discard()
