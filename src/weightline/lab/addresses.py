@@ -14,7 +14,8 @@ from weightline.lab.blueprint import Kind, Node, Options
 from weightline.protocol.channel import split_address
 
 LOCALHOST = "127.0.0.1"
-_PORTS = range(10_000, 32_768)
+_PORTS = range(20_000, 32_768)
+"""Above the ports that agents give to servers."""
 _CONTROLLER_PURPOSES = ("nodes", "etcd_client", "etcd_peer", "switch_client", "switch_peer")
 
 

@@ -15,7 +15,7 @@ FORMAT = 1
 
 
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    machines: Annotated[int, Meta(ge=0, le=10_000)] = 4
+    machines: Annotated[int, Meta(ge=0, le=5_000)] = 4
     controllers: Annotated[int, Meta(ge=1, le=9)] = 3
     racks: Count = 2
     gpus: Index = 8

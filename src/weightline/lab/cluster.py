@@ -12,6 +12,7 @@ import msgspec
 from weightline.client import Client
 from weightline.lab.addresses import plan_nodes
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node, Options
+from weightline.lab.disks import remove_tree
 from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
 from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
@@ -44,6 +45,7 @@ class LocalCluster:
 
         On a used folder, options that are left out stay as they were.
         """
+        # Imported late here and below, so that `fault` stays quick.
         from weightline.catalog.binary import find_etcd
 
         is_new = not self.layout.blueprint.exists()
@@ -107,7 +109,7 @@ class LocalCluster:
 
     def wipe(self, name: str) -> None:
         """Empties the disk of a node that has been killed."""
-        shutil.rmtree(self.layout.disk(name))
+        remove_tree(self.layout.disk(name))
         self.layout.disk(name).mkdir()
 
     def _check_unused(self) -> None:
@@ -155,12 +157,12 @@ class LocalCluster:
         launch = Launch(self.layout, blueprint, processes)
         launch.start(node for node in stopped if node.role is not Kind.AGENT)
         launch.wait_until_listening()
-        client = self.client()
         controllers, agents = _names(blueprint.of(Kind.CONTROLLER)), _names(blueprint.of(Kind.AGENT))
-        launch.wait_for("to join the catalog", lambda: _not_voting(client, controllers), 0.05)
-        launch.start(node for node in stopped if node.role is Kind.AGENT)
-        launch.wait_until_listening()
-        launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
+        with Client.from_file(self.layout.cluster_file, timeout_s=2.0) as client:
+            launch.wait_for("to join the catalog", lambda: _not_voting(client, controllers), 0.05)
+            launch.start(node for node in stopped if node.role is Kind.AGENT)
+            launch.wait_until_listening()
+            launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
         """Before a node starts again. An agent's servers stay, for it to adopt."""

@@ -1,0 +1,41 @@
+"""Looking at a node's disk from outside, and damaging it."""
+
+import os
+import random
+import shutil
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+
+def files_under(folder: Path | str) -> Iterator[tuple[str, os.stat_result]]:
+    """Skips what vanishes meanwhile."""
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            path = os.path.join(parent, name)
+            with suppress(FileNotFoundError):
+                yield path, os.lstat(path)
+
+
+def used_bytes(folder: Path | str) -> int:
+    """What the disk cap covers: every file, hard links once."""
+    return sum({status.st_ino: status.st_size for _, status in files_under(folder)}.values())
+
+
+def flip_byte(path: Path | str) -> None:
+    """As rot would: size, mode and modification time stay."""
+    status = os.stat(path)
+    offset = random.randrange(status.st_size)
+    os.chmod(path, status.st_mode | stat.S_IWUSR)
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+    os.chmod(path, status.st_mode)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def remove_tree(folder: Path) -> None:
+    """Also where an agent has made folders read-only."""
+    for parent, _, _ in os.walk(folder):
+        os.chmod(parent, stat.S_IRWXU)
+    shutil.rmtree(folder)
