@@ -61,7 +61,8 @@ class Installation:
         home = self.folder / name
         member = next(member for member in self.members if member.name == name)
         etcd_hosts = {split_address(address)[0] for address in (member.etcd_client, member.etcd_peer)}
-        self._nodes.issue(home / "credentials", Role.CONTROLLER, name, api_hosts(member))
+        # `weightline controller` replaces it at once with a shorter one; a local cluster never does.
+        self._nodes.issue(home / "credentials", Role.CONTROLLER, name, api_hosts(member), AUTHORITY_DAYS)
         # Its authority's key stays off the controllers, so nothing there could renew it.
         self._etcd.issue(
             home / "etcd-credentials",

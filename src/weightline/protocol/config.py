@@ -183,8 +183,8 @@ def convert(table: dict[str, Any], kind: type[T], folder: Path) -> T:
         raise WeightlineError(Code.BAD_CONFIG, str(error).replace("`$.", "`")) from None
 
 
-def save(path: Path, config: Config) -> None:
-    write_secret(path, msgspec.toml.encode(config))
+def save(path: Path, config: Config, *, durable: bool = False) -> None:
+    write_secret(path, msgspec.toml.encode(config), durable=durable)
 
 
 def _normalise(value: Any, expected: inspect.Type, key: str, folder: Path) -> Any:

@@ -1,0 +1,54 @@
+"""Hosts and ports as an operator writes them."""
+
+import ipaddress
+import re
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+from weightline.protocol.config import is_loopback
+from weightline.records.reasons import Code, WeightlineError
+
+ORIGIN_PORT = 7400
+CONTROLLER_PORT = 7401
+AGENT_PORT = 7410
+_HOST_NAME = re.compile(r"[a-z0-9_]([a-z0-9_.-]*[a-z0-9])?")
+
+
+@dataclass(frozen=True)
+class Site:
+    """A host, and the first of the consecutive ports that a node uses on it."""
+
+    host: str
+    port: int
+
+    @classmethod
+    def parse(cls, flag: str, text: str, default_port: int) -> "Site":
+        """Reads HOST, HOST:PORT, an IPv6 address or an https:// URL."""
+        if text.startswith("http://"):
+            raise WeightlineError(Code.BAD_CONFIG, f"{flag} {text}: a real cluster speaks https://, not http://")
+        bare = text.strip().removeprefix("https://").removesuffix("/")
+        try:
+            parts = urlsplit(f"//[{bare}]" if bare.count(":") > 1 and "[" not in bare else f"//{bare}")
+            site = cls(parts.hostname or "", default_port if parts.port is None else parts.port)
+            if not _HOST_NAME.fullmatch(site.host):
+                ipaddress.IPv6Address(site.host)
+            if 0 < site.port <= 65532 and site.host not in ("0.0.0.0", "::") and not parts.path:
+                return site
+        except ValueError:
+            pass
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"{flag} {text!r}: write HOST or HOST:PORT, with a host that other machines reach"
+        )
+
+    def address(self, offset: int = 0) -> str:
+        return f"[{self.host}]:{self.port + offset}" if ":" in self.host else f"{self.host}:{self.port + offset}"
+
+    def listen(self, offset: int = 0) -> str:
+        """Every interface: on its own host a name often resolves to loopback, or to an address behind NAT."""
+        if is_loopback(self.host):
+            return self.address(offset)
+        return Site("::" if ":" in self.host else "0.0.0.0", self.port).address(offset)
+
+    @property
+    def url(self) -> str:
+        return f"https://{self.address()}"

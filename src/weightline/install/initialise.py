@@ -1,0 +1,115 @@
+"""Everything that a new real cluster needs, written into one folder."""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from tempfile import mkdtemp
+from typing import Any
+from urllib.parse import urlsplit
+
+from weightline.catalog.replica import allow_bootstrap
+from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Site
+from weightline.install.cluster import Installation
+from weightline.protocol import config
+from weightline.protocol.config import ControllerConfig, MemberConfig, is_loopback
+from weightline.protocol.files import write_secret
+from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+
+_BUCKET_SCHEMES = ("s3", "gs", "az")
+_SECRET_WORDS = ("secret", "password", "token", "access_key", "account_key", "sas_key")
+
+
+class NodeFolder(Data):
+    name: str
+    role: str
+    host: str
+    folder: str
+
+
+def initialise(
+    folder: Path, controllers: Sequence[str], origin: str, origin_options: dict[str, str], **settings: Any
+) -> list[NodeFolder]:
+    """`origin` is a bucket's URL, or the host of Weightline's own origin. `settings` are for controllers."""
+    sites = [Site.parse("--controller", text, CONTROLLER_PORT) for text in controllers]
+    origin_site = None if _is_bucket(origin) else Site.parse("--origin", origin, ORIGIN_PORT)
+    _check_sites(sites, origin_site)
+    for option in origin_options:
+        if any(word in option.lower() for word in _SECRET_WORDS):
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"--origin-option {option} would reach every node and client; "
+                "give each its own storage credentials through its environment",
+            )
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"{folder} is not an empty folder, and may hold a cluster's keys; name a new one"
+        )
+
+    # Built aside and renamed, so that a failure leaves nothing that looks like a cluster.
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    draft = Path(mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
+    try:
+        members = [member_at(f"c{index}", site) for index, site in enumerate(sites)]
+        url = origin_site.url if origin_site else origin
+        installation = Installation(draft, members, url, origin_options, own_origin=origin_site is not None)
+        for member, site in zip(members, sites, strict=True):
+            path = installation.add_controller(member.name, "data", **listeners_at(site), **settings)
+            allow_bootstrap(config.load(path, ControllerConfig))
+        if origin_site:
+            installation.add_origin("data", origin_site.listen())
+        installation.write_cluster_file(draft / "cluster.json")
+        write_secret(draft / "join.token", f"{installation.tokens.join[0]}\n".encode())
+        folder.mkdir(mode=0o700, exist_ok=True)
+        for entry in list(draft.iterdir()):
+            entry.rename(folder / entry.name)
+    finally:
+        shutil.rmtree(draft)
+    nodes = [
+        NodeFolder(member.name, "controller", site.host, str(folder / member.name))
+        for member, site in zip(members, sites, strict=True)
+    ]
+    if origin_site:
+        nodes.append(NodeFolder("origin", "origin", origin_site.host, str(folder / "origin")))
+    return nodes
+
+
+def member_at(name: str, site: Site) -> MemberConfig:
+    return MemberConfig(
+        name=name, api=site.url, address=site.address(1), etcd_client=site.address(2), etcd_peer=site.address(3)
+    )
+
+
+def listeners_at(site: Site) -> dict[str, Any]:
+    keys = ("listen_api", "listen", "listen_etcd_client", "listen_etcd_peer")
+    return {key: site.listen(offset) for offset, key in enumerate(keys)}
+
+
+def _is_bucket(origin: str) -> bool:
+    scheme = urlsplit(origin).scheme if "://" in origin else "https"
+    if scheme not in (*_BUCKET_SCHEMES, "http", "https"):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"--origin {origin}: write s3://, gs:// or az://BUCKET/PREFIX, or the host of `weightline origin`",
+        )
+    return scheme in _BUCKET_SCHEMES
+
+
+def _check_sites(controllers: list[Site], origin: Site | None) -> None:
+    if len(controllers) not in (1, 3, 5, 7):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"{len(controllers)} controllers survive no more failures than one fewer would; "
+            "give --controller 3 or 5 times (or once, for a trial)",
+        )
+    used = [site.address(offset) for site in controllers for offset in range(4)]
+    used += [origin.address()] if origin else []
+    if twice := next((address for address in used if used.count(address) > 1), None):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"{twice} would be used twice: a controller takes PORT to PORT+3, so space them out with HOST:PORT",
+        )
+    if len({is_loopback(site.host) for site in [*controllers, *filter(None, [origin])]}) > 1:
+        raise WeightlineError(
+            Code.BAD_CONFIG, "other machines cannot reach a loopback host; give every node its real host name"
+        )

@@ -1,0 +1,123 @@
+"""A real machine's folder: `config.toml`, `credentials/`, and by default the weights."""
+
+import random
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from weightline.install import joining
+from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
+from weightline.install.cluster import CONFIG_NAME
+from weightline.protocol import config
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import AgentConfig
+from weightline.protocol.enrolment import Admission
+from weightline.protocol.files import write_secret
+from weightline.protocol.identity import Credentials
+from weightline.records.names import check_name
+from weightline.records.reasons import Code, WeightlineError
+
+_UNTIL_ADMITTED = {"controllers": ["localhost:1"], "origin": {"url": "https://localhost"}}
+
+
+def prepare(
+    home: Path,
+    settings: dict[str, Any],
+    host: str | None = None,
+    port: int | None = None,
+    join: Sequence[str] = (),
+    token_file: Path | None = None,
+) -> AgentConfig:
+    """Lays `settings` over the saved configuration, and enrols the machine unless it is enrolled already."""
+    path = home / CONFIG_NAME
+    saved = config.load(path, AgentConfig) if path.exists() else None
+    table = (msgspec.to_builtins(saved) if saved else _first_settings(settings)) | settings
+    if host or port:
+        table |= _addresses(host or table["host"], port or split_address(table["peer_address"])[1], bool(host))
+    # Everything is checked before the name is claimed.
+    agent = config.convert(table, AgentConfig, home)
+    check_name("machine", agent.name)
+    check_name("rack", agent.rack)
+    credentials = Credentials(agent.credentials)
+    if saved and credentials.certificate.exists():
+        if agent.name != saved.name:
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"{home} is enrolled as {saved.name}; to rename it, run `weightline forget {saved.name}`, "
+                f"delete {credentials.folder} and join again",
+            )
+    else:
+        urls = [Site.parse("--join", url, CONTROLLER_PORT).url for url in join] or agent.api
+        if not urls or token_file is None:
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"{home} is not enrolled yet; add --join CONTROLLER and --token-file FILE"
+            )
+        admission, address = joining.join(agent.name, credentials, urls, _read_token(token_file))
+        if not saved and not host:
+            agent = msgspec.structs.replace(agent, **_addresses(address, port or AGENT_PORT, False))
+        agent = _accept(agent, admission)
+    if agent != saved:
+        config.save(path, agent, durable=True)
+    return agent
+
+
+def renew(home: Path) -> None:
+    """Takes a new certificate, the origin's current token and the controllers' current addresses."""
+    agent = config.load(home / CONFIG_NAME, AgentConfig)
+    admission = joining.renew(agent.name, Credentials(agent.credentials), random.choice(agent.api))
+    if (renewed := _accept(agent, admission)) != agent:
+        config.save(home / CONFIG_NAME, renewed, durable=True)
+
+
+def _first_settings(given: dict[str, Any]) -> dict[str, Any]:
+    if missing := [flag for key, flag in (("gpus", "--gpus N"), ("disk_bytes", "--disk SIZE")) if key not in given]:
+        raise WeightlineError(Code.BAD_CONFIG, f"a new machine needs {' and '.join(missing)}")
+    return {
+        "name": socket.gethostname(),
+        "dir": "store",
+        "credentials": "credentials",
+        "rack": "default",
+        **_addresses("localhost", AGENT_PORT, False),
+        **_UNTIL_ADMITTED,
+    }
+
+
+def _addresses(host: str, port: int, may_be_translated: bool) -> dict[str, Any]:
+    """An address that was detected is also bound, so that the agent fails loudly if the machine loses it."""
+    site = Site.parse("--host", host, port)
+    return {
+        "host": site.host,
+        "peer_address": site.address(),
+        "listen_peer": site.listen() if may_be_translated else None,
+        "metrics_address": f"127.0.0.1:{site.port + 1}",
+    }
+
+
+def _read_token(path: Path) -> str:
+    try:
+        return path.read_text(errors="replace").strip()
+    except OSError as error:
+        # The path is not shown: it may be the token itself, given by mistake.
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot read the --token-file: {error.strerror}") from None
+
+
+def _accept(agent: AgentConfig, admission: Admission) -> AgentConfig:
+    credentials = Credentials(agent.credentials)
+
+    def keep(path: Path, text: str | None) -> str | None:
+        if text is None:
+            return None
+        write_secret(path, text.encode(), durable=True)
+        return str(path)
+
+    origin = msgspec.structs.replace(
+        admission.origin,
+        token_file=keep(credentials.folder / "origin-read.token", admission.origin_token),
+        ca_file=keep(credentials.folder / "origin-ca.pem", admission.origin_authority),
+    )
+    keep(credentials.authority, admission.authority)
+    keep(credentials.certificate, admission.certificate)
+    return msgspec.structs.replace(agent, controllers=admission.controllers, api=admission.api, origin=origin)

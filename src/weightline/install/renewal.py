@@ -1,0 +1,47 @@
+"""Keeps a running node's certificate new. TLS contexts notice the file change by themselves."""
+
+import logging
+import random
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from weightline.install.cluster import api_hosts
+from weightline.protocol.authority import Authority, load_key
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.files import write_secret
+from weightline.protocol.identity import Credentials, Role
+from weightline.records.reasons import WeightlineError
+
+log = logging.getLogger(__name__)
+
+RENEW_EVERY_S = 3600.0
+_FIRST_RETRY_S = 2.0
+
+
+def keep_renewing(renew: Callable[[], None]) -> None:
+    """Now, and then hourly. A path that ran only once a year would be found broken when it mattered."""
+
+    def loop() -> None:
+        retry_s = _FIRST_RETRY_S
+        while True:
+            try:
+                renew()
+                pause_s, retry_s = RENEW_EVERY_S, _FIRST_RETRY_S
+            except (WeightlineError, OSError, ValueError) as error:
+                log.warning("could not renew the certificate: %s", error)
+                pause_s, retry_s = retry_s, min(2 * retry_s, RENEW_EVERY_S / 4)
+            time.sleep(random.uniform(0.75, 1.0) * pause_s)
+
+    threading.Thread(target=loop, name="renewal", daemon=True).start()
+
+
+def renew_controller(config: ControllerConfig) -> None:
+    if config.authority is not None:
+        credentials = Credentials(config.credentials)
+        key = load_key(credentials.key).public_key()
+        certificate = Authority(Path(config.authority)).sign(
+            Role.CONTROLLER, config.name, key, api_hosts(config.member)
+        )
+        write_secret(credentials.certificate, certificate, durable=True)
