@@ -25,7 +25,9 @@ class Site:
     def parse(cls, flag: str, text: str, default_port: int) -> "Site":
         """Reads HOST, HOST:PORT, an IPv6 address or an https:// URL."""
         if text.startswith("http://"):
-            raise WeightlineError(Code.BAD_CONFIG, f"{flag} {text}: a real cluster speaks https://, not http://")
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"{flag} {text}: a real cluster speaks https://, not http://"
+            )
         bare = text.strip().removeprefix("https://").removesuffix("/")
         try:
             parts = urlsplit(f"//[{bare}]" if bare.count(":") > 1 and "[" not in bare else f"//{bare}")
@@ -37,11 +39,14 @@ class Site:
         except ValueError:
             pass
         raise WeightlineError(
-            Code.BAD_CONFIG, f"{flag} {text!r}: write HOST or HOST:PORT, with a host that other machines reach"
+            Code.BAD_CONFIG,
+            f"{flag} {text!r}: write HOST or HOST:PORT, with a host that other machines reach",
         )
 
     def address(self, offset: int = 0) -> str:
-        return f"[{self.host}]:{self.port + offset}" if ":" in self.host else f"{self.host}:{self.port + offset}"
+        return (
+            f"[{self.host}]:{self.port + offset}" if ":" in self.host else f"{self.host}:{self.port + offset}"
+        )
 
     def listen(self, offset: int = 0) -> str:
         """Every interface: on its own host a name often resolves to loopback, or to an address behind NAT."""

@@ -12,6 +12,7 @@ from weightline.protocol import config
 from weightline.protocol.authority import AUTHORITY_DAYS, Authority
 from weightline.protocol.channel import split_address
 from weightline.protocol.config import (
+    CONFIG_NAME,
     AgentConfig,
     ControllerConfig,
     MemberConfig,
@@ -24,7 +25,6 @@ from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Role
 
 CLUSTER_FORMAT = 1
-CONFIG_NAME = "config.toml"
 
 
 class Installation:

@@ -47,8 +47,8 @@ def initialise(
         )
 
     # Built aside and renamed, so that a failure leaves nothing that looks like a cluster.
-    folder.parent.mkdir(parents=True, exist_ok=True)
-    draft = Path(mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    draft = Path(mkdtemp(dir=folder))
     try:
         members = [member_at(f"c{index}", site) for index, site in enumerate(sites)]
         url = origin_site.url if origin_site else origin
@@ -60,7 +60,6 @@ def initialise(
             installation.add_origin("data", origin_site.listen())
         installation.write_cluster_file(draft / "cluster.json")
         write_secret(draft / "join.token", f"{installation.tokens.join[0]}\n".encode())
-        folder.mkdir(mode=0o700, exist_ok=True)
         for entry in list(draft.iterdir()):
             entry.rename(folder / entry.name)
     finally:
@@ -76,7 +75,11 @@ def initialise(
 
 def member_at(name: str, site: Site) -> MemberConfig:
     return MemberConfig(
-        name=name, api=site.url, address=site.address(1), etcd_client=site.address(2), etcd_peer=site.address(3)
+        name=name,
+        api=site.url,
+        address=site.address(1),
+        etcd_client=site.address(2),
+        etcd_peer=site.address(3),
     )
 
 

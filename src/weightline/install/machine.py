@@ -10,10 +10,9 @@ import msgspec
 
 from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
-from weightline.install.cluster import CONFIG_NAME
 from weightline.protocol import config
 from weightline.protocol.channel import split_address
-from weightline.protocol.config import AgentConfig
+from weightline.protocol.config import CONFIG_NAME, AgentConfig
 from weightline.protocol.enrolment import Admission
 from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Credentials
@@ -36,7 +35,9 @@ def prepare(
     saved = config.load(path, AgentConfig) if path.exists() else None
     table = (msgspec.to_builtins(saved) if saved else _first_settings(settings)) | settings
     if host or port:
-        table |= _addresses(host or table["host"], port or split_address(table["peer_address"])[1], bool(host))
+        table |= _addresses(
+            host or table["host"], port or split_address(table["peer_address"])[1], bool(host)
+        )
     # Everything is checked before the name is claimed.
     agent = config.convert(table, AgentConfig, home)
     check_name("machine", agent.name)
@@ -73,7 +74,9 @@ def renew(home: Path) -> None:
 
 
 def _first_settings(given: dict[str, Any]) -> dict[str, Any]:
-    if missing := [flag for key, flag in (("gpus", "--gpus N"), ("disk_bytes", "--disk SIZE")) if key not in given]:
+    if missing := [
+        flag for key, flag in (("gpus", "--gpus N"), ("disk_bytes", "--disk SIZE")) if key not in given
+    ]:
         raise WeightlineError(Code.BAD_CONFIG, f"a new machine needs {' and '.join(missing)}")
     return {
         "name": socket.gethostname(),

@@ -16,6 +16,8 @@ from weightline.records.units import parse_bytes
 
 T = TypeVar("T")
 
+CONFIG_NAME = "config.toml"
+
 Size = Annotated[int, Meta(gt=0, extra={"kind": "size"})]
 """Bytes, or bytes a second. A file may write it with units."""
 FilePath = Annotated[str, Meta(min_length=1, extra={"kind": "path"})]

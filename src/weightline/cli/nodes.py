@@ -1,0 +1,179 @@
+"""Setting up a real cluster, and running its nodes."""
+
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from weightline.cli.options import JsonOption, parse_pairs
+from weightline.cli.output import print_json, print_table
+from weightline.protocol import config, logs
+from weightline.records.units import parse_bytes
+
+
+def init(
+    *,
+    dir: Path,
+    controller: Annotated[list[str], Parameter(consume_multiple=True)],
+    origin: str,
+    origin_option: list[str] | None = None,
+    link: str | None = None,
+    origin_rate: str | None = None,
+    json: JsonOption = False,
+) -> None:
+    """Make the keys, tokens and configuration of a new cluster.
+
+    Parameters
+    ----------
+    dir
+        A new folder. It gets one folder for each controller, cluster.json and join.token.
+    controller
+        HOST[:PORT] of each of 3 or 5 controllers. Each uses PORT (7401) and the next three.
+    origin
+        s3://, gs:// or az://BUCKET/PREFIX; or the HOST[:PORT] that will run `weightline origin`.
+    origin_option
+        NAME=VALUE for the bucket, such as region=eu-west-1. Repeats.
+    link
+        A machine's network rate, such as 100Gbit/s. Learnt from transfers if absent.
+    origin_rate
+        The most that the origin can send, such as 25GB/s.
+    """
+    from weightline.install.initialise import initialise
+
+    nodes = initialise(
+        dir.expanduser(),
+        [host for hosts in controller for host in hosts.split(",")],
+        origin,
+        parse_pairs("--origin-option", origin_option),
+        link_bytes_per_s=link and parse_bytes(link),
+        origin_bytes_per_s=origin_rate and parse_bytes(origin_rate),
+    )
+    cluster_file, join_token = dir / "cluster.json", dir / "join.token"
+    if json:
+        return print_json({"nodes": nodes, "cluster": str(cluster_file), "join_token_file": str(join_token)})
+    print_table(
+        ["MOVE", "TO", "AND RUN THERE"],
+        [(node.folder, node.host, f"weightline {node.role} --dir FOLDER") for node in nodes],
+    )
+    print(f"\nMachines join with {join_token}; clients use {cluster_file}.")
+    print(f"Keep {dir / 'authorities'} safe: replacing a controller needs it.")
+    return None
+
+
+def controller(*, dir: Path) -> None:
+    """Run a controller and its catalog replica.
+
+    Parameters
+    ----------
+    dir
+        The folder that `init` made for this controller.
+    """
+    from weightline.controller.process import run
+    from weightline.install.renewal import keep_renewing, renew_controller
+
+    settings = config.load(_config_file(dir), config.ControllerConfig)
+    logs.configure(settings.name)
+    renew_controller(settings)
+    keep_renewing(lambda: renew_controller(settings))
+    run(settings)
+
+
+def agent(
+    *,
+    dir: Path,
+    join: list[str] | None = None,
+    token_file: Path | None = None,
+    gpus: int | None = None,
+    disk: str | None = None,
+    store: Path | None = None,
+    rack: str | None = None,
+    name: str | None = None,
+    host: str | None = None,
+    port: int | None = None,
+    runtimes: Path | None = None,
+    default_runtime: str | None = None,
+    label: list[str] | None = None,
+    link: str | None = None,
+) -> None:
+    """Run a machine's agent, enrolling it the first time. Options are saved, so later runs need only --dir.
+
+    Parameters
+    ----------
+    dir
+        The folder for this machine's configuration and key.
+    join
+        A controller's HOST[:PORT]. Repeats.
+    token_file
+        A file with the join token. Read only until the machine is enrolled.
+    gpus
+        How many GPUs servers may use.
+    disk
+        The most that the store may hold, such as 3.5TB.
+    store
+        Where weights go. Default: DIR/store.
+    rack
+        Copies are relayed within a rack, and replicas are spread over racks.
+    name
+        Default: the host name.
+    host
+        How others reach this machine. Default: its address on the way to the controller.
+    port
+        For transfers between machines (7410). Metrics are on the next one, on loopback.
+    runtimes
+        The TOML file of server commands.
+    default_runtime
+        The runtime for starts that name none.
+    label
+        NAME=VALUE, which a start can require. Repeats.
+    link
+        A cap on transfers each way, such as 10GB/s.
+    """
+    from weightline.agent.process import run
+    from weightline.install import machine
+    from weightline.install.renewal import keep_renewing
+
+    given = {
+        "name": name,
+        "gpus": gpus,
+        "disk_bytes": disk,
+        "dir": store and str(store.expanduser().absolute()),
+        "rack": rack,
+        "runtimes_file": runtimes and str(runtimes.expanduser().absolute()),
+        "default_runtime": default_runtime,
+        "labels": label and parse_pairs("--label", label),
+        "link_bytes_per_s": link,
+    }
+    home = _config_file(dir).parent
+    logs.configure(name or "agent")
+    settings = machine.prepare(
+        home,
+        {key: value for key, value in given.items() if value is not None},
+        host,
+        port,
+        [url for urls in join or () for url in urls.split(",")],
+        token_file,
+    )
+    logs.configure(settings.name)
+    if settings.api:
+        keep_renewing(lambda: machine.renew(home))
+    run(settings)
+
+
+def origin(*, dir: Path) -> None:
+    """Run Weightline's own origin, for a cluster without object storage.
+
+    Parameters
+    ----------
+    dir
+        The folder that `init` made for the origin.
+    """
+    from weightline.origin.process import run
+
+    settings = config.load(_config_file(dir), config.OriginConfig)
+    logs.configure("origin")
+    run(settings)
+
+
+def _config_file(folder: Path) -> Path:
+    folder = folder.expanduser().absolute()
+    return folder if folder.name == config.CONFIG_NAME else folder / config.CONFIG_NAME
