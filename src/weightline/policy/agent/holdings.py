@@ -1,0 +1,178 @@
+"""The life of each start on this machine: wait, pin, launch, stop, release.
+
+A pin is a holding in one of PINNING. It needs no record of its own: only the process that granted it may
+launch the server, and from the launch on, the server's own process carries it to the next agent.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from math import inf
+
+from weightline.policy.agent.actions import Agenda, DiscardServer, Launch, PrepareServer, StopServer
+from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched
+from weightline.records.orders import Orders
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import Start, State
+
+ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
+PINNING = ALIVE | {Phase.PINNED}
+UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
+GPU_WAIT_S = 60.0
+"""How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
+
+
+@dataclass(slots=True)
+class Hold:
+    start: Start
+    """As last ordered, or as launched."""
+    phase: Phase
+    launched: bool = False
+    endpoint: str | None = None
+    reason: Reason | None = None
+    deadline: float = inf
+    ready_timeout_s: float = inf
+
+    @property
+    def version(self) -> str:
+        return self.start.spec.version
+
+
+class Holdings:
+    def __init__(self, agenda: Agenda) -> None:
+        self.holds: dict[str, Hold] = {}
+        self._agenda = agenda
+        self._ordered: dict[str, Start] = {}
+        self._lost: tuple[str, ...] = ()
+        self._ended_before: dict[str, Reason] = {}
+
+    def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
+        return {hold.version: None for hold in self.holds.values() if hold.phase in phases}
+
+    def boot(self, booted: Booted, now: float) -> None:
+        self._ended_before = booted.ended
+        for server in booted.adopted:
+            self.holds[server.start.name] = Hold(server.start, Phase.STARTING, launched=True)
+            self.launched(ServerLaunched(server.start.name, server.endpoint, server.ready_timeout_s), now)
+
+    def obey(self, orders: Orders) -> None:
+        self._ordered = {start.name: start for start in orders.starts}
+        self._lost = orders.machine.lost
+        for name, hold in list(self.holds.items()):
+            start = self._ordered.get(name)
+            if hold.phase in ALIVE:
+                # A server is stopped by a record that says so, never for want of one.
+                continue
+            if start and start.attempt == hold.start.attempt:
+                hold.start = start
+            else:
+                self._end(hold, Phase.REJECTED, None)
+                del self.holds[name]
+        for name, start in self._ordered.items():
+            if name in self.holds:
+                continue
+            if start.state is State.QUEUED:
+                self.holds[name] = Hold(start, Phase.WAITING)
+                self._agenda.add(PrepareServer(start))
+            else:
+                restarted = Reason(
+                    Code.MACHINE_RESTARTED, "its machine or agent restarted, and it is not running"
+                )
+                self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
+
+    def pin(self, version: str) -> None:
+        for hold in self.holds.values():
+            if hold.phase is Phase.WAITING and hold.version == version:
+                hold.phase = Phase.PINNED
+
+    def reject(self, version: str, reason: Reason) -> None:
+        for hold in self.holds.values():
+            if hold.phase is Phase.WAITING and hold.version == version:
+                self._end(hold, Phase.REJECTED, reason)
+
+    def launched(self, event: ServerLaunched, now: float) -> None:
+        hold = self.holds[event.start_id]
+        hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
+        hold.deadline = now + event.ready_timeout_s
+
+    def ready(self, start_id: str) -> None:
+        if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
+            hold.phase = Phase.READY
+
+    def exited(self, event: ServerExited) -> None:
+        hold = self.holds[event.start_id]
+        if hold.phase is not Phase.STOPPING:
+            hold.reason = event.reason
+        hold.phase = Phase.EXITED
+
+    def advance(self, incarnation: int, is_listed: Callable[[str], bool], now: float) -> None:
+        for hold in self.holds.values():
+            if hold.phase in ALIVE:
+                self._watch(hold, now)
+            elif hold.phase is not Phase.EXITED:
+                self._consider(hold, incarnation, is_listed(hold.version), now)
+
+    def report(self, folder_of: Callable[[str], str]) -> Iterator[Holding]:
+        for name, hold in self.holds.items():
+            start, alive = hold.start, hold.phase in ALIVE
+            endpoint = hold.endpoint if alive else None
+            folder = folder_of(hold.version) if hold.phase in PINNING else None
+            yield Holding(
+                name, start.attempt, start.spec, start.gpus, hold.phase, endpoint, folder, hold.reason
+            )
+
+    def _watch(self, hold: Hold, now: float) -> None:
+        if hold.phase is Phase.STOPPING:
+            return
+        ordered = self._ordered.get(hold.start.name)
+        if ordered and ordered.state is State.RUNNING:
+            # It was ready for an earlier agent process, so its deadline has been met.
+            hold.phase = Phase.READY
+        if hold.start.name in self._lost or (
+            ordered and ordered.state is State.STOPPING and now >= (ordered.stop_at or -inf)
+        ):
+            self._stop(hold, None)
+        elif hold.phase is Phase.STARTING and now >= hold.deadline:
+            message = f"the server was not ready within {hold.ready_timeout_s:g} s; see its logs"
+            self._stop(hold, Reason(Code.NOT_READY, message))
+
+    def _consider(self, hold: Hold, incarnation: int, listed: bool, now: float) -> None:
+        start = hold.start
+        if hold.phase is Phase.PINNED and not listed:
+            self._end(
+                hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
+            )
+        if start.state is State.STOPPING or start.name in self._lost:
+            self._end(hold, Phase.EXITED, None)
+        elif start.state is State.QUEUED:
+            return
+        elif (
+            start.state is not State.PLACED
+            or start.incarnation != incarnation
+            or hold.phase is not Phase.PINNED
+        ):
+            stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")
+            self._end(hold, Phase.EXITED, hold.reason or stale)
+        elif not (users := self._users_of(start.gpus)):
+            if hold.launched:
+                raise RuntimeError(f"start {start.name} was about to be launched twice")
+            hold.phase, hold.launched, hold.reason, hold.deadline = Phase.STARTING, True, None, inf
+            self._agenda.add(Launch(start))
+        else:
+            hold.reason = Reason(Code.NO_CAPACITY, f"its GPUs are still in use by {', '.join(users)}")
+            hold.deadline = min(hold.deadline, now + GPU_WAIT_S)
+            if now >= hold.deadline:
+                self._end(hold, Phase.EXITED, hold.reason)
+
+    def _users_of(self, gpus: tuple[int, ...]) -> list[str]:
+        wanted = set(gpus)
+        return [name for name, h in self.holds.items() if h.phase in ALIVE and wanted & set(h.start.gpus)]
+
+    def _stop(self, hold: Hold, reason: Reason | None) -> None:
+        hold.phase, hold.reason = Phase.STOPPING, reason
+        self._agenda.add(StopServer(hold.start.name))
+
+    def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
+        if hold.phase in UNLAUNCHED:
+            self._agenda.add(DiscardServer(hold.start.name))
+        hold.phase, hold.reason = phase, reason
