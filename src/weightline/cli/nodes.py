@@ -129,9 +129,12 @@ def agent(
         A cap on transfers each way, such as 10GB/s.
     """
     from weightline.agent.process import run
+    from weightline.agent.runtimes import load_runtimes
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
 
+    if runtimes:
+        load_runtimes(runtimes.expanduser())
     given = {
         "name": name,
         "gpus": gpus,
@@ -156,7 +159,7 @@ def agent(
     logs.configure(settings.name)
     if settings.api:
         keep_renewing(lambda: machine.renew(home))
-    run(settings)
+    run(settings, home / config.CONFIG_NAME)
 
 
 def origin(*, dir: Path) -> None:

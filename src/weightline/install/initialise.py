@@ -93,7 +93,7 @@ def _is_bucket(origin: str) -> bool:
     if scheme not in (*_BUCKET_SCHEMES, "http", "https"):
         raise WeightlineError(
             Code.BAD_CONFIG,
-            f"--origin {origin}: write s3://, gs:// or az://BUCKET/PREFIX, or the host of `weightline origin`",
+            f"--origin {origin}: write s3://, gs:// or az://BUCKET/PREFIX, or the origin's host",
         )
     return scheme in _BUCKET_SCHEMES
 
@@ -110,7 +110,7 @@ def _check_sites(controllers: list[Site], origin: Site | None) -> None:
     if twice := next((address for address in used if used.count(address) > 1), None):
         raise WeightlineError(
             Code.BAD_CONFIG,
-            f"{twice} would be used twice: a controller takes PORT to PORT+3, so space them out with HOST:PORT",
+            f"{twice} would be used twice: a controller takes PORT to PORT+3, so give each its HOST:PORT",
         )
     if len({is_loopback(site.host) for site in [*controllers, *filter(None, [origin])]}) > 1:
         raise WeightlineError(

@@ -120,6 +120,10 @@ class AgentConfig(Config, kw_only=True):
     rack_bytes_per_s: Size | None = None
     metrics_address: Address | None = None
     gate_file: FilePath | None = None
+    import_dirs: tuple[FilePath, ...] = ()
+    """Folders searched for identical files before fetching."""
+    scrub_period_s: Annotated[float, Meta(ge=0)] = 7 * 86_400.0
+    """Each copy is re-read once in this time. 0 turns that off."""
     api: tuple[str, ...] = ()
     """The controllers' API, where the agent renews its certificate."""
 
