@@ -1,0 +1,138 @@
+"""What handlers share: the controller, and the indexes and events that follow its mirror."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from aiohttp import web
+
+from weightline.controller.api.eventlog import EventLog
+from weightline.controller.api.index import Names, StartIndex
+from weightline.controller.api.paging import Pacer
+from weightline.controller.api.render import Renderer
+from weightline.controller.api.routes import Role
+from weightline.policy.state import Transition
+from weightline.protocol.tokens import TokenFile
+from weightline.records.machines import Machine
+from weightline.records.names import check_version, shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import EndedStart, Start
+from weightline.records.versions import Version
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+HISTORY_BATCH = 500
+RETRY_S = 0.2
+
+
+class Api:
+    def __init__(self, core: "Core") -> None:
+        self.core = core
+        self.state = core.catalog.state
+        self.render = Renderer(core)
+        self.pacer = Pacer()
+        self.events = EventLog()
+        self.names = Names(self.state)
+        self.starts = StartIndex()
+        self.live_indexed = asyncio.Event()
+        self.history_indexed = asyncio.Event()
+        self.closing = False
+        self._tokens = TokenFile(core.config.tokens_file)
+        self._loads = 0
+        self._indexing: asyncio.Task[None] | None = None
+        if core.catalog.loaded:
+            self._rebuild()
+        self._unsubscribe = core.subscribe(self._changed)
+        core.catalog.on_expired = self._expired
+
+    def close(self) -> None:
+        self.closing = True
+        self._unsubscribe()
+        if self._indexing:
+            self._indexing.cancel()
+
+    def role_of(self, request: web.Request) -> Role | None:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        role = self._tokens.role_of(token.strip()) if scheme.lower() == "bearer" else None
+        return None if role == "join" else role
+
+    async def catch_up(self) -> None:
+        """Returns once the mirror has all that any client has been shown."""
+        await self.core.barrier()
+
+    def version(self, name: str) -> Version:
+        if version := self.state.versions.get(name):
+            return version
+        try:
+            check_version(name)
+        except WeightlineError as error:
+            raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version: {error}") from None
+        raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+
+    def machine(self, name: str) -> Machine:
+        if machine := self.state.machines.get(name):
+            return machine
+        raise WeightlineError(Code.UNKNOWN_MACHINE, f"there is no machine called {shown(name)}")
+
+    async def read_starts(self, ids: Sequence[str]) -> list[Start]:
+        """Those that exist, in order, once each.
+
+        The transaction that takes a start out of the mirror also stores its last form, which never
+        changes. So a start that is not in the mirror now is either in the history or unknown.
+        """
+        found = {id: self.state.starts.get(id) for id in ids}
+        missing = [id for id, start in found.items() if start is None]
+        for first in range(0, len(missing), HISTORY_BATCH):
+            ended = await self.core.catalog.read(EndedStart, missing[first : first + HISTORY_BATCH])
+            found.update((id, record.start) for id, record in ended.items())
+        return [start for start in found.values() if start]
+
+    def _changed(self, transitions: list[Transition], ended: list[Start], revision: int) -> None:
+        if self._loads != self.core.catalog.loads:
+            self._rebuild()
+            return
+        self.names.update(transitions)
+        starts = [new for _, new in transitions if isinstance(new, Start)] + ended
+        for start in starts:
+            self.starts.put(start)
+        self.events.append(revision, map(self.render.start, starts))
+
+    def _expired(self, ids: list[str]) -> None:
+        for start_id in ids:
+            self.starts.remove(start_id)
+
+    def _rebuild(self) -> None:
+        catalog = self.core.catalog
+        self._loads = catalog.loads
+        self.events.restart(catalog.generation, catalog.revision)
+        self.names = Names(self.state)
+        self.starts = StartIndex()
+        self.live_indexed.clear()
+        self.history_indexed.clear()
+        if self._indexing:
+            self._indexing.cancel()
+        self._indexing = asyncio.create_task(self._index_starts())
+
+    async def _index_starts(self) -> None:
+        await self.pacer.collect(map(self._index_live, list(self.state.starts)))
+        self.live_indexed.set()
+        after = None
+        while True:
+            try:
+                records = await self.core.catalog.scan(EndedStart, after, HISTORY_BATCH)
+            except WeightlineError:
+                await asyncio.sleep(RETRY_S)
+                continue
+            if not records:
+                break
+            for record in records:
+                # If it is indexed already, the mirror is following it.
+                if record.name not in self.starts:
+                    self.starts.put(record.start)
+            after = records[-1].name
+        self.history_indexed.set()
+
+    def _index_live(self, start_id: str) -> None:
+        if start := self.state.starts.get(start_id):
+            self.starts.put(start)

@@ -1,0 +1,135 @@
+"""Calls about machines, and the cluster as a whole."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery
+from weightline.controller.api.render import LIVE_STATES
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records import views
+from weightline.records.commands import DeclareDead, ForgetMachines, SetDuty
+from weightline.records.machines import Duty, Machine
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import MachinesBody, MachineState, MachineView, Page
+
+DIAGNOSE_AFTER_S = 2.0
+
+routes = Routes()
+
+
+class MachinesQuery(PageQuery):
+    state: MachineState | None = None
+    rack: str | None = None
+
+
+@routes("GET /v1/machines", "read", Lane.LIST)
+async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
+    """List machines by name."""
+    after = query.after
+    await api.catch_up()
+    machines = _rendered(api, api.names.after(Machine, after), query)
+    return await api.pacer.page(machines, query.limit, lambda machine: machine.name)
+
+
+@routes("GET /v1/machines/{name}", "read", Lane.READ)
+async def get_machine(api: Api, name: str) -> MachineView:
+    """Read a machine."""
+    await api.catch_up()
+    return api.render.machine(api.machine(name))
+
+
+@routes("POST /v1/fleet/cordon", "admin", Lane.WRITE)
+async def cordon(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
+    """Give these machines no new starts."""
+    return await _change(api, SetDuty(body.machines, Duty.CORDONED), key)
+
+
+@routes("POST /v1/fleet/uncordon", "admin", Lane.WRITE)
+async def uncordon(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
+    """Put cordoned or draining machines back to work."""
+    return await _change(api, SetDuty(body.machines, Duty.ACTIVE), key)
+
+
+@routes("POST /v1/fleet/drain", "admin", Lane.WRITE)
+async def drain(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
+    """Empty these machines, replacing deployments' replicas first."""
+    return await _change(api, SetDuty(body.machines, Duty.DRAINING), key)
+
+
+@routes("POST /v1/fleet/declare-dead", "admin", Lane.WRITE)
+async def declare_dead(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
+    """Give up on these machines now. Their placed starts become `lost`."""
+    return await _change(api, DeclareDead(body.machines), key)
+
+
+@routes("POST /v1/fleet/forget", "admin", Lane.WRITE)
+async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
+    """Remove machines that have no live starts, and revoke their credentials."""
+    return await _change(api, ForgetMachines(body.machines), key)
+
+
+@routes("GET /v1/cluster", "read", Lane.READ)
+async def get_cluster(api: Api) -> views.ClusterView:
+    """Name the leader and the state of each controller. A 503 says whom this controller is waiting for."""
+    core = api.core
+    try:
+        async with asyncio.timeout(DIAGNOSE_AFTER_S):
+            await api.catch_up()
+    except (TimeoutError, WeightlineError):
+        seen = ", ".join(f"{name} {state}" for name, state in core.controllers().items())
+        message = "; ".join([f"{core.config.name} cannot reach a catalog majority: {seen}", *core.notices()])
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+    urls = {member.name: member.api for member in core.catalog.members}
+    controllers = tuple(
+        views.ControllerView(name, state, urls.get(name, "")) for name, state in core.controllers().items()
+    )
+    return views.ClusterView(core.leader(), controllers, tuple(core.notices()))
+
+
+@routes("GET /v1/status", "read", Lane.LIST)
+async def get_status(api: Api) -> views.StatusView:
+    """Sum up the cluster."""
+    cluster = await get_cluster(api)
+    await api.live_indexed.wait()
+    return await sum_up(api, cluster)
+
+
+async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
+    machines = await api.pacer.collect(_rendered(api, list(api.state.machines)))
+    states = Counter(machine.state for machine in machines)
+    alive = [machine for machine in machines if machine.state is not MachineState.DEAD]
+    return views.StatusView(
+        leader=cluster.leader,
+        controllers=cluster.controllers,
+        notices=cluster.notices,
+        machines={state.value: states[state] for state in MachineState},
+        starts={state.value: api.starts.count(state) for state in LIVE_STATES},
+        gpus=sum(machine.gpus for machine in alive),
+        free_gpus=sum(machine.free_gpus for machine in alive if machine.state is MachineState.READY),
+        disk_bytes=sum(machine.disk_bytes for machine in alive),
+        used_bytes=sum(machine.used_bytes for machine in alive),
+        versions=len(api.state.versions),
+        copies=sum(machine.copies for machine in alive),
+        deployments=len(api.state.deployments),
+    )
+
+
+async def _change(api: Api, command: SetDuty | DeclareDead | ForgetMachines, key: str | None) -> Page[MachineView]:
+    await api.core.submit(command, key)
+    return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
+
+
+def _rendered(api: Api, names: Iterable[str], query: MachinesQuery | None = None) -> Iterator[MachineView | None]:
+    rack, state = (query.rack, query.state) if query else (None, None)
+    for name in names:
+        machine = api.state.machines.get(name)
+        if (
+            machine
+            and rack in (None, machine.spec.rack)
+            and (state is None or state is api.render.machine_state(machine))
+        ):
+            yield api.render.machine(machine)
+        else:
+            yield None

@@ -1,0 +1,105 @@
+"""Sorted indexes over the catalog, so that a list costs only as much as its output."""
+
+import heapq
+import sys
+from collections.abc import Collection, Iterable, Iterator
+from itertools import islice
+
+from sortedcontainers import SortedList
+
+from weightline.policy.state import CatalogState, Transition
+from weightline.records.base import Data
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Machine
+from weightline.records.starts import Start, State
+from weightline.records.versions import Version
+
+Term = tuple[str, str | None]
+"""A field and its value."""
+
+_EVERY_START: Term = ("", None)
+
+
+class Names:
+    """The names of versions, machines and deployments, in order."""
+
+    def __init__(self, state: CatalogState) -> None:
+        self._sorted = {kind: SortedList(state.tables[kind]) for kind in (Version, Machine, Deployment)}
+
+    def update(self, transitions: Iterable[Transition]) -> None:
+        for old, new in transitions:
+            if old is None and new is not None and type(new) in self._sorted:
+                self._sorted[type(new)].add(new.name)
+            elif new is None and old is not None and type(old) in self._sorted:
+                self._sorted[type(old)].discard(old.name)
+
+    def after(self, kind: type[Version | Machine | Deployment], name: str) -> Iterator[str]:
+        """Stays valid while names come and go."""
+        while batch := list(islice(self._sorted[kind].irange(name, inclusive=(False, True)), 256)):
+            yield from batch
+            name = batch[-1]
+
+
+class _Summary(Data):
+    state: State
+    version: str
+    machine: str | None
+    deployment: str | None
+
+    def terms(self) -> list[Term]:
+        terms = [_EVERY_START, ("version", self.version)]
+        if self.machine:
+            terms.append(("machine", self.machine))
+        if self.deployment:
+            terms.append(("deployment", self.deployment))
+        return terms
+
+
+class StartIndex:
+    """Holds live and ended starts alike, so one that ends while it is being listed keeps its one place."""
+
+    def __init__(self) -> None:
+        self._summaries: dict[str, _Summary] = {}
+        self._ids: dict[State, dict[Term, SortedList[str]]] = {state: {} for state in State}
+
+    def __contains__(self, start_id: str) -> bool:
+        return start_id in self._summaries
+
+    def put(self, start: Start) -> None:
+        summary = _Summary(
+            start.state,
+            sys.intern(start.spec.version),
+            start.machine and sys.intern(start.machine),
+            start.deployment and sys.intern(start.deployment),
+        )
+        if self._summaries.get(start.name) == summary:
+            return
+        self.remove(start.name)
+        self._summaries[start.name] = summary
+        lists = self._ids[start.state]
+        for term in summary.terms():
+            if term not in lists:
+                lists[term] = SortedList()
+            lists[term].add(start.name)
+
+    def remove(self, start_id: str) -> None:
+        if summary := self._summaries.pop(start_id, None):
+            lists = self._ids[summary.state]
+            for term in summary.terms():
+                lists[term].remove(start_id)
+                if not lists[term]:
+                    del lists[term]
+
+    def count(self, state: State, term: Term = _EVERY_START) -> int:
+        return len(self._ids[state].get(term, ()))
+
+    def find(self, states: Collection[State], terms: Collection[Term], after: str, limit: int) -> list[str]:
+        """The first ids beyond `after` that are in one of the states and have every term."""
+        rarest = min(
+            terms, key=lambda term: sum(self.count(state, term) for state in states), default=_EVERY_START
+        )
+        lists = [self._ids[state][rarest] for state in states if rarest in self._ids[state]]
+        ids: Iterable[str] = heapq.merge(*(each.irange(after, inclusive=(False, True)) for each in lists))
+        if len(terms) > 1:
+            ids = (id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms))
+        return list(islice(ids, limit))

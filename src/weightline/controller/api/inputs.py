@@ -1,0 +1,68 @@
+"""Reads a handler's arguments from a request, or says what is wrong with it."""
+
+import re
+from difflib import get_close_matches
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from weightline.controller.api.routes import Route
+from weightline.records.limits import MAX_REQUEST_BYTES
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+
+MAX_KEY_LENGTH = 256
+
+
+async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
+    arguments: dict[str, Any] = dict(request.match_info)
+    if not all(value.isprintable() for value in (*arguments.values(), *request.query.values())):
+        raise WeightlineError(Code.BAD_REQUEST, "the URL holds characters that no name has")
+    if "query" in route.takes:
+        arguments["query"] = _query(request, route.takes["query"])
+    elif request.query:
+        raise WeightlineError(Code.BAD_REQUEST, f"{route.method} {route.path} takes no query parameters")
+    if "body" in route.takes:
+        arguments["body"] = await _body(request, route.takes["body"])
+    if "key" in route.takes:
+        arguments["key"] = key = request.headers.get("Idempotency-Key") or None
+        if key and not (len(key) <= MAX_KEY_LENGTH and key.isprintable()):
+            message = f"Idempotency-Key must be at most {MAX_KEY_LENGTH} printable characters"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+    if "request" in route.takes:
+        arguments["request"] = request
+    return arguments
+
+
+def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
+    given = {name: value for name, value in request.query.items() if value}
+    if len(set(request.query)) < len(request.query):
+        raise WeightlineError(Code.BAD_REQUEST, "a query parameter is given twice")
+    try:
+        return msgspec.convert(given, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise _invalid("query", error, kind) from None
+
+
+async def _body(request: web.Request, kind: type[msgspec.Struct]) -> Any:
+    try:
+        if (request.content_length or 0) > MAX_REQUEST_BYTES:
+            raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content_length or 0)
+        return msgspec.json.decode(await request.read(), type=kind)
+    except web.HTTPRequestEntityTooLarge:
+        raise WeightlineError(Code.TOO_LARGE, f"the body is over {MAX_REQUEST_BYTES:,} bytes") from None
+    except msgspec.ValidationError as error:
+        raise _invalid("body", error, kind) from None
+    except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
+        raise WeightlineError(Code.BAD_REQUEST, f"the body is not valid JSON: {error}") from None
+
+
+def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struct]) -> WeightlineError:
+    message = str(error)[:500].replace("`$.", "`")
+    if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", message, re.S):
+        known = kind.__struct_fields__
+        near = get_close_matches(unknown[1], known, n=1)
+        fix = f"did you mean `{near[0]}`?" if near else f"it takes {', '.join(known)}"
+        return WeightlineError(Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}")
+    return WeightlineError(Code.BAD_REQUEST, f"bad {part}: {message}")

@@ -1,0 +1,141 @@
+"""Turns catalog records and the machines' latest reports into what clients see."""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from weightline.records import views
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Duty, Machine, copy_folder
+from weightline.records.reports import Presence
+from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.versions import Version
+from weightline.records.views import MachineState
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+LIVE_STATES = tuple(state for state in State if state not in ENDED_STATES)
+
+
+class Renderer:
+    """Pins and free GPUs are worked out from the same records as starts, so they cannot disagree."""
+
+    def __init__(self, core: "Core") -> None:
+        self._core = core
+        self._state = core.catalog.state
+
+    def start(self, start: Start) -> views.StartView:
+        progress, reason = None, start.reason
+        if start.state in (State.QUEUED, State.PLACED):
+            version = self._state.versions.get(start.spec.version)
+            total_bytes = version.manifest.bytes if version else 0
+            progress, waiting_because = self._core.telemetry.progress(start, total_bytes, self._core.now())
+            reason = waiting_because or reason
+        return views.StartView(
+            id=start.name,
+            version=start.spec.version,
+            state=start.state,
+            machine=start.machine,
+            attempt=start.attempt,
+            gpus=start.gpus,
+            endpoint=start.endpoint,
+            progress=progress
+            and views.ProgressView(
+                progress.phase, progress.done_bytes, progress.total_bytes, progress.eta_s, progress.sources
+            ),
+            reason=reason,
+            runtime=start.spec.runtime,
+            deployment=start.deployment,
+            model_dir=start.model_dir,
+            fetched=start.fetched,
+            created_at=start.created_at,
+            fetched_at=start.fetched_at,
+            placed_at=start.placed_at,
+            running_at=start.running_at,
+            ended_at=start.ended_at,
+        )
+
+    def version(self, version: Version, with_files: bool = True) -> views.VersionView:
+        files = version.manifest.files if with_files else ()
+        return views.VersionView(
+            version=version.name,
+            bytes=version.manifest.bytes,
+            gpus=version.gpus,
+            files=tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files),
+            published_at=version.published_at,
+            copies=len(self._state.holders.get(version.name, ())),
+            keep=version.keep,
+            retired=version.retired,
+            purged=version.purged,
+            origin_broken=version.origin_broken,
+        )
+
+    def machine(self, machine: Machine) -> views.MachineView:
+        starts = self._state.starts_on.get(machine.name, {})
+        report = self._core.telemetry.reports.get(machine.name)
+        inventory = self._state.inventories.get(machine.name)
+        return views.MachineView(
+            name=machine.name,
+            rack=machine.spec.rack,
+            state=self.machine_state(machine),
+            gpus=machine.spec.gpus,
+            free_gpus=max(0, machine.spec.gpus - sum(len(start.gpus) for start in starts.values())),
+            disk_bytes=machine.spec.disk_cap_bytes,
+            used_bytes=report.used_bytes if report else 0,
+            fetched_bytes=report.fetched_bytes if report else 0,
+            copies=len(inventory.versions) if inventory and not machine.dead else 0,
+            starts=len(starts),
+            labels=machine.spec.labels,
+            runtimes=tuple(machine.spec.runtimes),
+            set_aside=machine.set_aside_until > self._core.now(),
+        )
+
+    def machine_state(self, machine: Machine) -> MachineState:
+        if machine.dead:
+            return MachineState.DEAD
+        telemetry = self._core.telemetry
+        report = telemetry.reports.get(machine.name)
+        if (
+            telemetry.presence(machine.name) is Presence.SILENT
+            or report is None
+            or report.incarnation != machine.incarnation
+        ):
+            return MachineState.SILENT
+        return MachineState.READY if machine.duty is Duty.ACTIVE else MachineState(machine.duty.value)
+
+    def copies(self, machine: str, only: str | None, after: str = "") -> Iterator[views.CopyView]:
+        """One machine's copies, in order of version."""
+        inventory, record = self._state.inventories.get(machine), self._state.machines.get(machine)
+        if inventory is None or record is None or record.dead:
+            return
+        pins: dict[str, tuple[str, ...]] = {}
+        for start in self._state.starts_on.get(machine, {}).values():
+            if start.placed_at is not None:
+                pins[start.spec.version] = (*pins.get(start.spec.version, ()), start.name)
+        for version in sorted(inventory.versions) if only is None else {only}.intersection(inventory.versions):
+            if version > after:
+                path = f"{inventory.copies_dir}/{copy_folder(version)}"
+                yield views.CopyView(version, machine, path, tuple(sorted(pins.get(version, ()))))
+
+    def deployment(self, deployment: Deployment) -> views.DeploymentView:
+        spec, limits = deployment.spec, deployment.limits
+        starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
+        counts = Counter(start.state for start in starts)
+        return views.DeploymentView(
+            name=deployment.name,
+            version=spec.version,
+            replicas=deployment.replicas,
+            gpus=spec.gpus,
+            runtime=spec.runtime,
+            params=spec.params,
+            labels=spec.labels,
+            max_surge=limits.max_surge,
+            max_unavailable=limits.max_unavailable,
+            drain_s=limits.drain_s,
+            counts={state.value: counts[state] for state in LIVE_STATES},
+            up_to_date=sum(start.state is State.RUNNING and start.spec == spec for start in starts),
+            halted=deployment.halted,
+            reason=deployment.reason,
+            updated_at=deployment.updated_at,
+        )

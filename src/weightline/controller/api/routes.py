@@ -1,0 +1,58 @@
+"""Declares calls. A handler's signature gives both its validation and its part of the OpenAPI document."""
+
+import inspect
+import re
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Any, Literal, TypeVar, get_type_hints
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
+Role = Literal["read", "start", "admin"]
+
+
+class Lane(StrEnum):
+    """Each has its own limit on calls in progress, so that a flood of one kind cannot shut out the others."""
+
+    READ = "read"
+    LIST = "list"
+    WRITE = "write"
+    LONG = "long"
+    STREAM = "stream"
+
+
+@dataclass(frozen=True)
+class Route:
+    """After the Api, a handler may take its path's parameters, `query`, `body`, `key` and `request`."""
+
+    method: str
+    pattern: str
+    role: Role
+    lane: Lane
+    handler: Callable[..., Awaitable[Any]]
+    takes: dict[str, Any]
+    gives: Any
+    content_type: str
+
+    @property
+    def path(self) -> str:
+        return re.sub(r"\{(\w+):[^}]*\}", r"{\1}", self.pattern)
+
+    @property
+    def description(self) -> str:
+        return inspect.getdoc(self.handler) or ""
+
+
+class Routes(list[Route]):
+    def __call__(
+        self, line: str, role: Role, lane: Lane, content_type: str = "application/json"
+    ) -> Callable[[Handler], Handler]:
+        def declare(handler: Handler) -> Handler:
+            method, pattern = line.split()
+            takes = get_type_hints(handler, include_extras=True)
+            gives = takes.pop("return")
+            del takes["api"]
+            self.append(Route(method, pattern, role, lane, handler, takes, gives, content_type))
+            return handler
+
+        return declare

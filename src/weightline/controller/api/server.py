@@ -1,0 +1,155 @@
+"""Serves the declared calls: tokens, admission, deadlines and errors, the same for each."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
+from functools import cache, partial
+from typing import TYPE_CHECKING, Any
+from urllib.parse import urlsplit
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from weightline.controller.api import deployments, events, fleet, metrics, starts, versions
+from weightline.controller.api.context import Api
+from weightline.controller.api.errors import failure_response
+from weightline.controller.api.inputs import read_arguments
+from weightline.controller.api.openapi import describe
+from weightline.controller.api.routes import Lane, Role, Route, Routes
+from weightline.protocol.channel import split_address
+from weightline.protocol.identity import Credentials
+from weightline.records.limits import MAX_REQUEST_BYTES
+from weightline.records.names import shown
+from weightline.records.reasons import Code, Reason, WeightlineError
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+log = logging.getLogger(__name__)
+
+ANSWER_WITHIN_S = 8.0
+MAX_IN_PROGRESS = {Lane.READ: 2048, Lane.LIST: 512, Lane.WRITE: 2048, Lane.LONG: 512, Lane.STREAM: 1024}
+OPEN_PATHS = ("/v1/enrolment", "/console")
+"""Enrolment checks its own credentials, and the console's static files hold no data."""
+
+_RANK: dict[Role, int] = {"read": 0, "start": 1, "admin": 2}
+
+ROUTES = Routes(route for part in (starts, versions, deployments, fleet, events, metrics) for route in part.routes)
+
+
+@ROUTES("GET /v1/openapi.json", "read", Lane.READ)
+async def read_openapi(api: Api) -> dict[str, Any]:
+    """This document."""
+    return openapi_document()
+
+
+@cache
+def openapi_document() -> dict[str, Any]:
+    return describe(ROUTES)
+
+
+@asynccontextmanager
+async def serve(core: "Core", others: Iterable[web.AbstractRouteDef] = ()) -> AsyncIterator[None]:
+    """`others` are further routes. They need the read token unless they are at `/` or in OPEN_PATHS."""
+    config = core.config
+    url = urlsplit(config.member.api)
+    secure = url.scheme == "https"
+    host, port = (
+        split_address(config.listen_api)
+        if config.listen_api
+        else (url.hostname, url.port or (443 if secure else 80))
+    )
+    api = Api(core)
+    app = _Front(api).application(others)
+    # A caller that has gone, say because it hedged, must not have its work done late.
+    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.5)
+    await runner.setup()
+    try:
+        tls = Credentials(config.credentials).https_context() if secure else None
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=4096).start()
+        except OSError as error:
+            raise WeightlineError(Code.BAD_CONFIG, f"the API cannot listen on {host}:{port}: {error}") from None
+        yield
+    finally:
+        api.close()
+        await runner.cleanup()
+
+
+class _Front:
+    def __init__(self, api: Api) -> None:
+        self._api = api
+        self._in_progress: Counter[Lane] = Counter()
+        self._route_of: dict[web.AbstractRoute, Route] = {}
+        for lane in Lane:
+            metrics.IN_PROGRESS.labels(lane).set_function(partial(self._in_progress.__getitem__, lane))
+
+    def application(self, others: Iterable[web.AbstractRouteDef]) -> web.Application:
+        app = web.Application(middlewares=[self._guard], client_max_size=MAX_REQUEST_BYTES)
+        for route in ROUTES:
+            self._route_of[app.router.add_route(route.method, route.pattern, self._answer)] = route
+        app.add_routes(others)
+        return app
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        began = time.monotonic()
+        route = self._route_of.get(request.match_info.route)
+        try:
+            if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
+                self._authorise(request, route.role if route else "read")
+            response = await handler(request)
+        except WeightlineError as error:
+            response = failure_response(error.reason)
+        except web.HTTPMethodNotAllowed as error:
+            allowed = ", ".join(sorted(error.allowed_methods))
+            message = f"{shown(request.path)} takes {allowed}, not {request.method}"
+            response = failure_response(Reason(Code.METHOD_NOT_ALLOWED, message))
+            response.headers["Allow"] = allowed
+        except web.HTTPNotFound:
+            message = f"there is nothing at {shown(request.path)}; /v1/openapi.json lists the calls"
+            response = failure_response(Reason(Code.NOT_FOUND, message))
+        except (web.HTTPException, ConnectionError):
+            raise
+        except Exception:
+            log.exception("%s %s failed", request.method, shown(request.path))
+            message = f"{self._api.core.config.name} failed unexpectedly; its log has the details"
+            response = failure_response(Reason(Code.INTERNAL, message))
+        call = route.handler.__name__ if route else "other"
+        metrics.REQUESTS.labels(call, response.status).inc()
+        if route and route.lane is not Lane.STREAM:
+            metrics.SECONDS.labels(call).observe(time.monotonic() - began)
+        return response
+
+    def _authorise(self, request: web.Request, needed: Role) -> None:
+        role = self._api.role_of(request)
+        if role is None:
+            problem = "the token is not valid" if "Authorization" in request.headers else "no token was sent"
+            raise WeightlineError(Code.UNAUTHORIZED, f"{problem}; send `Authorization: Bearer TOKEN`")
+        if _RANK[role] < _RANK[needed]:
+            raise WeightlineError(Code.FORBIDDEN, f"this needs the {needed} token, not the {role} token")
+
+    async def _answer(self, request: web.Request) -> web.StreamResponse:
+        route = self._route_of[request.match_info.route]
+        if self._in_progress[route.lane] >= MAX_IN_PROGRESS[route.lane]:
+            message = f"{self._api.core.config.name} has too many calls of this kind; nothing was changed"
+            raise WeightlineError(Code.OVERLOADED, message)
+        self._in_progress[route.lane] += 1
+        try:
+            async with asyncio.timeout(ANSWER_WITHIN_S) as deadline:
+                arguments = await read_arguments(route, request)
+                if route.lane in (Lane.LONG, Lane.STREAM):
+                    deadline.reschedule(None)
+                reply = await route.handler(self._api, **arguments)
+        except TimeoutError:
+            message = f"no answer within {ANSWER_WITHIN_S:g} s, so the outcome is unknown; retry"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+        finally:
+            self._in_progress[route.lane] -= 1
+        if isinstance(reply, web.StreamResponse):
+            return reply
+        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")

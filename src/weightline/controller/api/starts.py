@@ -1,0 +1,173 @@
+"""Calls that make, read and stop starts."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from typing import Annotated
+
+from msgspec import Meta
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.render import LIVE_STATES
+from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.specs import spec_of
+from weightline.policy.planner import explain
+from weightline.protocol.messages import ReadLogs
+from weightline.records import views
+from weightline.records.commands import CreateStarts, StopStarts
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.views import Page, StartView
+
+MAX_LOG_BYTES = 1024 * 1024
+EXPLAINED_REASONS = 50
+EXPLAINED_MACHINES = 20
+
+_STATE_NAMES = {**{state.value: (state,) for state in State}, "live": LIVE_STATES, "ended": (*ENDED_STATES,)}
+
+routes = Routes()
+
+
+class StartsQuery(PageQuery):
+    version: str | None = None
+    state: Annotated[str, Meta(description="States, `live` or `ended`, separated by commas.")] | None = None
+    machine: str | None = None
+    deployment: str | None = None
+
+
+class LogsQuery(views.Body):
+    max_bytes: Annotated[int, Meta(ge=1, le=MAX_LOG_BYTES)] = 65_536
+
+
+@routes("POST /v1/starts", "start", Lane.WRITE)
+async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Page[StartView]:
+    """Start replicas of a version.
+
+    All are committed together, each as `queued` or `refused`. After a 503 the outcome is unknown: retry
+    with the same key.
+    """
+    spec = spec_of(body)
+    if body.version not in api.state.versions:
+        await api.catch_up()
+        api.version(body.version)
+    outcome = await api.core.submit(CreateStarts(body.key or key or secrets.token_hex(16), spec, body.replicas))
+    return await _rendered(api, outcome.starts)
+
+
+@routes("GET /v1/starts", "read", Lane.LIST)
+async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
+    """List live and ended starts, oldest first."""
+    states, after = _states(query.state), query.after
+    fields = {"version": query.version, "machine": query.machine, "deployment": query.deployment}
+    terms = [(name, value) for name, value in fields.items() if value is not None]
+    await api.catch_up()
+    await (api.history_indexed if states & ENDED_STATES else api.live_indexed).wait()
+    ids = api.starts.find(states, terms, after, query.limit + 1)
+    page = await _rendered(api, await api.read_starts(ids[: query.limit]))
+    return Page(page.items, cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None)
+
+
+@routes("GET /v1/starts/{id}", "read", Lane.READ)
+async def get_start(api: Api, id: str) -> StartView:
+    """Read a start."""
+    [start] = await _known(api, [id])
+    return api.render.start(start)
+
+
+@routes("POST /v1/lookups", "read", Lane.LIST)
+async def look_up_starts(api: Api, body: views.LookupBody) -> Page[StartView]:
+    """Read many starts at once. Unknown ids are left out."""
+    await api.catch_up()
+    return await _rendered(api, await api.read_starts(body.ids))
+
+
+@routes("DELETE /v1/starts/{id}", "start", Lane.WRITE)
+async def stop_start(api: Api, id: str) -> StartView:
+    """Stop or cancel a start. One that has ended stays as it is."""
+    return (await stop_starts(api, views.StopBody((id,)), None)).items[0]
+
+
+@routes("POST /v1/stops", "start", Lane.WRITE)
+async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[StartView]:
+    """Stop or cancel many starts at once. If one is unknown, none is stopped."""
+    if body.version is not None:
+        await api.catch_up()
+        api.version(body.version)
+    listed = await _known(api, body.ids)
+    live = tuple(start.name for start in listed if start.state not in ENDED_STATES)
+    if not live and body.version is None:
+        return await _rendered(api, listed)
+    # Stopping by id can undo nothing, however late it is repeated.
+    outcome = await api.core.submit(StopStarts(live, body.version), key if body.version else None)
+    latest = {start.name: start for start in outcome.starts}
+    latest.update((s.name, s) for s in await api.read_starts([id for id in live if id not in latest]))
+    return await _rendered(api, ({start.name: start for start in listed} | latest).values())
+
+
+@routes("GET /v1/starts/{id}/explanation", "read", Lane.LIST)
+async def explain_start(api: Api, id: str) -> views.Explanation:
+    """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
+    [start] = await _known(api, [id])
+    await api.pacer.yield_turn()
+    machines: defaultdict[str, list[str]] = defaultdict(list)
+    for machine, why in explain(api.state, api.core.usable, start.spec).items():
+        if machine != start.machine:
+            machines[why].append(machine)
+    others = [
+        views.RuledOut(why, len(names), tuple(sorted(names)[:EXPLAINED_MACHINES]))
+        for why, names in sorted(machines.items(), key=lambda each: -len(each[1]))[:EXPLAINED_REASONS]
+    ]
+    seconds = _seconds(start, api.core.now())
+    return views.Explanation(api.render.start(start), start.decisions, seconds, tuple(others))
+
+
+@routes("GET /v1/starts/{id}/logs", "read", Lane.READ)
+async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
+    """Read the end of a server's output, from its machine."""
+    [start] = await _known(api, [id])
+    if start.machine is None or start.placed_at is None:
+        raise WeightlineError(Code.CONFLICT, f"{id} has no logs: it is {start.state} and was never launched")
+    answer = await api.core.ask(start.machine, ReadLogs(id, query.max_bytes))
+    if answer.refusal:
+        raise WeightlineError(answer.refusal.code, answer.refusal.message)
+    return views.Logs(id, start.machine, answer.text)
+
+
+async def _known(api: Api, ids: Sequence[str]) -> list[Start]:
+    await api.catch_up()
+    starts = await api.read_starts(ids)
+    if unknown := set(ids).difference(start.name for start in starts):
+        more = f", nor are {len(unknown) - 1} more" if len(unknown) > 1 else ""
+        raise WeightlineError(Code.UNKNOWN_START, f"{shown(min(unknown))} is not a known start{more}")
+    return starts
+
+
+async def _rendered(api: Api, starts: Iterable[Start]) -> Page[StartView]:
+    return Page(await api.pacer.collect(map(api.render.start, starts)))
+
+
+def _states(listed: str | None) -> set[State]:
+    try:
+        return {state for name in (listed or "live,ended").split(",") for state in _STATE_NAMES[name.strip()]}
+    except KeyError as error:
+        raise WeightlineError(
+            Code.BAD_REQUEST, f"{shown(error.args[0])} is not a state; use {', '.join(_STATE_NAMES)}"
+        ) from None
+
+
+def _seconds(start: Start, now: float) -> dict[str, float]:
+    """Each step lasts until the next one that happened."""
+    steps = [
+        ("fetching" if start.fetched else "verifying", start.created_at),
+        ("pinning", start.fetched_at),
+        ("starting", start.placed_at),
+        ("running", start.running_at),
+        ("", start.ended_at or now),
+    ]
+    taken = [(name, at) for name, at in steps if at is not None]
+    if start.state is State.REFUSED:
+        return {}
+    return {name: round(max(0.0, ended - began), 3) for (name, began), (_, ended) in pairwise(taken)}

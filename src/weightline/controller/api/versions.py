@@ -1,0 +1,161 @@
+"""Calls about versions and their copies."""
+
+import asyncio
+import heapq
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from typing import Annotated
+
+from msgspec import Meta
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.routes import Lane, Routes
+from weightline.protocol.messages import VerifyCopies
+from weightline.records import views
+from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.machines import Machine
+from weightline.records.names import check_version, shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
+from weightline.records.views import CopyView, Page, VersionView
+
+MAX_PAGE_FILES = 25_000
+VERIFY_AT_ONCE = 500
+
+routes = Routes()
+
+
+class VersionsQuery(PageQuery):
+    files: Annotated[bool, Meta(description="Whether to list each version's files.")] = True
+
+
+class CopiesQuery(PageQuery):
+    version: str | None = None
+    machine: str | None = None
+
+
+@routes("GET /v1/versions", "read", Lane.LIST)
+async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
+    """List versions by name. A page with very many files has fewer items than `limit`."""
+    after = query.after
+    await api.catch_up()
+    names = api.names.after(Version, after)
+
+    def within_budget() -> Iterator[VersionView]:
+        files = 0
+        for count, name in enumerate(names, 1):
+            view = api.render.version(api.version(name), query.files)
+            yield view
+            files += len(view.files)
+            if count == query.limit or files >= MAX_PAGE_FILES:
+                return
+
+    items = await api.pacer.collect(within_budget())
+    return Page(items, cursor_after(items[-1].version) if items and next(names, None) else None)
+
+
+@routes("POST /v1/versions/{version:.+}/warm", "start", Lane.WRITE)
+async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | None) -> VersionView:
+    """Fetch copies ahead of any start. With `keep`, that many stay on disk while idle."""
+    await api.core.submit(WarmVersion(version, body.copies, body.keep), key)
+    return api.render.version(api.version(version))
+
+
+@routes("POST /v1/versions/{version:.+}/retire", "admin", Lane.WRITE)
+async def retire_version(api: Api, version: str) -> VersionView:
+    """Refuse new starts of a version. Running ones stay."""
+    await api.core.submit(RetireVersion(version))
+    return api.render.version(api.version(version))
+
+
+@routes("POST /v1/versions/{version:.+}/purge", "admin", Lane.LONG)
+async def purge_version(api: Api, version: str) -> views.Purged:
+    """Delete from the origin those files of a retired version that no other version uses."""
+    await api.core.submit(PurgeVersion(version))
+    others = [each.manifest for each in api.state.versions.values() if not each.purged]
+    return views.Purged(version, await api.core.origin.purge(api.version(version).manifest, others=others))
+
+
+@routes("GET /v1/versions/{version:.+}", "read", Lane.READ)
+async def get_version(api: Api, version: str) -> VersionView:
+    """Read a version's manifest."""
+    await api.catch_up()
+    return api.render.version(api.version(version))
+
+
+@routes("PUT /v1/versions/{version:.+}", "admin", Lane.LONG)
+async def save_version(api: Api, version: str, body: views.VersionBody) -> VersionView:
+    """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
+    check_version(version)
+    files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
+    check_listing(files)
+    if body.version not in (None, version):
+        raise WeightlineError(Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}")
+    await api.catch_up()
+    if saved := api.state.versions.get(version):
+        manifest = saved.manifest
+        if files != sorted((file.path, file.bytes, file.sha256) for file in manifest.files):
+            message = f"{version} is already saved with other bytes; publish under a new tag"
+            raise WeightlineError(Code.VERSION_CONFLICT, message)
+    if body.bytes not in (None, total := sum(size for _, size, _ in files)):
+        raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
+    if not saved:
+        manifest = await api.core.origin.complete_manifest(version, files)
+        await api.core.origin.claim(manifest)
+    await api.core.submit(SaveVersion(manifest, body.gpus, body.warm))
+    return api.render.version(api.version(version))
+
+
+@routes("GET /v1/copies", "read", Lane.LIST)
+async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
+    """List verified copies by machine, then version. Dead machines have none."""
+    last_machine, _, last_version = query.after.partition(" ")
+    await api.catch_up()
+    machines: Iterable[str]
+    if query.machine is not None:
+        machines = [query.machine] if query.machine >= last_machine else []
+    elif query.version is not None:
+        machines = _in_order(name for name in api.state.holders.get(query.version, ()) if name >= last_machine)
+    else:
+        machines = chain([last_machine], api.names.after(Machine, last_machine))
+    copies = (
+        copy
+        for name in machines
+        for copy in chain(
+            api.render.copies(name, query.version, last_version if name == last_machine else ""), [None]
+        )
+    )
+    return await api.pacer.page(copies, query.limit, lambda copy: f"{copy.machine} {copy.version}")
+
+
+@routes("POST /v1/verifications", "admin", Lane.LONG)
+async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified]:
+    """Have machines re-read their copies and repair what is damaged. It returns when all have answered."""
+    await api.catch_up()
+    if body.version is not None:
+        api.version(body.version)
+    machines = {api.machine(name).name for name in body.machines} or {
+        name
+        for name in (api.state.holders.get(body.version, ()) if body.version else api.state.inventories)
+        if api.state.inventories[name].versions and not api.machine(name).dead
+    }
+    slots = asyncio.Semaphore(VERIFY_AT_ONCE)
+
+    async def verify(machine: str) -> views.Verified:
+        try:
+            async with slots:
+                answer = await api.core.ask(machine, VerifyCopies(body.version))
+        except WeightlineError as error:
+            return views.Verified(machine, (), (), error.reason)
+        return views.Verified(machine, answer.checked, answer.damaged, answer.refusal)
+
+    return Page(await asyncio.gather(*map(verify, sorted(machines))))
+
+
+def _in_order(names: Iterable[str]) -> Iterator[str]:
+    """Sorts only as far as it is read."""
+    heap = list(names)
+    heapq.heapify(heap)
+    while heap:
+        yield heapq.heappop(heap)
