@@ -31,13 +31,13 @@ class Channel(asyncio.Protocol, Generic[In]):
         self,
         decoder: "msgpack.Decoder[In]",
         gate: Gate,
-        peer_role: Role,
+        peer_role: Role | None,
         on_open: "Callable[[Channel[In]], None] | None" = None,
     ) -> None:
         self.on_message: Callable[[In], None] = lambda _: None
         self.on_close: Callable[[], None] = lambda: None
         self.closed = False
-        self._decode = decoder.decode
+        self.decoder = decoder
         self._gate = gate
         self._peer_role = peer_role
         self._on_open = on_open
@@ -62,7 +62,7 @@ class Channel(asyncio.Protocol, Generic[In]):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.peer = Identity.of_certificate(transport.get_extra_info("peercert"))
-        if self.peer.role != self._peer_role:
+        if self._peer_role not in (None, self.peer.role):
             self.close()
         elif self._on_open:
             self._on_open(self)
@@ -87,7 +87,7 @@ class Channel(asyncio.Protocol, Generic[In]):
                 break
             body = received[4:end]
             del received[:end]
-            self.on_message(self._decode(body))
+            self.on_message(self.decoder.decode(body))
         if self._ended:
             self.close()
         return None

@@ -20,11 +20,14 @@ class Code(StrEnum):
     KEY_CONFLICT = "key_conflict"
     CONFLICT = "conflict"
     STARTS_EXPIRED = "starts_expired"
+    EVENTS_EXPIRED = "events_expired"
+    METHOD_NOT_ALLOWED = "method_not_allowed"
     BAD_SOURCE = "bad_source"
     BAD_CONFIG = "bad_config"
     # The cluster.
     CATALOG_UNAVAILABLE = "catalog_unavailable"
     OVERLOADED = "overloaded"
+    INTERNAL = "internal"
     NAME_IN_USE = "name_in_use"
     # Placing a start.
     NO_CAPACITY = "no_capacity"
