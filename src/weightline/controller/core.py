@@ -1,0 +1,168 @@
+"""A controller's parts, wired together. The API sees the cluster through this."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Any
+
+from weightline.catalog.replica import Replica
+from weightline.catalog.store import Catalog
+from weightline.controller import hub as agents
+from weightline.controller.clock import TICK_S, Clock
+from weightline.controller.fitness import Fitness
+from weightline.controller.leadership import Leadership
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
+from weightline.controller.questions import Questions
+from weightline.controller.relay import Relay
+from weightline.controller.submitter import GIVE_UP_S, RETRY_S, Submitter
+from weightline.origin.store import Origin
+from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
+from weightline.policy.state import Transition
+from weightline.policy.telemetry import Telemetry
+from weightline.protocol.channel import Channel, listen
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Credentials, Role
+from weightline.protocol.messages import Answer
+from weightline.records.machines import Machine
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Presence
+from weightline.records.starts import Start
+
+Subscriber = Callable[[list[Transition], list[Start], int], None]
+
+log = logging.getLogger(__name__)
+
+
+class Core:
+    def __init__(self, config: ControllerConfig) -> None:
+        self.config = config
+        self._clock = clock = Clock()
+        self._gate = Gate(config.gate_file)
+        self._credentials = Credentials(config.credentials)
+        self._subscribers: list[Subscriber] = []
+        self._ended: list[Start] = []
+        self.replica = Replica(config)
+        self.catalog = catalog = Catalog(self.replica)
+        self.origin = Origin(config.origin, self._gate)
+        self.telemetry = Telemetry(self._presence_changed)
+        self._mesh = mesh = Mesh(config.name, self._credentials, self._gate, clock, self.replica, catalog)
+        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry)
+        self._relay = Relay(clock, mesh, self.telemetry)
+        self._fitness = Fitness(clock, catalog, mesh)
+        self._submitter = Submitter(catalog, mesh)
+        self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
+        self._questions = Questions(mesh, self._hub, self.telemetry)
+
+        self.now = clock.now
+        self.submit = self._submitter.submit
+        self.ask = self._questions.ask
+
+        self.replica.on_news = mesh.pulse
+        catalog.on_ended = self._ended.extend
+        catalog.on_change = self._catalog_changed
+        mesh.on_message = self._receive
+        mesh.on_dialled = self._dialled
+        self._relay.on_news = self._leadership.hear
+        self._relay.on_arrival = self._leadership.reconnected
+
+    async def run(self) -> None:
+        server = await listen(
+            self.config.listen or self.config.member.address,
+            self._credentials.server_context(),
+            lambda: Channel(agents.DECODER, self._gate, None, self._accept),
+        )
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for work in (self.replica.run, self.catalog.run, self._leadership.run, self._tick):
+                    tasks.create_task(work())
+        finally:
+            server.close()
+
+    async def barrier(self) -> None:
+        """Outlasts a failover."""
+        give_up_at = self.now() + GIVE_UP_S - 1
+        while True:
+            try:
+                return await self.catalog.barrier()
+            except WeightlineError:
+                if self.now() >= give_up_at:
+                    raise
+            await asyncio.sleep(RETRY_S)
+
+    def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
+        self._subscribers.append(subscriber)
+        return lambda: self._subscribers.remove(subscriber)
+
+    def leader(self) -> str | None:
+        return self.catalog.fence.leader if self.catalog.fence else None
+
+    def controllers(self) -> dict[str, str]:
+        return dict(self.replica.states())
+
+    def usable(self, machine: str) -> bool:
+        return machine in self._leadership.scheduler.liveness.usable
+
+    def notices(self) -> list[str]:
+        notices = list(self.catalog.notices())
+        if self._leadership.scheduler.liveness.suspects_itself:
+            notices.append(
+                "over a third of the fleet is silent, so the fault may be the controllers': machines are "
+                f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
+            )
+        return notices
+
+    async def _tick(self) -> None:
+        while True:
+            for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay):
+                part.tick()
+            await asyncio.sleep(TICK_S)
+
+    def _accept(self, channel: Channel[Any]) -> None:
+        (self._hub if channel.peer.role is Role.AGENT else self._mesh).accept(channel)
+
+    def _dialled(self, controller: str) -> None:
+        self._relay.introduce(controller)
+        if controller == self.leader():
+            self._submitter.resend()
+        for machine in self.telemetry.claimed_by(controller):
+            self._leadership.reconnected(machine)
+
+    def _receive(self, sender: str, message: BetweenControllers) -> None:
+        match message:
+            case AgentNews():
+                self._relay.receive(sender, message)
+            case Guide():
+                for machine, guidance in message.guidance.items():
+                    self._hub.guide(machine, guidance)
+            case Submit():
+                self._leadership.submit(sender, message)
+            case Decided():
+                self._submitter.decided(message)
+            case Ask():
+                self._questions.pass_on(sender, message)
+            case Answer():
+                self._questions.answered(message)
+
+    def _presence_changed(self, machine: str, presence: Presence) -> None:
+        if presence is Presence.SILENT:
+            log.info("machine is silent", extra={"machine": machine})
+        self._leadership.set_presence(machine, presence)
+
+    def _catalog_changed(self, transitions: list[Transition]) -> None:
+        now = self.now()
+        self._hub.catalog_changed(transitions)
+        self._leadership.catalog_changed(transitions)
+        for old, new in transitions:
+            if isinstance(old, Start | None) and isinstance(new, Start | None):
+                self.telemetry.start_changed(old, new, now)
+            elif isinstance(new, Machine):
+                self.telemetry.expect(new.name, self._clock.awake_s)
+            elif isinstance(old, Machine):
+                self.telemetry.forget(old.name)
+        self._submitter.catalog_changed()
+        ended = self._ended.copy()
+        self._ended.clear()
+        for subscriber in self._subscribers.copy():
+            subscriber(transitions, ended, self.catalog.revision)

@@ -1,0 +1,44 @@
+"""Whether this controller is any use to an agent."""
+
+from weightline.catalog.store import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.mesh import Mesh
+
+BEHIND_S = 1.0
+UNHEARD_S = 1.5
+ISOLATED_S = 3.0
+
+
+class Fitness:
+    """Unfit means that another controller would do better.
+
+    While the whole catalog is down, everyone stays fit, so that an election sets off no storm of reconnections.
+    """
+
+    def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh) -> None:
+        self.fit = False
+        self._clock = clock
+        self._catalog = catalog
+        self._mesh = mesh
+        self._revision = 0
+        self._advanced_s = 0.0
+        self._goal = 0
+        self._goal_set_s = 0.0
+
+    @property
+    def still_s(self) -> float:
+        """Since the mirror last advanced."""
+        return self._clock.awake_s - self._advanced_s
+
+    def tick(self) -> None:
+        catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s
+        if catalog.revision != self._revision:
+            self._revision, self._advanced_s = catalog.revision, awake_s
+        ahead = max((pulse.revision for name, pulse in mesh.pulses.items() if mesh.hears(name)), default=0)
+        if catalog.revision >= self._goal or ahead < self._goal:
+            self._goal, self._goal_set_s = ahead, awake_s
+        behind = awake_s - self._goal_set_s > BEHIND_S
+        leader = catalog.fence.leader if catalog.fence else mesh.name
+        unheard = mesh.unheard_by_s(leader) - self.still_s > UNHEARD_S and self.still_s < BEHIND_S
+        in_minority = 2 * sum(mesh.hears(member.name) for member in catalog.members) <= len(catalog.members)
+        self.fit = catalog.loaded and not (behind or unheard or (in_minority and self.still_s > ISOLATED_S))

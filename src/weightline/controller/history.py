@@ -1,0 +1,74 @@
+"""Records outside the mirror: indexing them as they are written, and deleting them when they are old."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from weightline.catalog.store import Catalog
+from weightline.records.catalog import Change, Deletion, Expiry
+from weightline.records.starts import EndedStart, Request
+
+DAY_S = 86_400.0
+START_KEY_PREFIX = "start/"
+ONCE_KEY_PREFIX = "once/"
+INDEX_PAGE = 500
+MAX_DELETIONS_A_BATCH = 1_000
+
+
+@dataclass
+class _Series:
+    name: str
+    kind: type[EndedStart | Request]
+    prefix: str
+    keep_s: float
+    keep_newest: int | None = None
+    total: int = 0
+    oldest: deque[Expiry] = field(default_factory=deque)
+    read_up_to: str | None = None
+    read_again_at: float = 0.0
+
+    def is_expired(self, expiry: Expiry, now: float) -> bool:
+        surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
+        return surplus or now - expiry.at > self.keep_s
+
+
+class History:
+    """Lives for one term of leadership."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._series = [
+            _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000),
+            _Series("start/", Request, START_KEY_PREFIX, DAY_S),
+            _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_newest=250_000),
+        ]
+
+    async def open(self) -> None:
+        for series in self._series:
+            newest = await self._catalog.scan(Expiry, None, 1, prefix=series.name, reverse=True)
+            series.total = newest[0].total if newest else 0
+
+    async def read_ahead(self, now: float) -> None:
+        for series in self._series:
+            if not series.oldest and now >= series.read_again_at:
+                page = await self._catalog.scan(Expiry, series.read_up_to, INDEX_PAGE, prefix=series.name)
+                series.oldest.extend(page)
+                series.read_up_to = page[-1].name if page else series.read_up_to
+                series.read_again_at = now if len(page) == INDEX_PAGE else now + 10.0
+
+    def upkeep(self, batch: list[Change], now: float) -> list[Change]:
+        """What to commit along with `batch`."""
+        upkeep: list[Change] = []
+        for series in self._series:
+            names = tuple(
+                change.name for change in batch if type(change) is series.kind and change.name.startswith(series.prefix)
+            )
+            if names:
+                series.total += len(names)
+                upkeep.append(Expiry(f"{series.name}{series.total:016x}", now, names, series.total))
+            deleted = 0
+            while series.oldest and deleted < MAX_DELETIONS_A_BATCH and series.is_expired(series.oldest[0], now):
+                expiry = series.oldest.popleft()
+                upkeep.append(Deletion(Expiry, expiry.name))
+                upkeep += [Deletion(series.kind, name) for name in expiry.names if name not in names]
+                deleted += len(expiry.names)
+        return upkeep

@@ -1,0 +1,244 @@
+"""This controller's share of the agents: their connections, heartbeats and orders."""
+
+import asyncio
+import logging
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from dataclasses import dataclass, field
+
+from msgspec import msgpack
+
+from weightline.catalog.store import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.fitness import Fitness
+from weightline.controller.relay import Relay
+from weightline.policy.orders import orders_for, orphans_in
+from weightline.policy.state import Transition
+from weightline.protocol.channel import Channel
+from weightline.protocol.messages import (
+    Answer,
+    FromAgent,
+    Heartbeat,
+    Hello,
+    Manifests,
+    Question,
+    Rejection,
+    Welcome,
+)
+from weightline.records.commands import AdoptServers, Command, Outcome, RegisterAgent
+from weightline.records.guidance import Guidance
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.orders import Orders
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Presence, Report
+from weightline.records.starts import Start
+
+SILENT_AFTER_S = 2.0
+ABANDONED_AFTER_S = 30.0
+
+DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Session:
+    name: str
+    channel: Channel[FromAgent]
+    incarnation: int = 0
+    orders: Orders | None = None
+    versions_in_orders: set[str] = field(default_factory=set)
+    versions_in_guidance: set[str] = field(default_factory=set)
+    adopting: bool = False
+
+
+class Hub:
+    def __init__(
+        self,
+        clock: Clock,
+        catalog: Catalog,
+        fitness: Fitness,
+        relay: Relay,
+        submit: Callable[[Command], Awaitable[Outcome]],
+    ) -> None:
+        self.on_answer: Callable[[str, Answer], None] = lambda *_: None
+        self._clock = clock
+        self._catalog = catalog
+        self._fitness = fitness
+        self._relay = relay
+        self._submit = submit
+        self._sessions: dict[str, _Session] = {}
+        self._heard_s: OrderedDict[str, float] = OrderedDict()
+        """Oldest first, so that finding the silent ones scans nothing."""
+        self._silent_s: dict[str, float] = {}
+        self._early_guidance: dict[str, Guidance] = {}
+        self._directory: tuple[tuple[str, ...], tuple[str, ...]] = ((), ())
+        """The controllers' addresses and the revoked credentials, as agents were last told."""
+        self._revoked: dict[str, None] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def __len__(self) -> int:
+        return len(self._sessions)
+
+    def accept(self, channel: Channel[FromAgent]) -> None:
+        session = _Session(channel.peer.name, channel)
+        channel.decoder = DECODER
+        channel.on_message = lambda message: self._receive(session, message)
+        channel.on_close = lambda: self._closed(session)
+
+    def guide(self, machine: str, guidance: Guidance) -> None:
+        self._early_guidance.pop(machine, None)
+        session = self._sessions.get(machine)
+        if session is None:
+            return
+        versions = {*guidance.wants.fetch, *guidance.plans}
+        if versions <= self._catalog.state.versions.keys():
+            session.channel.send(*self._manifests(session, versions), guidance)
+            session.versions_in_guidance = versions
+        else:
+            self._early_guidance[machine] = guidance
+
+    def ask(self, machine: str, question: Question) -> None:
+        if session := self._sessions.get(machine):
+            session.channel.send(question)
+
+    def catalog_changed(self, transitions: Iterable[Transition]) -> None:
+        touched: set[str | None] = set()
+        for transition in transitions:
+            for record in transition:
+                if isinstance(record, Start):
+                    touched.add(record.machine)
+                elif isinstance(record, Machine):
+                    touched.add(record.name)
+                elif isinstance(record, Enrolment):
+                    self._revoked |= dict.fromkeys(record.revoked)
+        for machine, guidance in list(self._early_guidance.items()):
+            self.guide(machine, guidance)
+        for name in touched:
+            if session := self._sessions.get(name or ""):
+                self._send_orders(session)
+
+    def tick(self) -> None:
+        awake_s = self._clock.awake_s
+        while self._heard_s and awake_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
+            name, self._silent_s[name] = self._heard_s.popitem(last=False)
+            self._relay.pass_presence(name, Presence.SILENT)
+        while self._silent_s and awake_s - next(iter(self._silent_s.values())) > ABANDONED_AFTER_S:
+            self._sessions[next(iter(self._silent_s))].channel.close()
+        directory = tuple(member.address for member in self._catalog.members), tuple(self._revoked)
+        if directory != self._directory:
+            self._directory = directory
+            for session in list(self._sessions.values()):
+                self._welcome(session)
+
+    def _receive(self, session: _Session, message: FromAgent) -> None:
+        active = self._sessions.get(session.name) is session
+        if active:
+            self._mark_heard(session.name)
+        match message:
+            case Heartbeat() if self._fitness.fit:
+                session.channel.send(message)
+            case Hello():
+                self._spawn(self._greet(session, message))
+            # The name comes from the certificate, so no agent can speak for another machine.
+            case Report(machine=session.name, incarnation=session.incarnation) if active:
+                self._relay.pass_news(message)
+                self._adopt_orphans(session, message)
+            case Inventory(name=session.name, incarnation=session.incarnation) if active:
+                self._relay.pass_news(message)
+            case Answer():
+                self.on_answer(session.name, message)
+
+    def _mark_heard(self, name: str) -> None:
+        if name not in self._heard_s:
+            self._silent_s.pop(name, None)
+            self._relay.pass_presence(name, Presence.HEARD)
+        self._heard_s[name] = self._clock.awake_s
+        self._heard_s.move_to_end(name)
+
+    async def _greet(self, session: _Session, hello: Hello) -> None:
+        try:
+            machine = await self._register(session, hello)
+        except WeightlineError as error:
+            return self._reject(session, error.reason)
+        if session.channel.closed:
+            return None
+        earlier = self._sessions.get(session.name)
+        if earlier not in (None, session):
+            earlier.channel.close()
+        self._sessions[session.name] = session
+        session.incarnation = machine.incarnation
+        self._mark_heard(session.name)
+        self._welcome(session)
+        return self._send_orders(session)
+
+    async def _register(self, session: _Session, hello: Hello) -> Machine:
+        """A process that is only changing controllers is known already, and costs the leader nothing."""
+        state, credential = self._catalog.state, session.channel.peer.credential
+        if not self._fitness.fit:
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog")
+        machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
+        known = machine and (machine.process_id, machine.spec) == (hello.process_id, hello.spec)
+        if not (known and enrolment and enrolment.credential == credential):
+            await self._submit(
+                RegisterAgent(
+                    session.name, credential, hello.process_id, hello.incarnation, hello.generation, hello.spec
+                )
+            )
+            machine = state.machines.get(session.name)
+        if machine is None or machine.process_id != hello.process_id:
+            raise WeightlineError(Code.NAME_IN_USE, f"another agent process is running as machine {session.name}")
+        return machine
+
+    def _welcome(self, session: _Session) -> None:
+        session.channel.send(Welcome(self._catalog.generation, session.incarnation, *self._directory))
+
+    def _send_orders(self, session: _Session) -> None:
+        catalog = self._catalog
+        machine = catalog.state.machines.get(session.name)
+        if machine is None:
+            self._reject(session, Reason(Code.UNAUTHORIZED, f"machine {session.name} was forgotten"))
+        elif machine.incarnation != session.incarnation:
+            self._reject(session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}"))
+        else:
+            session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
+            versions = {start.spec.version for start in session.orders.starts}
+            session.channel.send(*self._manifests(session, versions), session.orders)
+            session.versions_in_orders = versions
+
+    def _manifests(self, session: _Session, versions: set[str]) -> list[Manifests]:
+        saved = self._catalog.state.versions
+        new = versions - session.versions_in_orders - session.versions_in_guidance
+        return [Manifests(tuple(saved[name].manifest for name in new if name in saved))] if new else []
+
+    def _adopt_orphans(self, session: _Session, report: Report) -> None:
+        async def adopt(command: AdoptServers) -> None:
+            try:
+                await self._submit(command)
+            except WeightlineError as error:
+                # Reconnecting brings a fresh report, and with it another try.
+                self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, str(error)))
+            session.adopting = False
+
+        if session.orders and not session.adopting and (orphans := orphans_in(report, session.orders)):
+            session.adopting = True
+            self._spawn(adopt(AdoptServers(session.name, orphans)))
+
+    def _reject(self, session: _Session, reason: Reason) -> None:
+        if reason.code not in (Code.NAME_IN_USE, Code.UNAUTHORIZED):
+            reason = Reason(Code.CATALOG_UNAVAILABLE, reason.message)
+        else:
+            log.warning("refused agent %s: %s", session.name, reason.message)
+        session.channel.send(Rejection(reason))
+        session.channel.close()
+
+    def _closed(self, session: _Session) -> None:
+        if self._sessions.get(session.name) is session:
+            del self._sessions[session.name]
+            self._silent_s.pop(session.name, None)
+            if self._heard_s.pop(session.name, None) is not None:
+                self._relay.pass_presence(session.name, Presence.UNKNOWN)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

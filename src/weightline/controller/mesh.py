@@ -1,0 +1,120 @@
+"""Links between controllers. Each one sends on a connection that it dialled and receives on the others'."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec import msgpack
+
+from weightline.catalog.replica import Replica
+from weightline.catalog.store import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.messages import BetweenControllers, Pulse
+from weightline.protocol.channel import Channel, connect
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Credentials, Role
+
+QUIET_S = 0.7
+REDIAL_UNHEARD_S = 3.0
+DIAL_TIMEOUT_S = 2.0
+DIAL_AGAIN_S = 0.1
+
+DECODER: "msgpack.Decoder[BetweenControllers]" = msgpack.Decoder(BetweenControllers)
+log = logging.getLogger(__name__)
+
+
+class Mesh:
+    def __init__(
+        self, name: str, credentials: Credentials, gate: Gate, clock: Clock, replica: Replica, catalog: Catalog
+    ) -> None:
+        self.name = name
+        self.on_message: Callable[[str, BetweenControllers], None] = lambda *_: None
+        self.on_dialled: Callable[[str], None] = lambda _: None
+        self.pulses: dict[str, Pulse] = {}
+        self._credentials = credentials
+        self._gate = gate
+        self._clock = clock
+        self._replica = replica
+        self._catalog = catalog
+        self._outbound: dict[str, Channel[BetweenControllers]] = {}
+        self._inbound: dict[str, Channel[BetweenControllers]] = {}
+        self._diallers: dict[str, asyncio.Task[None]] = {}
+        self._heard_s: dict[str, float] = {}
+        self._heard_by_s: dict[str, float] = {}
+
+    def hears(self, name: str) -> bool:
+        return name == self.name or (name in self._inbound and self._clock.awake_s - self._heard_s[name] < QUIET_S)
+
+    def has_hung_up(self, name: str) -> bool:
+        return name in self._heard_s and name not in self._inbound
+
+    def unheard_by_s(self, name: str) -> float:
+        return 0.0 if name == self.name else self._clock.awake_s - self._heard_by_s.get(name, 0.0)
+
+    def send(self, name: str, message: BetweenControllers) -> None:
+        """Best effort: the sender repeats what matters."""
+        if name == self.name:
+            self.on_message(name, message)
+        elif channel := self._outbound.get(name):
+            channel.send(message)
+
+    def send_to_others(self, message: BetweenControllers) -> None:
+        for channel in list(self._outbound.values()):
+            channel.send(message)
+
+    def accept(self, channel: Channel[BetweenControllers]) -> None:
+        name = channel.peer.name
+        if earlier := self._inbound.get(name):
+            earlier.close()
+        self._inbound[name] = channel
+        self._heard_s[name] = self._clock.awake_s
+        channel.decoder = DECODER
+        channel.on_message = lambda message: self._receive(name, message)
+        channel.on_close = lambda: self._drop(self._inbound, name)
+
+    def pulse(self) -> None:
+        hears = tuple(filter(self.hears, self._inbound))
+        self.send_to_others(Pulse(self._catalog.revision, hears, self._replica.describe()))
+
+    def tick(self) -> None:
+        others = {member.name: member.address for member in self._catalog.members if member.name != self.name}
+        for name, channel in list(self._outbound.items()):
+            if name not in others or self.unheard_by_s(name) > REDIAL_UNHEARD_S:
+                channel.close()
+        for name, address in others.items():
+            if name not in self._outbound and name not in self._diallers:
+                self._diallers[name] = asyncio.create_task(self._dial(name, address))
+        self.pulse()
+
+    async def _dial(self, name: str, address: str) -> None:
+        try:
+            with suppress(OSError):
+                async with asyncio.timeout(DIAL_TIMEOUT_S):
+                    context = self._credentials.client_context()
+                    channel = await connect(address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER))
+                if channel.peer.name == name:
+                    self._outbound[name] = channel
+                    self._heard_by_s[name] = self._clock.awake_s
+                    channel.on_close = lambda: self._drop(self._outbound, name)
+                    self.on_dialled(name)
+                    return
+                log.warning("%s is controller %s, not %s", address, channel.peer.name, name)
+                channel.close()
+            await asyncio.sleep(DIAL_AGAIN_S)
+        finally:
+            del self._diallers[name]
+
+    def _receive(self, name: str, message: BetweenControllers) -> None:
+        self._heard_s[name] = self._clock.awake_s
+        if isinstance(message, Pulse):
+            self.pulses[name] = message
+            if self.name in message.hears:
+                self._heard_by_s[name] = self._clock.awake_s
+            self._replica.hear(name, message.replica)
+        else:
+            self.on_message(name, message)
+
+    @staticmethod
+    def _drop(channels: dict[str, Channel[BetweenControllers]], name: str) -> None:
+        del channels[name]

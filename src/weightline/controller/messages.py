@@ -1,0 +1,51 @@
+"""What controllers say to each other."""
+
+from weightline.catalog.news import ReplicaNews
+from weightline.protocol.messages import Answer, ReadLogs, VerifyCopies
+from weightline.records.base import Data
+from weightline.records.commands import Command, Outcome
+from weightline.records.guidance import Guidance
+from weightline.records.machines import Inventory
+from weightline.records.reports import Report
+
+
+class Pulse(Data, tag="pulse"):
+    revision: int
+    hears: tuple[str, ...]
+    replica: ReplicaNews
+
+
+class AgentNews(Data, tag="agents"):
+    """Changes among the sender's agents. The first on a connection is `whole`, and replaces all earlier ones."""
+
+    whole: bool = False
+    arrived: tuple[str, ...] = ()
+    left: tuple[str, ...] = ()
+    silent: tuple[str, ...] = ()
+    inventories: tuple[Inventory, ...] = ()
+    reports: tuple[Report, ...] = ()
+
+
+class Guide(Data, tag="guide"):
+    guidance: dict[str, Guidance]
+
+
+class Submit(Data, tag="submit"):
+    id: int
+    key: str
+    command: Command
+
+
+class Decided(Data, tag="decided"):
+    id: int
+    outcome: Outcome
+    revision: int
+
+
+class Ask(Data, tag="ask"):
+    id: int
+    machine: str
+    ask: ReadLogs | VerifyCopies
+
+
+BetweenControllers = Pulse | AgentNews | Guide | Submit | Decided | Ask | Answer

@@ -1,0 +1,61 @@
+"""Asking an agent something, through whichever controller it is connected to."""
+
+import asyncio
+import itertools
+import secrets
+
+from weightline.controller.hub import Hub
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import Ask
+from weightline.policy.telemetry import Telemetry
+from weightline.protocol.messages import Answer, Question, ReadLogs, VerifyCopies
+from weightline.records.reasons import Code, WeightlineError
+
+CHECK_S = 0.5
+LOGS_TIMEOUT_S = 5.0
+VERIFY_TIMEOUT_S = 4 * 3600.0
+
+
+class Questions:
+    def __init__(self, mesh: Mesh, hub: Hub, telemetry: Telemetry) -> None:
+        self._mesh = mesh
+        self._hub = hub
+        self._telemetry = telemetry
+        self._ids = itertools.count(secrets.randbits(62))
+        self._asked: dict[int, asyncio.Future[Answer]] = {}
+        self._passed_on: dict[tuple[str, int], str] = {}
+        hub.on_answer = self._pass_back
+
+    async def ask(self, machine: str, ask: ReadLogs | VerifyCopies) -> Answer:
+        loop = asyncio.get_running_loop()
+        give_up_at = loop.time() + _timeout_s(ask)
+        question_id = next(self._ids)
+        answer = self._asked[question_id] = loop.create_future()
+        try:
+            home = next(iter(self._telemetry.homes(machine)), None)
+            if home:
+                self._mesh.send(home, Ask(question_id, machine, ask))
+            while not answer.done() and home in self._telemetry.homes(machine) and loop.time() < give_up_at:
+                await asyncio.wait([answer], timeout=CHECK_S)
+        finally:
+            del self._asked[question_id]
+        if not answer.done():
+            raise WeightlineError(Code.MACHINE_SILENT, f"machine {machine} is not answering")
+        return answer.result()
+
+    def pass_on(self, asker: str, ask: Ask) -> None:
+        self._passed_on[ask.machine, ask.id] = asker
+        asyncio.get_running_loop().call_later(_timeout_s(ask.ask), self._passed_on.pop, (ask.machine, ask.id), None)
+        self._hub.ask(ask.machine, Question(ask.id, ask.ask))
+
+    def answered(self, answer: Answer) -> None:
+        if (waiting := self._asked.get(answer.id)) and not waiting.done():
+            waiting.set_result(answer)
+
+    def _pass_back(self, machine: str, answer: Answer) -> None:
+        if asker := self._passed_on.pop((machine, answer.id), None):
+            self._mesh.send(asker, answer)
+
+
+def _timeout_s(ask: ReadLogs | VerifyCopies) -> float:
+    return LOGS_TIMEOUT_S if isinstance(ask, ReadLogs) else VERIFY_TIMEOUT_S

@@ -1,0 +1,91 @@
+"""Passing news of this controller's agents to all controllers, in batches, and taking in theirs."""
+
+import asyncio
+from collections.abc import Callable
+from itertools import islice
+
+from weightline.controller.clock import Clock
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import AgentNews
+from weightline.policy.telemetry import RECONNECT_S, Telemetry
+from weightline.records.machines import Inventory
+from weightline.records.reports import Presence, Report
+
+BATCH_S = 0.005
+MACHINES_A_MESSAGE = 500
+
+
+class Relay:
+    def __init__(self, clock: Clock, mesh: Mesh, telemetry: Telemetry) -> None:
+        self.on_news: Callable[[Report | Inventory], None] = lambda _: None
+        self.on_arrival: Callable[[str], None] = lambda _: None
+        self._clock = clock
+        self._mesh = mesh
+        self._telemetry = telemetry
+        self._presence: dict[str, Presence] = {}
+        self._inventories: dict[str, Inventory] = {}
+        self._reports: dict[str, Report] = {}
+        self._flush_due = False
+        self._flushed_at = 0.0
+        self._senders: set[str] = set()
+        telemetry.set_relaying(mesh.name, True, clock.awake_s)
+
+    def pass_presence(self, machine: str, presence: Presence) -> None:
+        self._presence[machine] = presence
+        self._flush_soon()
+
+    def pass_news(self, news: Report | Inventory) -> None:
+        if isinstance(news, Report):
+            self._reports[news.machine] = news
+        else:
+            self._inventories[news.name] = news
+        self._flush_soon()
+
+    def introduce(self, controller: str) -> None:
+        telemetry = self._telemetry
+        machines = telemetry.claimed_by(self._mesh.name)
+        self._mesh.send(controller, AgentNews(whole=True, arrived=tuple(machines)))
+        remaining = iter(machines)
+        while some := list(islice(remaining, MACHINES_A_MESSAGE)):
+            inventories = tuple(filter(None, map(telemetry.inventories.get, some)))
+            reports = tuple(filter(None, map(telemetry.reports.get, some)))
+            self._mesh.send(controller, AgentNews(inventories=inventories, reports=reports))
+
+    def receive(self, controller: str, news: AgentNews) -> None:
+        telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.now()
+        self._senders.add(controller)
+        left = news.left
+        if news.whole:
+            staying = set(news.arrived)
+            left = tuple(machine for machine in telemetry.claimed_by(controller) if machine not in staying)
+        telemetry.release(controller, left, awake_s + RECONNECT_S)
+        telemetry.release(controller, news.silent, awake_s)
+        telemetry.set_relaying(controller, True, awake_s)
+        telemetry.claim(controller, news.arrived)
+        for machine in news.arrived:
+            self.on_arrival(machine)
+        for item in (*news.inventories, *news.reports):
+            if telemetry.hear(item, now):
+                self.on_news(item)
+
+    def tick(self) -> None:
+        for controller in self._senders:
+            self._telemetry.set_relaying(controller, self._mesh.hears(controller), self._clock.awake_s)
+        self._telemetry.tick(self._clock.awake_s)
+
+    def _flush_soon(self) -> None:
+        if not self._flush_due:
+            self._flush_due = True
+            wait_s = self._flushed_at + BATCH_S - self._clock.now()
+            asyncio.get_running_loop().call_later(max(wait_s, 0), self._flush)
+
+    def _flush(self) -> None:
+        self._flush_due, self._flushed_at = False, self._clock.now()
+        arrived, left, silent = (
+            tuple(machine for machine, presence in self._presence.items() if presence is wanted)
+            for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)
+        )
+        news = AgentNews(False, arrived, left, silent, tuple(self._inventories.values()), tuple(self._reports.values()))
+        self._presence, self._inventories, self._reports = {}, {}, {}
+        self._mesh.send_to_others(news)
+        self.receive(self._mesh.name, news)

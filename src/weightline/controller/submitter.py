@@ -1,0 +1,90 @@
+"""Getting a command to whichever controller leads, and its outcome back."""
+
+import asyncio
+import itertools
+import secrets
+from contextlib import suppress
+
+from weightline.catalog.store import Catalog
+from weightline.controller.history import ONCE_KEY_PREFIX, START_KEY_PREFIX
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import Decided, Submit
+from weightline.records.commands import Command, CreateStarts, Outcome
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import EndedStart, Start
+
+GIVE_UP_S = 6.0
+RESEND_S = 2.0
+RETRY_S = 0.02
+
+
+class Submitter:
+    def __init__(self, catalog: Catalog, mesh: Mesh) -> None:
+        self._catalog = catalog
+        self._mesh = mesh
+        # Random, so that an answer meant for an earlier process of this controller matches nothing.
+        self._ids = itertools.count(secrets.randbits(62))
+        self._pending: dict[int, tuple[Submit, asyncio.Future[Decided]]] = {}
+        self._epoch = 0
+
+    async def submit(self, command: Command, key: str | None = None) -> Outcome:
+        """Returns once the change is committed and in this controller's mirror."""
+        if isinstance(command, CreateStarts):
+            key = START_KEY_PREFIX + command.key
+        else:
+            key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
+        try:
+            async with asyncio.timeout(GIVE_UP_S):
+                decided = await self._ask_leader(Submit(next(self._ids), key, command))
+                while True:
+                    with suppress(WeightlineError):
+                        await self._catalog.reach(decided.revision)
+                        repeated = await self._look_up(decided.outcome.repeated)
+                        break
+                    await asyncio.sleep(RETRY_S)
+        except TimeoutError:
+            message = "the catalog did not answer, so the outcome is unknown; retry with the same key"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+        outcome = decided.outcome
+        if outcome.refusal:
+            raise WeightlineError(outcome.refusal.code, outcome.refusal.message)
+        if len(repeated) < len(outcome.repeated):
+            raise WeightlineError(Code.STARTS_EXPIRED, "this key's starts have ended and are no longer kept")
+        return Outcome(repeated) if repeated else outcome
+
+    def decided(self, decided: Decided) -> None:
+        if (pending := self._pending.get(decided.id)) and not pending[1].done():
+            pending[1].set_result(decided)
+
+    def catalog_changed(self) -> None:
+        # A leader's second commit shows that it is ready for commands.
+        fence = self._catalog.fence
+        if fence and fence.epoch != self._epoch and fence.sequence > 0:
+            self._epoch = fence.epoch
+            asyncio.get_running_loop().call_soon(self.resend)
+
+    def resend(self) -> None:
+        for submit, _ in list(self._pending.values()):
+            self._send(submit)
+
+    async def _ask_leader(self, submit: Submit) -> Decided:
+        answer: asyncio.Future[Decided] = asyncio.get_running_loop().create_future()
+        self._pending[submit.id] = submit, answer
+        try:
+            while not answer.done():
+                self._send(submit)
+                await asyncio.wait([answer], timeout=RESEND_S)
+            return answer.result()
+        finally:
+            del self._pending[submit.id]
+
+    def _send(self, submit: Submit) -> None:
+        if fence := self._catalog.fence:
+            self._mesh.send(fence.leader, submit)
+
+    async def _look_up(self, ids: tuple[str, ...]) -> tuple[Start, ...]:
+        live = self._catalog.state.starts
+        found = {name: live[name] for name in ids if name in live}
+        if gone := [name for name in ids if name not in found]:
+            found |= {name: ended.start for name, ended in (await self._catalog.read(EndedStart, gone)).items()}
+        return tuple(found[name] for name in ids if name in found)

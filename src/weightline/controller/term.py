@@ -1,0 +1,170 @@
+"""One term of leadership: take commands, decide, commit under the fence, answer."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+from blake3 import blake3
+from msgspec import msgpack
+from msgspec.structs import replace
+from prometheus_client import Histogram
+
+from weightline.catalog.store import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.history import History
+from weightline.controller.messages import Submit
+from weightline.policy.scheduler import Scheduler
+from weightline.records.catalog import Change, Fence
+from weightline.records.commands import CreateStarts, Outcome
+from weightline.records.guidance import Guidance
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Request
+
+T = TypeVar("T")
+
+BEAT_S = 0.15
+"""The fence moves at least this often, which is how standbys know that the leader lives."""
+IDLE_STEP_S = 0.004
+COMMIT_TIMEOUT_S = 2.0
+MAX_WAITING = 5_000
+BATCH_DECIDING_S = 0.04
+MAX_BATCH_COMMANDS = 500
+
+DECIDING = Histogram("weightline_scheduler_decide_seconds", "Time to decide one batch")
+COMMITTING = Histogram("weightline_scheduler_commit_seconds", "Time to commit one batch")
+_canonical = msgpack.Encoder(order="deterministic").encode
+
+
+class DeposedError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    submit: Submit
+    reply: Callable[[Outcome, int], None]
+
+
+class Term:
+    def __init__(
+        self,
+        fence: Fence,
+        clock: Clock,
+        catalog: Catalog,
+        scheduler: Scheduler,
+        send_guidance: Callable[[dict[str, Guidance]], None],
+    ) -> None:
+        self.fence = fence
+        self._clock = clock
+        self._catalog = catalog
+        self._scheduler = scheduler
+        self._send_guidance = send_guidance
+        self._history = History(catalog)
+        self._waiting: deque[_Waiting] = deque()
+        self._woken = asyncio.Event()
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def submit(self, submit: Submit, reply: Callable[[Outcome, int], None]) -> None:
+        if len(self._waiting) >= MAX_WAITING:
+            reply(Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full")), 0)
+        else:
+            self._waiting.append(_Waiting(submit, reply))
+            self.wake()
+
+    async def run(self) -> None:
+        """Ends with DeposedError."""
+        await self._persist(self._history.open)
+        self._scheduler.lead(self.fence.epoch, self._clock.now())
+        beat_at = 0.0
+        while True:
+            self._woken.clear()
+            taken = self._take_commands()
+            keys = list(dict.fromkeys(waiting.submit.key for waiting in taken))
+            used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
+            with DECIDING.time():
+                outcomes, changes = self._decide(taken, used)
+            # Even a refusal waits for a commit: only that proves that this scheduler's view was current.
+            if changes or outcomes or self._clock.now() >= beat_at:
+                beat_at = self._clock.now() + BEAT_S
+                with COMMITTING.time():
+                    revision = await self._commit(changes)
+                for waiting, outcome in zip(taken, outcomes, strict=False):
+                    waiting.reply(outcome, revision)
+                with suppress(WeightlineError):
+                    await self._history.read_ahead(self._clock.now())
+            else:
+                await asyncio.sleep(IDLE_STEP_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(beat_at - self._clock.now()):
+                    await self._woken.wait()
+
+    def _take_commands(self) -> list[_Waiting]:
+        taken: list[_Waiting] = []
+        held: list[_Waiting] = []
+        # Just after a restart, a start would be refused for want of machines that are about to report.
+        settled = self._scheduler.liveness.settled
+        while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
+            waiting = self._waiting.popleft()
+            must_hold = not settled and isinstance(waiting.submit.command, CreateStarts)
+            (held if must_hold else taken).append(waiting)
+        self._waiting.extendleft(reversed(held))
+        if len(taken) == MAX_BATCH_COMMANDS:
+            self.wake()
+        return taken
+
+    def _decide(self, taken: list[_Waiting], used: dict[str, Request]) -> tuple[list[Outcome], list[Change]]:
+        outcomes: list[Outcome] = []
+        changes: list[Change] = []
+        began = self._clock.now()
+        for waiting in taken:
+            outcomes.append(self._apply_once(waiting.submit, used, changes))
+            if self._clock.now() - began > BATCH_DECIDING_S:
+                self._waiting.extendleft(reversed(taken[len(outcomes) :]))
+                self.wake()
+                break
+        step = self._scheduler.step(self._clock.now())
+        self._send_guidance(step.guidance)
+        changes += step.changes
+        return outcomes, changes + self._history.upkeep(changes, self._clock.now())
+
+    def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
+        digest = blake3(_canonical(submit.command)).hexdigest(16)
+        if earlier := used.get(submit.key):
+            if earlier.body_digest == digest:
+                return Outcome(repeated=earlier.start_ids)
+            message = "this key was already used for a different request; choose a new key"
+            return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
+        outcome = self._scheduler.submit(submit.command, self._clock.now())
+        if outcome.refusal is None:
+            used[submit.key] = Request(submit.key, digest, tuple(start.name for start in outcome.starts))
+            changes.append(used[submit.key])
+        return outcome
+
+    async def _commit(self, changes: list[Change]) -> int:
+        """Sending a batch again is safe: the fence lets it through at most once."""
+        catalog, expected = self._catalog, self.fence
+        new = replace(expected, sequence=expected.sequence + 1)
+        revision = await self._persist(lambda: catalog.commit(expected, new, changes, COMMIT_TIMEOUT_S))
+        if revision is None:
+            await self._persist(catalog.barrier)
+            if catalog.fence != new:
+                raise DeposedError
+        self.fence = new
+        return revision or catalog.revision
+
+    async def _persist(self, call: Callable[[], Awaitable[T]]) -> T:
+        """Outlasts an election or an outage, but not a new leader."""
+        while self._catalog.fence is None or self._catalog.fence.epoch <= self.fence.epoch:
+            try:
+                return await call()
+            except WeightlineError as error:
+                if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                    raise
+                await asyncio.sleep(0.02)
+        raise DeposedError

@@ -1,0 +1,22 @@
+"""An agent's orders, and what it holds beyond them."""
+
+from weightline.policy.state import CatalogState
+from weightline.records.machines import Machine
+from weightline.records.orders import Orders
+from weightline.records.reports import Holding, Phase, Report
+
+
+def orders_for(state: CatalogState, machine: Machine, generation: int, revision: int) -> Orders:
+    return Orders(generation, revision, machine, tuple(state.starts_on[machine.name].values()))
+
+
+def orphans_in(report: Report, orders: Orders) -> tuple[Holding, ...]:
+    """Servers that run although the orders, which the agent has seen, don't mention them."""
+    if (report.generation, report.revision) < (orders.generation, orders.revision):
+        return ()
+    known = {start.name for start in orders.starts}.union(orders.machine.lost)
+    return tuple(
+        held
+        for held in report.holdings
+        if held.start_id not in known and held.phase in (Phase.STARTING, Phase.READY)
+    )
