@@ -1,0 +1,69 @@
+"""Turns the planner's view of a machine into what its agent is told."""
+
+from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.value import Values
+from weightline.records.guidance import Wants
+
+_URGENT_COPIES_PER_CALL = 25_000
+_OTHER_COPIES_PER_CALL = 2_000
+_NOTHING = Wants()
+
+
+class Advisor:
+    def __init__(self, ledger: Ledger, values: Values, by_value: bool) -> None:
+        self._ledger = ledger
+        self._values = values
+        self._by_value = by_value
+        self._sent: dict[Host, Wants] = {}
+
+    def start_over(self) -> None:
+        self._sent.clear()
+        for host in self._ledger.fleet.hosts:
+            busy = host.fetches or host.rereads or host.protected
+            (self._ledger.redirected if busy else self._ledger.outdated)[host] = None
+
+    def changes(self, now: float) -> dict[str, Wants]:
+        """A bounded amount of work; the rest waits for the next call."""
+        ledger = self._ledger
+        changes = {}
+        for queue, allowance in (
+            (ledger.redirected, _URGENT_COPIES_PER_CALL),
+            (ledger.outdated, _OTHER_COPIES_PER_CALL),
+        ):
+            served = []
+            for host in queue:
+                if allowance <= 0:
+                    break
+                allowance -= len(host.held) + 10
+                served.append(host)
+            for host in served:
+                ledger.redirected.pop(host, None)
+                ledger.outdated.pop(host, None)
+                wants = self._wants(host, now)
+                if wants != self._sent.get(host, _NOTHING):
+                    changes[host.name] = self._sent[host] = wants
+        return changes
+
+    def _wants(self, host: Host, now: float) -> Wants:
+        values = self._values
+        order = values.eviction_order(host, now) if self._by_value else []
+        incoming = sum([stock.bytes for stock in host.fetches])
+        values.expect_to_lose(host, values.victims(host, order, incoming) or [] if incoming else [])
+        worth = max((fetch.worth for fetch in host.fetches.values() if not fetch.waiting), default=0.0)
+        if worth and not self._by_value:
+            order = list(host.held)
+        return Wants(
+            fetch=tuple([stock.name for stock in host.fetches]),
+            reread=tuple([stock.name for stock in host.rereads]),
+            evict=tuple([stock.name for stock in order]),
+            evict_for_warming=self._allowance(host, order, worth, now),
+            protect=tuple([stock.name for stock in host.protected]),
+        )
+
+    def _allowance(self, host: Host, order: list[Stock], worth: float, now: float) -> int:
+        if not worth:
+            return 0
+        cheaper = sum(self._values.of_copy(stock, now) < worth for stock in order)
+        # Booking the victims raised their value, which must not undo the decision to evict them.
+        return max(cheaper, order.index(host.leaving[-1]) + 1 if host.leaving else 0)

@@ -1,0 +1,161 @@
+"""The planner's view of one machine, one version and one fetch."""
+
+from __future__ import annotations
+
+from bisect import bisect_left
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from weightline.policy.planner.masks import Mask, without
+from weightline.records.machines import MachineSpec
+from weightline.records.starts import Start
+from weightline.records.versions import Version
+
+
+class Purpose(Enum):
+    """Why a fetch was begun."""
+
+    START = auto()
+    BURST = auto()
+    """A spare, or ahead of starts that are expected within a fetch time."""
+    STANDING = auto()
+    OPERATOR = auto()
+    ADOPTED = auto()
+    """Found in a report: a repair, or an earlier leader's."""
+
+
+@dataclass(slots=True, eq=False)
+class Fetch:
+    host: Host
+    stock: Stock
+    purpose: Purpose
+    began_at: float
+    ready_at: float
+    advanced_at: float
+    worth: float
+    """While no start waits for it, it may evict only copies of a lower value than this."""
+    done_bytes: int = 0
+    first_done_bytes: int | None = None
+    """What the machine had already: shared files, or an earlier try."""
+    blocked: bool = False
+    waiting: dict[str, Start] = field(default_factory=dict)
+
+    def remaining_s(self, now: float) -> float:
+        """The longer a fetch is overdue, the longer it is likely to take yet."""
+        return abs(self.ready_at - now)
+
+
+@dataclass(slots=True, eq=False)
+class Host:
+    name: str
+    bit: Mask
+    spec: MachineSpec | None = None
+    usable: bool = False
+    level: int | None = None
+    """Its free GPUs as the fleet's index has them; None while it takes no work."""
+    busy_gpus: Mask = 0
+    live: dict[Stock, int] = field(default_factory=dict)
+    """How many live starts each version has here."""
+    held: dict[Stock, None] = field(default_factory=dict)
+    fetches: dict[Stock, Fetch] = field(default_factory=dict)
+    protected: dict[Stock, None] = field(default_factory=dict)
+    rereads: dict[Stock, None] = field(default_factory=dict)
+    leaving: list[Stock] = field(default_factory=list)
+    """What it is expected to evict for its fetches."""
+    called_off: set[str] = field(default_factory=set)
+    """Fetches that were ended here but may still show in its reports."""
+    fresh: tuple[str, ...] = ()
+    used_bytes: int = 0
+    read_bytes_per_s: float = 0.0
+
+    @property
+    def disk_bytes(self) -> int:
+        return self.spec.disk_bytes if self.spec else 0
+
+    @property
+    def rack(self) -> str:
+        return self.spec.rack if self.spec else ""
+
+    def free_gpus(self) -> list[int]:
+        return [gpu for gpu in range(self.spec.gpus if self.spec else 0) if not self.busy_gpus >> gpu & 1]
+
+    def free_bytes(self) -> int:
+        # The sum counts shared files twice; the report counts them once, but logs too.
+        stored = sum([stock.bytes for stock in self.held])
+        return self.disk_bytes - min(stored, self.used_bytes or stored)
+
+    def has_room(self, stock: Stock) -> bool:
+        """Whether the version fits beside what cannot be evicted."""
+        fixed = {stock, *self.live, *self.protected}
+        return sum([s.bytes for s in fixed]) <= self.disk_bytes or distinct_bytes(fixed) <= self.disk_bytes
+
+
+class RackSpread:
+    """Where a version's live starts are. Layer `i` has the racks with more than `i` of them."""
+
+    __slots__ = ("_counts", "_layers")
+
+    def __init__(self) -> None:
+        self._counts: dict[str, int] = {}
+        self._layers: list[Mask] = []
+
+    def add(self, rack: str, machines: Mask) -> None:
+        count = self._counts.get(rack, 0)
+        self._counts[rack] = count + 1
+        if count == len(self._layers):
+            self._layers.append(0)
+        self._layers[count] |= machines
+
+    def remove(self, rack: str, machines: Mask) -> None:
+        count = self._counts.get(rack, 0) - 1
+        if count >= 0:
+            self._counts[rack] = count
+            self._layers[count] = without(self._layers[count], machines)
+
+    def emptiest(self, candidates: Mask) -> Mask:
+        layers = self._layers
+        first = bisect_left(layers, True, key=lambda layer: candidates & layer != candidates)
+        return without(candidates, layers[first]) if first < len(layers) else candidates
+
+
+@dataclass(slots=True, eq=False)
+class Stock:
+    """One version across the fleet."""
+
+    name: str
+    model: str
+    version: Version | None = None
+    bytes: int = 0
+    gpus: int = 1
+    """What its latest start asked for; at least 1."""
+    holders: Mask = 0
+    incoming: Mask = 0
+    fresh: Mask = 0
+    rereading: Mask = 0
+    slow: Mask = 0
+    protected: Mask = 0
+    leaving: Mask = 0
+    untouched: Mask = 0
+    """Copies made by warming that no start has used."""
+    fetches: dict[Host, Fetch] = field(default_factory=dict)
+    cohorts: list[tuple[float, Mask]] = field(default_factory=list)
+    """Incoming copies in groups that began together, each with the time it should be whole; earliest first."""
+    spread: RackSpread | None = None
+    live: int = 0
+    value: float = 0.0
+    value_until: float = 0.0
+
+    @property
+    def startable(self) -> bool:
+        return self.version is not None and not self.version.retired
+
+    def files(self) -> dict[str, int]:
+        return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}
+
+
+def distinct_bytes(stocks: Iterable[Stock]) -> int:
+    files: dict[str, int] = {}
+    for stock in stocks:
+        files |= stock.files()
+    return sum(files.values())

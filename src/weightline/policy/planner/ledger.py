@@ -1,0 +1,219 @@
+"""What is where: copies, fetches and live starts, kept in step with the catalog and with reports."""
+
+from bisect import insort
+
+from weightline.policy.planner.entities import Fetch, Host, Purpose, RackSpread, Stock
+from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.kinship import Kinship
+from weightline.policy.planner.masks import Mask, without
+from weightline.policy.planner.rates import Rates
+from weightline.policy.state import CatalogState
+from weightline.records.reports import CopyWork, Phase, Report
+from weightline.records.starts import Start, State
+from weightline.records.versions import Version
+
+LEAST_FETCH_S = 0.05
+"""Even an empty file takes a few messages."""
+_COHORT_SHARE = 0.03
+_PRIOR_SHARE = 0.15
+"""A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
+
+
+class Ledger:
+    def __init__(self, state: CatalogState, rates: Rates) -> None:
+        self._state = state
+        self.rates = rates
+        self.fleet = Fleet()
+        self.kinship = Kinship()
+        self.stocks: dict[str, Stock] = {}
+        self.fetching: Mask = 0
+        self.awaited: Mask = 0
+        """Machines on which a start waits for a fetch."""
+        self.in_flight: dict[Stock, None] = {}
+        self.redirected: dict[Host, None] = {}
+        """Machines that must be told of a change now."""
+        self.outdated: dict[Host, None] = {}
+        """Machines whose eviction order can be renewed at leisure."""
+        self.stirred: dict[Stock, None] = {}
+        """Versions whose supply should be looked at again."""
+
+    def stock(self, name: str) -> Stock:
+        stock = self.stocks.get(name)
+        if stock is None:
+            stock = self.stocks[name] = Stock(name, name.rpartition(":")[0])
+        return stock
+
+    def fetch_s(self, stock: Stock) -> float:
+        rate = self.rates.link if stock.holders else min(self.rates.link, self.rates.origin)
+        return max(LEAST_FETCH_S, stock.bytes / rate)
+
+    def reread_s(self, stock: Stock) -> float:
+        return stock.bytes / self.rates.read
+
+    def set_version(self, stock: Stock, version: Version | None) -> None:
+        first = stock.version is None
+        stock.version = version
+        stock.value_until = 0.0
+        if version and first:
+            stock.bytes = sum(stock.files().values())
+            stock.gpus = max(1, version.gpus)
+            self.kinship.add(stock)
+
+    def set_inventory(self, host: Host, versions: tuple[str, ...], now: float) -> None:
+        before, host.held = host.held, dict.fromkeys(map(self.stock, versions))
+        for stock in [stock for stock in host.held if stock not in before]:
+            stock.holders |= host.bit
+            stock.value_until = 0.0
+            if fetch := host.fetches.get(stock):
+                self.end_fetch(fetch)
+                self.stirred[stock] = None
+        for stock in [stock for stock in before if stock not in host.held]:
+            stock.holders ^= host.bit
+            stock.untouched = without(stock.untouched, host.bit)
+            stock.value_until = 0.0
+            self.set_reread(host, stock, False)
+            if stock.protected:
+                self.stirred[stock] = None
+            if stock in host.live:
+                for start in self._state.starts_on[host.name].values():
+                    if start.spec.version == stock.name:
+                        self._await_copy(host, stock, start, now)
+        self.outdated[host] = None
+
+    def set_start(self, old: Start | None, new: Start | None, now: float) -> None:
+        same_place = old and new and (old.machine, old.gpus) == (new.machine, new.gpus)
+        if new and new.machine:
+            host, stock = self.fleet.host(new.machine), self.stock(new.spec.version)
+            if not same_place:
+                self._count_start(host, stock, new, 1)
+            self._await_copy(host, stock, new, now)
+        if old and old.machine:
+            host, stock = self.fleet.host(old.machine), self.stock(old.spec.version)
+            if not same_place:
+                self._count_start(host, stock, old, -1)
+            still_queued = new and new.machine == old.machine and new.state is State.QUEUED
+            fetch = host.fetches.get(stock)
+            if fetch and not still_queued and fetch.waiting.pop(old.name, None):
+                self._reindex_fetches(host)
+                self.stirred[stock] = None
+
+    def _count_start(self, host: Host, stock: Stock, start: Start, change: int) -> None:
+        host.busy_gpus = 0
+        for other in self._state.starts_on[host.name].values():
+            for gpu in other.gpus:
+                host.busy_gpus |= 1 << gpu
+        self.fleet.reindex(host)
+        count = host.live.pop(stock, 0) + change
+        if count > 0:
+            host.live[stock] = count
+        if count <= 0 or count == change:
+            self.fleet.room_changed(host)
+        stock.live += change
+        spread = stock.spread or RackSpread()
+        (spread.add if change > 0 else spread.remove)(host.rack, self.fleet.rack(host.rack))
+        stock.spread = spread if stock.live > 0 else None
+
+    def _await_copy(self, host: Host, stock: Stock, start: Start, now: float) -> None:
+        if start.state is State.QUEUED and stock not in host.held:
+            fetch = host.fetches.get(stock) or self.begin_fetch(host, stock, Purpose.START, 0.0, now)
+            if not fetch.waiting:
+                self.redirected[host] = None
+            fetch.waiting[start.name] = start
+            self.awaited |= host.bit
+            self.stirred[stock] = None
+
+    def begin_fetch(self, host: Host, stock: Stock, purpose: Purpose, worth: float, now: float) -> Fetch:
+        fetch_s = self.fetch_s(stock)
+        shared = max((n for other, n in self.kinship.relatives(stock) if other in host.held), default=0)
+        ready_at = now + fetch_s * (1 - shared / max(1, stock.bytes))
+        fetch = host.fetches[stock] = stock.fetches[host] = Fetch(
+            host, stock, purpose, now, ready_at, now, worth
+        )
+        stock.incoming |= host.bit
+        stock.value_until = 0.0
+        for index in reversed(range(len(stock.cohorts))):
+            cohort_at, mask = stock.cohorts[index]
+            if abs(cohort_at - ready_at) <= _COHORT_SHARE * fetch_s:
+                stock.cohorts[index] = cohort_at, mask | host.bit
+                break
+        else:
+            insort(stock.cohorts, (ready_at, host.bit))
+        self.in_flight[stock] = None
+        self._reindex_fetches(host)
+        return fetch
+
+    def end_fetch(self, fetch: Fetch) -> None:
+        host, stock = fetch.host, fetch.stock
+        del host.fetches[stock], stock.fetches[host]
+        stock.incoming ^= host.bit
+        stock.slow = without(stock.slow, host.bit)
+        stock.cohorts = [(at, left) for at, mask in stock.cohorts if (left := mask & stock.incoming)]
+        if not stock.fetches:
+            del self.in_flight[stock]
+        if stock not in host.held:
+            stock.untouched = without(stock.untouched, host.bit)
+            host.called_off.add(stock.name)
+        self._reindex_fetches(host)
+
+    def _reindex_fetches(self, host: Host) -> None:
+        self.fetching = without(self.fetching, host.bit) | (host.bit if host.fetches else 0)
+        awaited = any(fetch.waiting for fetch in host.fetches.values())
+        self.awaited = without(self.awaited, host.bit) | (host.bit if awaited else 0)
+        self.redirected[host] = None
+
+    def set_reread(self, host: Host, stock: Stock, wanted: bool) -> None:
+        if wanted != (stock in host.rereads):
+            stock.rereading ^= host.bit
+            self._toggle(host, host.rereads, stock)
+
+    def set_protected(self, host: Host, stock: Stock, wanted: bool) -> None:
+        if wanted != (stock in host.protected):
+            stock.protected ^= host.bit
+            self._toggle(host, host.protected, stock)
+            self.fleet.room_changed(host)
+
+    def _toggle(self, host: Host, stocks: dict[Stock, None], stock: Stock) -> None:
+        if stock in stocks:
+            del stocks[stock]
+        else:
+            stocks[stock] = None
+        self.redirected[host] = None
+
+    def hear(self, report: Report, now: float) -> None:
+        host = self.fleet.host(report.machine)
+        host.used_bytes = report.used_bytes
+        if report.read_bytes_per_s not in (0.0, host.read_bytes_per_s):
+            host.read_bytes_per_s = report.read_bytes_per_s
+            self.rates.saw_read(host.name, report.read_bytes_per_s)
+        if report.fresh != host.fresh:
+            for name in set(report.fresh).symmetric_difference(host.fresh):
+                self.stock(name).fresh ^= host.bit
+            host.fresh = report.fresh
+        if not (report.work or host.fetches or host.called_off):
+            return
+        fetching = {work.version: work for work in report.work if work.phase is Phase.FETCHING}
+        host.called_off &= fetching.keys()
+        for name, work in fetching.items():
+            stock = self.stock(name)
+            if stock not in host.fetches and stock not in host.held and name not in host.called_off:
+                self.begin_fetch(host, stock, Purpose.ADOPTED, 0.0, now)
+                self.stirred[stock] = None
+            if fetch := host.fetches.get(stock):
+                self._note_progress(fetch, work, now)
+
+    def _note_progress(self, fetch: Fetch, work: CopyWork, now: float) -> None:
+        if fetch.first_done_bytes is None:
+            fetch.first_done_bytes = work.done_bytes
+        if work.done_bytes != fetch.done_bytes:
+            fetch.done_bytes, fetch.advanced_at = work.done_bytes, now
+        fetch.blocked = work.reason is not None
+        received = max(0, work.done_bytes - fetch.first_done_bytes)
+        if (
+            work.bytes_per_s
+            and len(fetch.host.fetches) == 1
+            and received >= _PRIOR_SHARE / 3 * work.total_bytes
+        ):
+            self.rates.saw_fetch(fetch.host.name, work.bytes_per_s)
+        prior_s = _PRIOR_SHARE * self.fetch_s(fetch.stock)
+        rate = (received + self.rates.link * prior_s) / (max(0.0, now - fetch.began_at) + prior_s)
+        fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate

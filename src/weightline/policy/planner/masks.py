@@ -1,0 +1,36 @@
+"""Sets of machines as the bits of an int. Intersecting two sets of 10,000 takes under a microsecond."""
+
+from collections.abc import Iterator
+from random import Random
+
+Mask = int
+
+
+def lowest(mask: Mask) -> int:
+    return (mask ^ (mask - 1)).bit_length() - 1
+
+
+def any_member(mask: Mask, rng: Random) -> int:
+    """The first member at or after a random place. `mask` must not be empty."""
+    skip = int(rng.random() * mask.bit_length())
+    return skip + lowest(mask >> skip)
+
+
+def members(mask: Mask) -> Iterator[int]:
+    while mask:
+        index = mask.bit_length() - 1
+        mask ^= 1 << index
+        yield index
+
+
+def without(mask: Mask, excluded: Mask) -> Mask:
+    # Several times faster than `& ~`, for which CPython converts to two's complement and back.
+    return mask ^ (mask & excluded)
+
+
+def prefer(mask: Mask, liked: Mask) -> Mask:
+    return mask & liked or mask
+
+
+def shun(mask: Mask, disliked: Mask) -> Mask:
+    return without(mask, disliked) or mask

@@ -1,0 +1,97 @@
+"""Chooses the machine for a start: soonest ready, then best fit, then the emptiest rack."""
+
+from collections.abc import Iterator
+from random import Random
+from typing import NamedTuple
+
+from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import Mask, any_member, prefer, shun, without
+from weightline.records.base import Data
+
+NEGLIGIBLE_SHARE = 0.05
+"""Times that differ by less than this share of a fetch are equal, and packing decides."""
+_SAMPLED_DISKS = 3
+
+
+class Spot(Data):
+    machine: str
+    gpus: tuple[int, ...]
+    fetch: bool
+    why: str
+
+
+class Choice(NamedTuple):
+    host: Host
+    seconds: float
+    why: str
+
+
+class SoonestReady:
+    def __init__(self, ledger: Ledger, rng: Random) -> None:
+        self._ledger = ledger
+        self._fleet = ledger.fleet
+        self._rng = rng
+
+    def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice:
+        """Every candidate has enough free GPUs, and there is at least one."""
+        ledger = self._ledger
+        seconds, machines, why = min(self._options(stock, candidates, now), key=lambda option: option[0])
+        machines = self._fleet.tightest(machines, gpus)
+        machines = shun(machines, without(ledger.fetching, stock.incoming))
+        if stock.spread:
+            machines = stock.spread.emptiest(machines)
+        host = self._any_host(prefer(shun(machines, stock.untouched), stock.fresh))
+        if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.bytes:
+            others = [self._any_host(machines) for _ in range(_SAMPLED_DISKS - 1)]
+            host = next((other for other in others if other.free_bytes() >= stock.bytes), host)
+        if fetch := host.fetches.get(stock):
+            seconds = fetch.remaining_s(now)
+        return Choice(host, seconds, why)
+
+    def _any_host(self, machines: Mask) -> Host:
+        return self._fleet.hosts[any_member(machines, self._rng)]
+
+    def _options(self, stock: Stock, candidates: Mask, now: float) -> Iterator[tuple[float, Mask, str]]:
+        """Groups of machines, each with its seconds to ready. The first wins a tie."""
+        ledger = self._ledger
+        fetch_s, reread_s = ledger.fetch_s(stock), ledger.reread_s(stock)
+        negligible_s = NEGLIGIBLE_SHARE * fetch_s
+        warm = candidates & stock.holders
+        if warm and reread_s <= negligible_s:
+            yield reread_s, warm, "holds a copy"
+            return
+        if fresh := warm & stock.fresh:
+            yield 0.0, fresh, "holds a freshly verified copy"
+            return
+        # Using a copy never counts as worse than fetching another: that would cost bytes and evict something.
+        reread_s = min(reread_s, fetch_s - 2 * negligible_s)
+        if rereading := warm & stock.rereading:
+            yield reread_s / 2, rereading, "holds a copy, which it is verifying"
+        elif warm:
+            yield reread_s, warm, "holds a copy"
+        if arriving := without(candidates & stock.incoming, stock.slow):
+            for ready_at, cohort in stock.cohorts:
+                if found := cohort & arriving:
+                    yield (
+                        min(max(0.0, ready_at - now), fetch_s - negligible_s),
+                        found,
+                        "is already fetching it",
+                    )
+                    break
+        if warm:
+            return
+        hindered = ledger.awaited | self._fleet.slow | stock.slow
+        clear = without(candidates, hindered)
+        for other, shared in ledger.kinship.relatives(stock):
+            if found := clear & other.holders:
+                share = shared / stock.bytes
+                yield (
+                    fetch_s * (1 - share) + reread_s * share,
+                    found,
+                    f"holds {share:.0%} of it in {other.name}",
+                )
+        if clear:
+            yield fetch_s, clear, "fits best; no machine with free GPUs holds a copy"
+        else:
+            yield 2 * fetch_s, shun(candidates, stock.slow), "has room, although its link is busy or slow"

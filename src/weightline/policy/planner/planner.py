@@ -1,0 +1,263 @@
+"""The planner's face to the scheduler and the simulator."""
+
+import heapq
+import math
+from collections.abc import Collection, Iterator
+from random import Random
+
+from weightline.policy.planner.advice import Advisor
+from weightline.policy.planner.baseline import KubernetesScores
+from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.entities import Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import Mask, without
+from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, SoonestReady, Spot
+from weightline.policy.planner.popularity import Popularity
+from weightline.policy.planner.rates import Rates
+from weightline.policy.planner.refusals import refusal
+from weightline.policy.planner.requests import Requests
+from weightline.policy.planner.settings import Lever, PlannerSettings
+from weightline.policy.planner.standing import Standing
+from weightline.policy.planner.surges import Surges
+from weightline.policy.planner.value import Values
+from weightline.policy.planner.warming import Warmer
+from weightline.policy.state import CatalogState
+from weightline.records.catalog import MirroredRecord
+from weightline.records.demand import Demand
+from weightline.records.guidance import Wants
+from weightline.records.machines import Inventory, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Report
+from weightline.records.starts import Start, StartSpec
+from weightline.records.versions import Version
+
+_NEWS_S = 10.0
+"""An older record is being loaded, and is not an event."""
+_REVIEW_SHARE = 0.1
+_LEAST_REVIEW_S = 0.1
+_REVIEWS_PER_CALL = 200
+_LEAST_SWEEP_S = 0.5
+_FRESH_SHARE = 0.03
+"""The share of machines that keep a busy version's copy verified between bursts."""
+
+
+class Planner:
+    """Pure: time comes in as `now` and chance as `rng`. Only a planner that has been told to `lead` warms."""
+
+    def __init__(self, state: CatalogState, settings: PlannerSettings, rng: Random) -> None:
+        self._levers = levers = settings.levers()
+        self._ledger = ledger = Ledger(state, Rates(settings))
+        self._fleet = ledger.fleet
+        self._popularity = popularity = Popularity()
+        self._budget = budget = Budget(settings, ledger.fleet, popularity)
+        values = Values(ledger, popularity)
+        self._warmer = warmer = Warmer(ledger, values, budget, rng)
+        self._chooser = (SoonestReady if Lever.SECONDS in levers else KubernetesScores)(ledger, rng)
+        self._surges = Surges(ledger, popularity, warmer, budget, levers, rng)
+        self._standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
+        self._requests = Requests(ledger, values, warmer)
+        self._advisor = Advisor(ledger, values, Lever.VALUE in levers)
+        self._leading = False
+        self._reviews: list[tuple[float, str]] = []
+        self._scheduled: set[Stock] = set()
+        self._movable: dict[Stock, None] = {}
+        self._releases: dict[Stock, None] = {}
+        self._sweep_at = 0.0
+        self._sweep_at_wave = 0
+
+    def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
+        record = new or old
+        ledger = self._ledger
+        if isinstance(record, Start):
+            self._start_changed(old if isinstance(old, Start) else None, record if new else None, now)
+        elif isinstance(record, Inventory):
+            ledger.set_inventory(self._fleet.host(record.name), record.versions if new else (), now)
+        elif isinstance(record, Machine):
+            self._fleet.describe(self._fleet.host(record.name), record if new else None)
+            ledger.stirred |= self._requests.standing
+        elif isinstance(record, Version):
+            stock = ledger.stock(record.name)
+            ledger.set_version(stock, record if new else None)
+            if old or record.warm or record.keep or record.origin_broken:
+                ledger.stirred[stock] = None
+            if old is None and now - record.published_at < _NEWS_S and Lever.RELEASE in self._levers:
+                self._popularity.released(stock)
+                self._releases[stock] = None
+                self._sweep_at_wave = 0
+        elif isinstance(new, Demand) and not self._leading:
+            self._popularity.restore(new)
+
+    def _start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
+        ledger = self._ledger
+        if new and old is None and not self._leading and now - new.created_at < _NEWS_S:
+            self.requested(new.spec, 1, now)
+        if not (new and new.machine) or (old and old.machine == new.machine):
+            ledger.set_start(old, new, now)
+            return
+        host, stock = self._fleet.host(new.machine), ledger.stock(new.spec.version)
+        if stock.untouched & host.bit:
+            # Warming is credited only when no copy that starts had brought about could have served instead.
+            if not without(stock.holders | stock.incoming, stock.untouched) & self._fleet.with_free_gpus(
+                stock.gpus
+            ):
+                self._budget.needed(stock.bytes, warmed=True)
+            stock.untouched ^= host.bit
+        elif stock not in host.held and stock not in host.fetches:
+            self._budget.needed(stock.bytes, warmed=False)
+        ledger.set_start(old, new, now)
+        if host.fetches and ledger.awaited & host.bit:
+            self._warmer.make_way(host, now)
+        for other in host.rereads:
+            ledger.stirred[other] = None
+
+    def heard(self, report: Report, now: float) -> None:
+        self._ledger.hear(report, now)
+
+    def set_usable(self, machine: str, usable: bool) -> None:
+        host = self._fleet.host(machine)
+        host.usable = usable
+        self._fleet.reindex(host)
+
+    def set_slow(self, version: str, machines: Collection[str]) -> None:
+        stock = self._ledger.stock(version)
+        slow = self._mask(machines) & stock.incoming
+        if slow != stock.slow and Lever.SECONDS in self._levers:
+            self._fleet.slow = without(self._fleet.slow, stock.slow) | slow
+            stock.slow = slow
+            self._ledger.stirred[stock] = None
+
+    def requested(self, spec: StartSpec, count: int, now: float) -> None:
+        stock = self._ledger.stocks.get(spec.version)
+        if stock is None or stock.version is None or count < 1:
+            return
+        stock.gpus = max(1, stock.version.gpus if spec.gpus is None else spec.gpus)
+        self._warmer.latest_spec[stock.model] = spec
+        self._popularity.record(stock, count, self._ledger.fetch_s(stock), self._fleet.size, now)
+        self._surges.record(stock, count, now)
+        self._ledger.stirred[stock] = None
+
+    def place(self, spec: StartSpec, now: float, avoid: Collection[str] = ()) -> Spot | Reason:
+        """Books nothing: the caller applies the start, and so calls `changed`, before it places the next."""
+        stock = self._ledger.stocks.get(spec.version)
+        if stock is None or stock.version is None:
+            return Reason(Code.UNKNOWN_VERSION, f"{spec.version} is not a saved version")
+        gpus = stock.version.gpus if spec.gpus is None else spec.gpus
+        candidates = without(self._fleet.suited(spec) & self._fleet.with_free_gpus(gpus), self._mask(avoid))
+        choice = self._choose(stock, gpus, candidates, now)
+        if choice is None:
+            cramped = candidates and candidates & self._fleet.large_enough(stock.bytes)
+            return refusal(self._fleet, stock, spec, gpus, bool(cramped))
+        return self._spot(stock, gpus, choice)
+
+    def _choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice | None:
+        while candidates := without(candidates, without(self._fleet.cramped(stock), stock.holders)):
+            choice = self._chooser.choose(stock, gpus, candidates, now)
+            if stock in choice.host.held or choice.host.has_room(stock):
+                return choice
+            self._fleet.rule_out_cramped(stock, candidates)
+        return None
+
+    def _spot(self, stock: Stock, gpus: int, choice: Choice) -> Spot:
+        host = choice.host
+        why = f"{host.name} {choice.why}" + (
+            f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else ""
+        )
+        return Spot(host.name, tuple(host.free_gpus()[:gpus]), stock not in host.held, why)
+
+    def _mask(self, machines: Collection[str]) -> Mask:
+        return sum(self._fleet.host(name).bit for name in set(machines))
+
+    def moves(self, now: float) -> Iterator[tuple[Start, Spot]]:
+        """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
+        stocks = [stock for stock in self._movable | self._ledger.stirred if stock.fetches]
+        self._movable = {}
+        if Lever.SECONDS in self._levers:
+            for stock in stocks:
+                yield from self._moves_of(stock, now)
+
+    def _moves_of(self, stock: Stock, now: float) -> Iterator[tuple[Start, Spot]]:
+        fleet = self._fleet
+        margin_s = NEGLIGIBLE_SHARE * self._ledger.fetch_s(stock)
+        awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting]
+        awaited.sort(key=lambda fetch: (not stock.slow & fetch.host.bit, -fetch.remaining_s(now)))
+        settled: list[StartSpec] = []
+        for fetch in awaited:
+            remaining_s, slow = fetch.remaining_s(now), stock.slow & fetch.host.bit
+            for start in list(fetch.waiting.values()):
+                if start.spec in settled or start.name not in fetch.waiting:
+                    continue
+                gpus = len(start.gpus)
+                # Only a start on a slow machine begins again from nothing.
+                sources = fleet.usable if slow else stock.holders | stock.incoming
+                candidates = fleet.suited(start.spec) & fleet.with_free_gpus(gpus) & sources
+                choice = self._choose(stock, gpus, without(candidates, stock.slow | fetch.host.bit), now)
+                # Two estimates of progress are both noisy, so one must be far ahead of the other.
+                doubt = 1.0 if slow or (choice and stock in choice.host.held) else 2.0
+                if choice and choice.seconds * doubt + margin_s < remaining_s:
+                    why = f"{choice.why}, so it should be ready before {fetch.host.name}"
+                    yield start, self._spot(stock, gpus, choice._replace(why=why))
+                elif not slow:
+                    settled.append(start.spec)
+
+    def wants(self, now: float) -> dict[str, Wants]:
+        """What has changed since the last call."""
+        self._review(now)
+        if self.next_sweep_at() <= now:
+            self._sweep(now)
+        return self._advisor.changes(now)
+
+    def _review(self, now: float) -> None:
+        ledger = self._ledger
+        while self._reviews and self._reviews[0][0] <= now:
+            stock = ledger.stocks[heapq.heappop(self._reviews)[1]]
+            self._scheduled.remove(stock)
+            ledger.stirred[stock] = self._movable[stock] = None
+        for stock in list(ledger.stirred)[:_REVIEWS_PER_CALL]:
+            del ledger.stirred[stock]
+            if stock.fetches:
+                self._warmer.call_off_hopeless(stock, now)
+            unfinished = self._requests.steer(stock, now) | self._surges.steer(stock, now)
+            if unfinished and stock not in self._scheduled:
+                self._scheduled.add(stock)
+                pause_s = max(_LEAST_REVIEW_S, _REVIEW_SHARE * ledger.fetch_s(stock))
+                heapq.heappush(self._reviews, (now + pause_s, stock.name))
+
+    def _sweep(self, now: float) -> None:
+        """Looks over all busy versions, once enough has happened to change what they need."""
+        ledger, popularity = self._ledger, self._popularity
+        busiest = self._standing.busiest()
+        releases = [stock for stock in self._releases if popularity.waves(stock)]
+        unfinished = self._standing.rebalance(busiest if Lever.STANDING in self._levers else releases, now)
+        self._releases = dict.fromkeys(releases if unfinished else ())
+        if Lever.REREAD in self._levers:
+            count = math.ceil(_FRESH_SHARE * self._fleet.size) if ledger.rates.read < math.inf else 0
+            fresh = dict.fromkeys(heapq.nlargest(count, busiest, key=popularity.waves))
+            ledger.stirred |= self._surges.kept_fresh | fresh
+            self._surges.kept_fresh = fresh
+        ledger.stirred |= self._requests.standing
+        self._warmer.forgive()
+        self._sweep_at = now + max(_LEAST_SWEEP_S, popularity.typical_bytes / ledger.rates.link / 2)
+        self._sweep_at_wave = popularity.wave_count + (0 if unfinished else 1 + self._fleet.size // 50)
+
+    def next_sweep_at(self) -> float:
+        due = self._levers and self._popularity.wave_count >= self._sweep_at_wave
+        return self._sweep_at if due else math.inf
+
+    def next_call_at(self) -> float:
+        """When `moves` and `wants` next have work, if nothing happens meanwhile. The simulator skips to it."""
+        ledger = self._ledger
+        if ledger.stirred or ledger.redirected or ledger.outdated or self._movable:
+            return -math.inf
+        return min(self.next_sweep_at(), self._reviews[0][0] if self._reviews else math.inf)
+
+    def lead(self, now: float) -> None:
+        """Fetches that reports show were adopted as they were heard; all wants will now be sent again."""
+        self._leading = True
+        self._ledger.stirred |= self._ledger.in_flight
+        for stock in self._ledger.in_flight:
+            for fetch in stock.fetches.values():
+                fetch.advanced_at = now
+        self._advisor.start_over()
+
+    def demand(self, now: float) -> Demand:
+        return self._popularity.save(now)

@@ -1,0 +1,34 @@
+"""What an operator can tell the planner. None of it is needed."""
+
+from enum import StrEnum
+
+from weightline.records.base import Data
+
+
+class Lever(StrEnum):
+    """A part of the policy that can be turned off to measure its effect."""
+
+    SECONDS = "seconds"
+    """Place by seconds to ready, and move queued starts. Off: Kubernetes' scores."""
+    VALUE = "value"
+    """Evict by value to the cluster. Off: each machine's least recently used copy."""
+    SPARES = "spares"
+    AHEAD = "ahead"
+    RELEASE = "release"
+    STANDING = "standing"
+    REREAD = "reread"
+
+
+class PlannerSettings(Data):
+    policy: str = "weightline"
+    """Or "kubernetes", the baseline, which has every lever off."""
+    link_bytes_per_s: float | None = None
+    origin_bytes_per_s: float | None = None
+    warming_writes_per_day: float = 0.05
+    """Drive writes a day, averaged over the fleet, for copies that no start turns out to need."""
+    warming_share: float = 0.25
+    """The share of machines that may be fetching in the background, outside bursts."""
+    without: frozenset[Lever] = frozenset()
+
+    def levers(self) -> frozenset[Lever]:
+        return frozenset() if self.policy == "kubernetes" else frozenset(Lever) - self.without

@@ -1,0 +1,147 @@
+"""Keeps a version's ready slots ahead of its burst: spare receivers, fetching ahead and re-reading ahead."""
+
+import math
+from random import Random
+
+from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.bursts import Arrivals
+from weightline.policy.planner.entities import Purpose, Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import any_member, members, prefer, shun, without
+from weightline.policy.planner.placement import NEGLIGIBLE_SHARE
+from weightline.policy.planner.popularity import Popularity
+from weightline.policy.planner.settings import Lever
+from weightline.policy.planner.warming import Warmer
+
+_SPARE_SHARE = 0.1
+_HORIZON_FETCH_TIMES = 1.4
+_MEMORY_FETCH_TIMES = 2.0
+_LAGGING_FETCH_TIMES = 1.5
+_MOST_BEGUN_AT_ONCE = 200
+
+
+class Surges:
+    def __init__(
+        self,
+        ledger: Ledger,
+        popularity: Popularity,
+        warmer: Warmer,
+        budget: Budget,
+        levers: frozenset[Lever],
+        rng: Random,
+    ) -> None:
+        self._ledger = ledger
+        self._fleet = ledger.fleet
+        self._popularity = popularity
+        self._warmer = warmer
+        self._budget = budget
+        self._levers = levers
+        self._rng = rng
+        self._arrivals: dict[Stock, Arrivals] = {}
+        self._bursting: set[Stock] = set()
+        self.kept_fresh: dict[Stock, None] = {}
+        """Versions so busy that one copy is always kept freshly verified."""
+
+    def record(self, stock: Stock, count: int, now: float) -> None:
+        if stock not in self._arrivals:
+            self._arrivals[stock] = Arrivals()
+        self._arrivals[stock].add(count, self._ledger.fetch_s(stock), now)
+
+    def steer(self, stock: Stock, now: float) -> bool:
+        """Returns whether it must be steered again soon."""
+        fetch_s = self._ledger.fetch_s(stock)
+        expected = self._forecast(stock, _HORIZON_FETCH_TIMES * fetch_s, now)
+        self._steer_fetches(stock, round(expected) if Lever.AHEAD in self._levers else 0, now)
+        if Lever.REREAD in self._levers:
+            self._steer_rereads(stock, now)
+        if expected >= 1:
+            self._bursting.add(stock)
+        else:
+            self._bursting.discard(stock)
+        return bool(expected or stock.fetches)
+
+    def _forecast(self, stock: Stock, horizon_s: float, now: float) -> float:
+        arrivals = self._arrivals.get(stock)
+        if arrivals is None or not stock.startable:
+            return 0.0
+        memory_s = (
+            _MEMORY_FETCH_TIMES * max(stock.bytes, self._popularity.typical_bytes) / self._ledger.rates.link
+        )
+        return arrivals.forecast(horizon_s, memory_s, now)
+
+    def _steer_fetches(self, stock: Stock, expected: int, now: float) -> None:
+        if not (expected or stock.fetches):
+            return
+        fleet, warmer = self._fleet, self._warmer
+        suited = warmer.suited(stock)
+        spares, late_spares = self._spares(stock, now)
+        supply = fleet.slots(without(stock.holders | stock.incoming, stock.slow) & suited, stock.gpus)
+        wanted = max(expected, late_spares)
+        for _ in range(_MOST_BEGUN_AT_ONCE):
+            if supply >= wanted or self._budget.left(stock.bytes, now) <= 0:
+                break
+            candidates = fleet.emptiest(warmer.candidates(stock) & suited & fleet.with_free_gpus(stock.gpus))
+            for other in self._bursting:
+                candidates = shun(candidates, other.holders & other.untouched)
+            host = warmer.begin(stock, candidates, Purpose.BURST, math.inf, now)
+            if host is None:
+                break
+            supply += (host.level or 0) // stock.gpus
+        if not expected:
+            self._trim(stock, supply - spares, now)
+
+    def _spares(self, stock: Stock, now: float) -> tuple[int, int]:
+        """Spare slots to keep for the starts that wait, and how many of them are still worth beginning."""
+        if Lever.SPARES not in self._levers:
+            return 0, 0
+        fetch_s = self._ledger.fetch_s(stock)
+        awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting and not fetch.blocked]
+        early = sum(fetch.ready_at - now > 0.8 * fetch_s for fetch in awaited)
+        lagging = sum(fetch.ready_at - now > _LAGGING_FETCH_TIMES * fetch_s for fetch in awaited)
+        if not awaited:
+            return 0, 0
+        slots_each = max(len(fetch.waiting) for fetch in awaited)
+        # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
+        keep, begin = (max(round(_SPARE_SHARE * n), min(1, lagging)) for n in (len(awaited), early))
+        return max(1, keep) * slots_each, begin * slots_each
+
+    def _trim(self, stock: Stock, surplus: int, now: float) -> None:
+        """Ends the newest fetches that nothing needs now. One that is half done may as well finish."""
+        for fetch in reversed(list(stock.fetches.values())):
+            slots = (fetch.host.level or 0) // stock.gpus
+            unneeded = not fetch.waiting and fetch.purpose in (Purpose.START, Purpose.BURST)
+            # A machine that is not usable may only be between controllers, and may be needed as a spare.
+            judged = fetch.host.usable or not stock.live
+            if unneeded and judged and slots <= max(0, surplus) and self._warmer.share_left(fetch, now) > 0.5:
+                surplus -= slots
+                self._warmer.call_off(fetch, now)
+
+    def _steer_rereads(self, stock: Stock, now: float) -> None:
+        ledger, fleet = self._ledger, self._fleet
+        reread_s = ledger.reread_s(stock)
+        wanted = 0
+        if reread_s > NEGLIGIBLE_SHARE * ledger.fetch_s(stock):
+            expected = self._forecast(stock, _HORIZON_FETCH_TIMES * reread_s, now)
+            wanted = max(round(expected), int(stock in self.kept_fresh))
+        if not (wanted or stock.rereading):
+            return
+        open_copies = (
+            stock.holders & fleet.with_free_gpus(stock.gpus) & self._warmer.suited(stock) if wanted else 0
+        )
+        for index in members(without(stock.rereading, open_copies)):
+            ledger.set_reread(fleet.hosts[index], stock, False)
+        supply = fleet.slots(stock.rereading, stock.gpus)
+        for index in members(stock.rereading):
+            slots = (fleet.hosts[index].level or 0) // stock.gpus
+            if supply - slots >= 2 * wanted:
+                supply -= slots
+                ledger.set_reread(fleet.hosts[index], stock, False)
+        candidates = without(open_copies, stock.rereading)
+        while supply < wanted and candidates:
+            tightest = fleet.tightest(prefer(candidates, stock.fresh), stock.gpus)
+            host = min(
+                (fleet.hosts[any_member(tightest, self._rng)] for _ in range(2)), key=lambda h: len(h.rereads)
+            )
+            candidates ^= host.bit
+            supply += (host.level or 0) // stock.gpus
+            ledger.set_reread(host, stock, True)

@@ -1,0 +1,73 @@
+"""The one measure of a copy's worth, which eviction and warming share.
+
+A copy's value is the number of starts that it can be expected to spare a fetch. A fetch's time and a copy's
+room both grow with its size, so this is also the wait saved for each byte of disk.
+"""
+
+from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import without
+from weightline.policy.planner.popularity import Popularity
+
+_UNSEEN_WAVES = 0.05
+"""What a version with no history is credited with, so that rarity alone orders such copies."""
+_LEAST_FREE_SHARE = 0.05
+
+
+class Values:
+    def __init__(self, ledger: Ledger, popularity: Popularity) -> None:
+        self._ledger = ledger
+        self._fleet = ledger.fleet
+        self._popularity = popularity
+        self.expected: dict[Stock, float] = {}
+        """A value below which a version's copies do not fall for now: it is bursting, or an operator asked."""
+
+    def of_copy(self, stock: Stock, now: float) -> float:
+        """What is lost with one of its copies."""
+        if now >= stock.value_until:
+            stock.value = self.marginal(stock, -1)
+            stock.value_until = now + self._ledger.fetch_s(stock)
+        return max(stock.value, self.expected.get(stock, 0.0)) if self.expected else stock.value
+
+    def marginal(self, stock: Stock, extra_copies: int) -> float:
+        """What one more copy on an idle machine would add, if there were `extra_copies` more than now."""
+        if not stock.startable:
+            return 0.0
+        fleet = self._fleet
+        copies = without(stock.holders | stock.incoming, stock.leaving) & fleet.staying
+        slots_per_copy = max(1.0, fleet.gpus / max(1, fleet.size) // stock.gpus)
+        # Copies on busy machines count for what they will offer once today's starts have ended.
+        free_share = max(_LEAST_FREE_SHARE, fleet.free_gpus / max(1, fleet.gpus))
+        later = copies.bit_count() * slots_per_copy * free_share
+        supply = (fleet.slots(copies, stock.gpus) + later) / 2 + extra_copies * slots_per_copy * (
+            1 + free_share
+        ) / 2
+        supply = max(0.0, supply)
+        in_large_wave = slots_per_copy * self._popularity.larger_than(supply + slots_per_copy / 2)
+        others_taken = 1 / (1 + supply / slots_per_copy) ** 3
+        return (self._popularity.waves(stock) + _UNSEEN_WAVES) * (in_large_wave + others_taken)
+
+    def eviction_order(self, host: Host, now: float) -> list[Stock]:
+        copies = [stock for stock in host.held if stock not in host.protected]
+        copies.sort(key=lambda stock: self.of_copy(stock, now))
+        return copies
+
+    def victims(self, host: Host, order: list[Stock], needed_bytes: int) -> list[Stock] | None:
+        """What the agent is likely to evict for these bytes. None if that would not be enough."""
+        needed_bytes -= host.free_bytes()
+        victims = []
+        for stock in order:
+            if needed_bytes <= 0:
+                break
+            if stock not in host.live:
+                victims.append(stock)
+                needed_bytes -= stock.bytes
+        return victims if needed_bytes <= 0 else None
+
+    def expect_to_lose(self, host: Host, victims: list[Stock]) -> None:
+        """Counts them as gone already. Otherwise all the machines of a burst would evict the same version."""
+        if victims != host.leaving:
+            for stock in (*host.leaving, *victims):
+                stock.leaving ^= host.bit
+                stock.value_until = 0.0
+            host.leaving = victims

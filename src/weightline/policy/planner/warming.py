@@ -1,0 +1,112 @@
+"""Begins and ends fetches that no start waits for."""
+
+import math
+from random import Random
+
+from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.entities import Fetch, Host, Purpose, Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import Mask, any_member, prefer, without
+from weightline.policy.planner.value import Values
+from weightline.records.starts import StartSpec
+
+_TRIED_MACHINES = 4
+_STALLED_FETCH_TIMES = 2.0
+_LEAST_STALL_S = 10.0
+_BUDGETED = (Purpose.BURST, Purpose.STANDING)
+
+
+class Warmer:
+    def __init__(self, ledger: Ledger, values: Values, budget: Budget, rng: Random) -> None:
+        self._ledger = ledger
+        self._fleet = ledger.fleet
+        self._values = values
+        self._budget = budget
+        self._rng = rng
+        self.latest_spec: dict[str, StartSpec] = {}
+        """By model: its next starts probably need the same labels and runtime."""
+        self._stalled: dict[Stock, Mask] = {}
+
+    def suited(self, stock: Stock) -> Mask:
+        spec = self.latest_spec.get(stock.model)
+        return self._fleet.suited(spec) if spec else self._fleet.registered
+
+    def candidates(self, stock: Stock, even_slow: bool = False) -> Mask:
+        """Machines that lack it and whose link is idle."""
+        taken = stock.holders | self._ledger.fetching | self._stalled.get(stock, 0)
+        return without(self._fleet.usable, taken if even_slow else taken | self._fleet.slow)
+
+    def begin(
+        self, stock: Stock, candidates: Mask, purpose: Purpose, worth: float, now: float
+    ) -> Host | None:
+        """On one of the candidates that has only to evict copies worth less than `worth`, if it finds one."""
+        shared = 0
+        for other, size in self._ledger.kinship.relatives(stock):
+            if size > shared and candidates & other.holders:
+                candidates, shared = prefer(candidates, other.holders), size
+        best: tuple[float, Host, list[Stock]] | None = None
+        for _ in range(_TRIED_MACHINES):
+            if not candidates:
+                break
+            host = self._fleet.hosts[any_member(candidates, self._rng)]
+            candidates ^= host.bit
+            victims = self._values.victims(host, self._values.eviction_order(host, now), stock.bytes - shared)
+            if victims is None:
+                continue
+            loss = self._values.of_copy(victims[-1], now) if victims else 0.0
+            if loss < worth and (best is None or loss < best[0]):
+                best = loss, host, victims
+                if loss < worth / 10:
+                    break
+        if best is None:
+            return None
+        _, host, victims = best
+        self._ledger.begin_fetch(host, stock, purpose, worth, now)
+        self._values.expect_to_lose(host, victims)
+        if purpose in _BUDGETED:
+            stock.untouched |= host.bit
+            self._budget.spend(stock.bytes)
+        return host
+
+    def call_off(self, fetch: Fetch, now: float) -> None:
+        stock = fetch.stock
+        if stock.untouched & fetch.host.bit:
+            self._budget.spend(-stock.bytes * self.share_left(fetch, now))
+        self._ledger.end_fetch(fetch)
+
+    def share_left(self, fetch: Fetch, now: float) -> float:
+        return min(1.0, max(0.0, fetch.ready_at - now) / self._ledger.fetch_s(fetch.stock))
+
+    def call_off_hopeless(self, stock: Stock, now: float) -> None:
+        """Ends fetches that no start waits for and that are slow, stuck, unwanted or in a start's way."""
+        stall_s = max(_LEAST_STALL_S, _STALLED_FETCH_TIMES * self._ledger.fetch_s(stock))
+        for fetch in [fetch for fetch in stock.fetches.values() if not fetch.waiting]:
+            bit = fetch.host.bit
+            if now - fetch.advanced_at > stall_s:
+                self._stalled[stock] = self._stalled.get(stock, 0) | bit
+                self.call_off(fetch, now)
+            elif not stock.startable or (
+                stock.slow & bit and fetch.purpose in (Purpose.START, Purpose.BURST)
+            ):
+                self.call_off(fetch, now)
+
+    def make_way(self, host: Host, now: float) -> None:
+        """A start waits for a fetch on this machine, so it gets the whole link."""
+        for fetch in [f for f in host.fetches.values() if not f.waiting and f.purpose is not Purpose.ADOPTED]:
+            self._ledger.stirred[fetch.stock] = None
+            self.call_off(fetch, now)
+
+    def forgive(self) -> None:
+        """Lets machines on which a fetch stalled be tried again."""
+        self._stalled.clear()
+
+    def origin_has_room(self, stock: Stock) -> bool:
+        """Whether warming this version would leave the origin able to feed a cold start at full speed."""
+        ledger = self._ledger
+        if stock.holders & self._fleet.usable or stock.fetches:
+            return True
+        if stock.version is None or stock.version.origin_broken:
+            return False
+        reading = sum(not other.holders for other in ledger.in_flight)
+        streams = ledger.rates.origin / ledger.rates.link
+        return reading == 0 or (math.isfinite(streams) and reading + 2 <= streams)
