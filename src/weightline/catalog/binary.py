@@ -1,0 +1,85 @@
+"""Finding etcd, or installing it once into the user's cache."""
+
+import asyncio
+import fcntl
+import os
+import re
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from pathlib import Path
+
+from weightline.records.reasons import Code, WeightlineError
+
+# Earlier releases cannot found a cluster from a log that mentions a learner.
+OLDEST_USABLE = (3, 4, 14)
+OLDEST_MAINTAINED = (3, 5, 0)
+_INSTALL_TIMEOUT_S = 300
+_BY_HAND = "install etcd 3.5 or later on PATH, or set `etcd_binary` in the controller's configuration"
+
+
+def find_etcd(configured: str | None) -> Path:
+    """Blocks, for seconds if it has to install. Many processes may call it at once."""
+    named = configured or shutil.which("etcd")
+    binary = Path(named) if named else _install_once()
+    if (version := etcd_version(binary)) < OLDEST_USABLE:
+        raise WeightlineError(Code.BAD_CONFIG, f"{binary} is etcd {_dotted(version)}, too old; {_BY_HAND}")
+    return binary
+
+
+def end_of_life_notice(binary: Path) -> str | None:
+    version = etcd_version(binary)
+    if version >= OLDEST_MAINTAINED:
+        return None
+    return f"etcd {_dotted(version)} is past its end of life and gets no security fixes; {_BY_HAND}"
+
+
+@cache
+def etcd_version(binary: Path) -> tuple[int, ...]:
+    try:
+        output = subprocess.run([binary, "--version"], capture_output=True, text=True, timeout=60).stdout
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot run {binary}: {error}; {_BY_HAND}") from None
+    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)):
+        raise WeightlineError(Code.BAD_CONFIG, f"{binary} is not etcd; {_BY_HAND}")
+    return tuple(map(int, found.groups()))
+
+
+def _install_once() -> Path:
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "weightline"
+    binary, finished = home / "etcd" / "bin" / "etcd", home / "etcd" / "installed"
+    if finished.exists() and binary.exists():
+        return binary
+    try:
+        home.mkdir(parents=True, exist_ok=True)
+        with open(home / "etcd.lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not (finished.exists() and binary.exists()):
+                shutil.rmtree(home / "etcd", ignore_errors=True)
+                # On a thread of its own, because the caller's may be running an event loop.
+                with ThreadPoolExecutor(1) as thread:
+                    thread.submit(asyncio.run, _install(home)).result()
+                finished.touch()
+    except Exception as error:  # rattler's errors share no base class.
+        cause = str(error).partition("\n")[0] or type(error).__name__
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"cannot install etcd from conda-forge into {home} ({cause}); {_BY_HAND}"
+        ) from error
+    return binary
+
+
+async def _install(home: Path) -> None:
+    import rattler
+
+    async with asyncio.timeout(_INSTALL_TIMEOUT_S):
+        packages = await rattler.solve(
+            ["conda-forge"],
+            [f"etcd >={_dotted(OLDEST_USABLE)}"],
+            virtual_packages=rattler.VirtualPackage.detect(),
+        )
+        await rattler.install(packages, target_prefix=home / "etcd", show_progress=False)
+
+
+def _dotted(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))

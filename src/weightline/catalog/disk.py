@@ -1,0 +1,99 @@
+"""A replica's folder: the copy of the catalog that counts, and perhaps another being filled."""
+
+import fcntl
+import logging
+import os
+import secrets
+import shutil
+import time
+from pathlib import Path
+
+from msgspec import DecodeError, msgpack
+
+from weightline.catalog import codec, wal
+from weightline.catalog.news import EMPTY, Membership, Position
+from weightline.protocol.files import write_secret
+from weightline.records.base import Data
+from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.reasons import Code, WeightlineError
+
+_LOCK_WAIT_S = 5.0
+log = logging.getLogger(__name__)
+
+
+class Label(Data):
+    format: int
+    copy: str
+    generation: int
+    membership: Membership
+
+
+class ReplicaDisk:
+    """Its methods block."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.label: Label | None = None
+        self.lock = -1
+        """etcd inherits it, so the folder stays locked until both are gone."""
+
+    def open(self) -> None:
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.lock = os.open(self.folder, os.O_RDONLY)
+        deadline = time.monotonic() + _LOCK_WAIT_S
+        while True:
+            try:
+                fcntl.flock(self.lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise WeightlineError(
+                        Code.NAME_IN_USE, f"another controller is using {self.folder}; stop it first"
+                    ) from None
+                time.sleep(0.02)
+        try:
+            content = (self.folder / "label").read_bytes()
+            codec.check_format(f"the replica in {self.folder}", content)
+            self.label = msgpack.decode(content, type=Label)
+        except FileNotFoundError:
+            pass
+        except DecodeError:
+            log.error("the replica's label is damaged, so its disk counts as empty")
+
+    def close(self) -> None:
+        if self.lock >= 0:
+            os.close(self.lock)
+            self.lock = -1
+
+    @property
+    def current(self) -> Path | None:
+        return self.folder / self.label.copy if self.label else None
+
+    def position(self) -> Position:
+        tail = wal.read_tail(self.current) if self.current else None
+        if self.label is None or tail is None:
+            return EMPTY
+        return Position(self.label.generation, tail.term, tail.index, tail.latest_term)
+
+    def new_copy(self) -> Path:
+        self.tidy()
+        return self.folder / f"copy-{secrets.token_hex(4)}"
+
+    def adopt(self, copy: Path, header: codec.Header) -> None:
+        """From here on `copy` is the one that counts."""
+        old, label = self.label, Label(CATALOG_FORMAT, copy.name, header.generation, header.membership)
+        if label == old:
+            return
+        write_secret(self.folder / "label", msgpack.encode(label), durable=True)
+        self.label = label
+        if old and old.copy != label.copy and old.generation != label.generation:
+            # It may hold the only record of writes that the new generation lacks.
+            kept = self.folder / f"generation-{old.generation}"
+            if (self.folder / old.copy).exists() and not kept.exists():
+                (self.folder / old.copy).rename(kept)
+        self.tidy()
+
+    def tidy(self) -> None:
+        for copy in self.folder.glob("copy-*"):
+            if copy != self.current:
+                shutil.rmtree(copy, ignore_errors=True)

@@ -1,0 +1,147 @@
+"""A connection to this controller's own etcd member, for as long as that process lives."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.identity import Credentials
+from weightline.records.reasons import Code, WeightlineError
+
+MAX_TRANSACTION_BYTES = 256 * 1024 * 1024
+MAX_TRANSACTION_CHANGES = 1_000_000
+SLOW_CALL_S = 10.0
+_PAGE_KEYS = 5_000
+_READ_INDEX_S = 0.1
+_UNUSED_KEY = b"unused"
+_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+class UnavailableError(WeightlineError):
+    def __init__(self, cause: str) -> None:
+        super().__init__(Code.CATALOG_UNAVAILABLE, f"the catalog is unavailable: {cause}")
+
+
+class Etcd:
+    def __init__(self, config: ControllerConfig) -> None:
+        host, port = split_address(config.listen_etcd_client or config.member.etcd_client)
+        files = Credentials(config.etcd_credentials)
+        self._channel = grpc.aio.secure_channel(
+            join_address(_LOOPBACK.get(host, host), port),
+            grpc.ssl_channel_credentials(
+                files.authority.read_bytes(), files.key.read_bytes(), files.certificate.read_bytes()
+            ),
+            options=[
+                ("grpc.ssl_target_name_override", split_address(config.member.etcd_client)[0]),
+                ("grpc.max_receive_message_length", -1),
+                ("grpc.max_send_message_length", -1),
+                ("grpc.enable_http_proxy", 0),
+                ("grpc.use_local_subchannel_pool", 1),
+                ("grpc.initial_reconnect_backoff_ms", 100),
+                ("grpc.max_reconnect_backoff_ms", 100),
+            ],
+        )
+        self.kv = rpc.KVStub(self._channel)
+        self.watch = rpc.WatchStub(self._channel)
+        self.cluster = rpc.ClusterStub(self._channel)
+        self.maintenance = rpc.MaintenanceStub(self._channel)
+        self.closed = False
+        self.revision = 0
+        """The member's revision when it was last asked."""
+        self._leader = (0, 0)
+        self._elected: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def close(self) -> None:
+        self.closed = True
+        await self._channel.close()
+
+    async def call(self, method: Callable[..., Awaitable[Any]], request: Any, timeout_s: float = 1.0) -> Any:
+        if self.closed:
+            raise UnavailableError("this controller's replica has stopped")
+        try:
+            return await method(request, timeout=timeout_s)
+        except grpc.aio.AioRpcError as error:
+            late = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+            raise UnavailableError("no answer in time" if late else str(error.details())) from None
+        except asyncio.CancelledError:
+            # Closing the channel cancels its calls, which must not look like the caller's own cancellation.
+            if self.closed and not being_cancelled():
+                raise UnavailableError("this controller's replica has stopped") from None
+            raise
+
+    async def propose(self, method: Callable[..., Awaitable[Any]], request: Any, timeout_s: float) -> Any:
+        """Sends a request that is safe to repeat, and again after each election.
+
+        Raft silently drops what was forwarded to a dead leader.
+        """
+        clock = asyncio.get_running_loop().time
+        deadline = clock() + timeout_s
+        while True:
+            attempt = asyncio.ensure_future(self.call(method, request, max(deadline - clock(), 0.001)))
+            try:
+                await asyncio.wait([attempt, self._elected], return_when=asyncio.FIRST_COMPLETED)
+                if attempt.done():
+                    return attempt.result()
+            finally:
+                attempt.cancel()
+
+    async def status(self) -> Any:
+        status = await self.call(self.maintenance.Status, rpc.StatusRequest())
+        self.revision = status.header.revision
+        if status.leader and (status.leader, status.raftTerm) != self._leader:
+            self._leader = (status.leader, status.raftTerm)
+            self._elected.set_result(None)
+            self._elected = asyncio.get_running_loop().create_future()
+        return status
+
+    async def latest_revision(self, timeout_s: float) -> int:
+        """Linearizable. The member has applied that revision when this returns."""
+        try:
+            reply = await self.call(self.kv.Range, rpc.RangeRequest(key=_UNUSED_KEY), _READ_INDEX_S)
+        except UnavailableError:
+            # One read that is lost in an election blocks all later ones for 6 s. Writes have no such queue,
+            # and deleting nothing makes no revision.
+            reply = await self.propose(
+                self.kv.DeleteRange,
+                rpc.DeleteRangeRequest(key=_UNUSED_KEY),
+                max(timeout_s - _READ_INDEX_S, _READ_INDEX_S),
+            )
+        return int(reply.header.revision)
+
+    async def get(self, key: bytes, revision: int = 0) -> bytes | None:
+        """From this member's own copy, which may be behind."""
+        request = rpc.RangeRequest(key=key, revision=revision, serializable=True)
+        found = (await self.call(self.kv.Range, request)).kvs
+        return found[0].value if found else None
+
+    async def pages(self, keys: tuple[bytes, bytes], revision: int) -> AsyncIterator[Sequence[Any]]:
+        start, end = keys
+        while True:
+            request = rpc.RangeRequest(
+                key=start, range_end=end, limit=_PAGE_KEYS, revision=revision, serializable=True
+            )
+            reply = await self.call(self.kv.Range, request, SLOW_CALL_S)
+            yield reply.kvs
+            if not reply.more:
+                return
+            start = reply.kvs[-1].key + b"\0"
+
+    async def swap(self, key: bytes, old: bytes, new: bytes) -> bool:
+        request = rpc.TxnRequest(
+            compare=[rpc.Compare(key=key, target=rpc.Compare.VALUE, value=old)],
+            success=[rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=new))],
+        )
+        return bool((await self.call(self.kv.Txn, request, 2.0)).succeeded)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def being_cancelled() -> bool:
+    task = asyncio.current_task()
+    return task is not None and task.cancelling() > 0

@@ -1,0 +1,119 @@
+"""Looking after a running etcd member: watching it, and changing the membership while it leads."""
+
+import asyncio
+import logging
+from pathlib import Path
+from time import monotonic
+
+from aetcd import rpc
+from msgspec.structs import replace
+
+from weightline.catalog import codec, roster
+from weightline.catalog.disk import ReplicaDisk
+from weightline.catalog.etcd import Etcd, UnavailableError
+from weightline.catalog.news import Invitation, Lead, Membership, Phase
+from weightline.catalog.rejoin import Rejoin
+from weightline.catalog.roster import Seat
+
+log = logging.getLogger(__name__)
+
+
+class Member:
+    def __init__(self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path) -> None:
+        self.etcd = etcd
+        self.header: codec.Header | None = None
+        self.has_leader = False
+        self.answered_at: float | None = None
+        self.opened = False
+        """Whether it has been a voter among enough voters. Their number never falls back below that."""
+        self._rejoin = rejoin
+        self._disk = disk
+        self._copy = copy
+        self._invitation: Invitation | None = None
+
+    async def look(self) -> None:
+        """etcd answers only once its own arrival has gone through the log, so by then it has caught up."""
+        rejoin = self._rejoin
+        try:
+            status = await self.etcd.status()
+        except UnavailableError:
+            self.has_leader = False
+            rejoin.update(lead=None)
+            raise
+        self.answered_at = monotonic()
+        self.has_leader = bool(status.leader)
+        own_id = status.header.member_id
+        if rejoin.own.phase != Phase.LEARNING and own_id != rejoin.own.member_id and rejoin.own.member_id:
+            raise RuntimeError("another etcd member answers at this controller's address")
+        if status.leader != own_id:
+            rejoin.update(lead=None)
+        if (stored := await self.etcd.get(codec.HEADER_KEY)) is None:
+            raise UnavailableError("it has no header yet")
+        header = codec.decode_header(stored)
+        if header != self.header:
+            await asyncio.to_thread(self._disk.adopt, self._copy, header)
+            self.header = header
+            rejoin.learn(header.membership)
+        if status.isLearner:
+            return rejoin.update(phase=Phase.CAUGHT_UP, member_id=own_id, generation=header.generation)
+        listed = await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest())
+        rejoin.seats, rejoin.term = _seats(listed), status.raftTerm
+        lead = Lead(status.raftTerm, tuple(seat.id for seat in rejoin.seats), self._invitation)
+        rejoin.update(
+            phase=Phase.VOTING,
+            member_id=own_id,
+            generation=header.generation,
+            lead=lead if status.leader == own_id else None,
+        )
+        self.opened |= sum(not seat.learner for seat in rejoin.seats) >= header.voters_needed
+        return None
+
+    async def lead(self) -> bool:
+        """Makes one change, if one is due. Call it right after `look`."""
+        rejoin, header, cluster = self._rejoin, self.header, self.etcd.cluster
+        if header is None or rejoin.own.lead is None:
+            return False
+        heard = rejoin.recent(monotonic())
+        change = roster.next_change(
+            rejoin.seats, rejoin.own.membership, header.voters_needed, heard, self._invitation
+        )
+        match change:
+            case None:
+                return await self._settle_header(header)
+            case roster.Readdress(id, url):
+                await self.etcd.call(cluster.MemberUpdate, rpc.MemberUpdateRequest(ID=id, peerURLs=[url]))
+            case roster.Invite(spell, url):
+                request = rpc.MemberAddRequest(peerURLs=[url], isLearner=True)
+                added = await self.etcd.call(cluster.MemberAdd, request)
+                self._invitation = Invitation(spell, added.member.ID, {s.id: s.url for s in _seats(added)})
+            case roster.Promote(id):
+                await self.etcd.call(cluster.MemberPromote, rpc.MemberPromoteRequest(ID=id))
+            case roster.Remove(id) if id == rejoin.own.member_id:
+                heirs = (news.member_id for news in heard.values() if news.phase == Phase.VOTING)
+                heir = next((heir for heir in heirs if heir != id), 0)
+                await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
+            case roster.Remove(id):
+                await self.etcd.call(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=id))
+        log.info("changed the catalog's membership: %s", change)
+        return True
+
+    async def _settle_header(self, header: codec.Header) -> bool:
+        """Forgets controllers that have left, and ends an exception that an operator made."""
+        membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
+        voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
+        leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)
+        if leaving != membership.leaving:
+            membership = Membership(membership.version + 1, membership.members, leaving)
+        needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
+        settled = replace(header, membership=membership, voters_needed=needed)
+        if settled == header:
+            return False
+        stored = await self.etcd.get(codec.HEADER_KEY)
+        if stored is None or codec.decode_header(stored) != header:
+            return False
+        return await self.etcd.swap(codec.HEADER_KEY, stored, codec.encode(settled))
+
+
+def _seats(reply: rpc.MemberListResponse) -> list[Seat]:
+    seats = (Seat(member.ID, member.peerURLs[0], member.isLearner) for member in reply.members)
+    return sorted(seats, key=lambda seat: seat.id)

@@ -1,0 +1,174 @@
+"""The catalog's live records in memory, fed by a watch that is checked for gaps."""
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from itertools import groupby
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from weightline.catalog import codec
+from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
+from weightline.policy.state import CatalogState, Transition
+from weightline.records.catalog import Change, Deletion, Fence
+from weightline.records.starts import EndedStart, Start
+
+_SLICE = 1_000
+"""Records handled between two turns of the event loop."""
+_STUCK_S = 2.0
+
+
+class Mirror:
+    def __init__(self) -> None:
+        self.state = CatalogState()
+        self.revision = 0
+        self.generation = 0
+        self.fence: Fence | None = None
+        self.loaded = False
+        self.loads = 0
+        self.on_change: Callable[[list[Transition]], None] = lambda _: None
+        """Once for each revision. A reload comes as one difference, and the first load in slices."""
+        self.on_ended: Callable[[list[Start]], None] = lambda _: None
+        self.on_expired: Callable[[list[str]], None] = lambda _: None
+        self._waiters: dict[asyncio.Future[None], int] = {}
+
+    async def _follow(self, etcd: Etcd) -> None:
+        """Loads, then watches. Ends by raising UnavailableError."""
+        try:
+            await self._load(etcd)
+            async for revision, events in watch_revisions(etcd, self.revision):
+                fence, changes = await self._decode(revision, events)
+                self._advance(revision, fence, changes)
+        finally:
+            self.loaded = False
+
+    async def _decode(self, revision: int, events: Sequence[Any]) -> tuple[Fence | None, list[Change]]:
+        fence, changes = None, list[Change]()
+        for start in range(0, len(events), _SLICE):
+            if start:
+                await asyncio.sleep(0)
+            if revision <= self.revision:
+                # This controller's own commit, which is applied already.
+                break
+            for event in events[start : start + _SLICE]:
+                pair = event.kv
+                kind, name = codec.parse_key(pair.key)
+                if kind in self.state.tables or kind is EndedStart:
+                    changes.append(Deletion(kind, name) if event.type else codec.decode(kind, pair.value))
+                elif pair.key == codec.FENCE_KEY:
+                    fence = codec.decode_fence(pair.value)
+        return fence, changes
+
+    def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
+        if revision == self.revision + 1:
+            self.revision, self.fence = revision, fence or self.fence
+            self._announce(changes)
+
+    def _announce(self, changes: Sequence[Change]) -> None:
+        transitions = [pair for pair in map(self.state.apply, changes) if pair != (None, None)]
+        if ended := [change.start for change in changes if type(change) is EndedStart]:
+            self.on_ended(ended)
+        if expired := [c.name for c in changes if type(c) is Deletion and c.kind is EndedStart]:
+            self.on_expired(expired)
+        self.on_change(transitions)
+        self._release_waiters()
+
+    def _release_waiters(self) -> None:
+        for waiter, revision in self._waiters.items():
+            if revision <= self.revision and not waiter.done():
+                waiter.set_result(None)
+
+    async def _load(self, etcd: Etcd) -> None:
+        revision = await etcd.latest_revision(1.0)
+        header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
+        fence = await etcd.get(codec.FENCE_KEY, revision)
+        changes = await self._difference(etcd, revision)
+        first: list[Transition] = []
+        if not self.loads:
+            # Nobody has seen the state yet, so it need not change all at once.
+            async for part in _slices(changes):
+                first += map(self.state.apply, part)
+            changes = []
+        self.revision, self.generation = revision, header.generation
+        self.fence = codec.decode_fence(fence) if fence else None
+        self.loads += 1
+        async for transitions in _slices(first):
+            self.on_change(list(transitions))
+        self.loaded = True
+        self._announce(changes)
+
+    async def _difference(self, etcd: Etcd, revision: int) -> list[Change]:
+        changes: list[Change] = []
+        gone: list[Deletion] = []
+        for kind, table in self.state.tables.items():
+            missing = dict(table)
+            async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[kind]), revision):
+                async for part in _slices(page):
+                    records = (codec.decode(kind, pair.value) for pair in part)
+                    changes += [record for record in records if missing.pop(record.name, None) != record]
+            gone += [Deletion(kind, name) for name in missing]
+        names = [deletion.name for deletion in gone if deletion.kind is Start]
+        ended = await read_records(etcd, EndedStart, names, revision)
+        # Starts go first, so that their GPUs are free before others take them.
+        starts = [deletion for deletion in gone if deletion.kind is Start]
+        return [*starts, *changes, *(d for d in gone if d.kind is not Start), *ended.values()]
+
+
+async def read_records(etcd: Etcd, kind: Any, names: Iterable[str], revision: int) -> dict[str, Any]:
+    found = {}
+    async for part in _slices(list(names)):
+        request = rpc.TxnRequest()
+        for name in part:
+            query = request.success.add().request_range
+            query.key, query.revision, query.serializable = codec.key_of(kind, name), revision, True
+        for name, reply in zip(part, (await etcd.call(etcd.kv.Txn, request)).responses, strict=True):
+            if pairs := reply.response_range.kvs:
+                found[name] = codec.decode(kind, pairs[0].value)
+    return found
+
+
+async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
+    """Every revision after `after`, in order, with its events. Raises rather than skip one.
+
+    All keys are watched and every revision changes one, so any gap is etcd's mistake.
+    """
+    if etcd.closed:
+        raise UnavailableError("this controller's replica has stopped")
+    start, end = codec.ALL_KEYS
+    stream = etcd.watch.Watch()
+    reading: asyncio.Future[Any] | None = None
+    try:
+        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1)
+        await stream.write(rpc.WatchRequest(create_request=create))
+        while True:
+            reading = asyncio.ensure_future(stream.read())
+            while not reading.done():
+                behind = etcd.revision > after
+                await asyncio.wait([reading], timeout=_STUCK_S)
+                if behind and not reading.done():
+                    raise UnavailableError(f"the watch is stuck at revision {after}")
+            reply = reading.result()
+            if not reply or reply.canceled:
+                raise UnavailableError(f"the watch ended at revision {after}")
+            for revision, events in groupby(reply.events, key=lambda event: event.kv.mod_revision):
+                if revision != after + 1:
+                    raise UnavailableError(f"the watch went from revision {after} to {revision}")
+                after = revision
+                yield revision, list(events)
+                await asyncio.sleep(0)
+    except (grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError):
+        if being_cancelled():
+            raise asyncio.CancelledError from None
+        raise UnavailableError("the watch broke") from None
+    finally:
+        stream.cancel()
+        if reading:
+            reading.cancel()
+
+
+async def _slices(items: Sequence[Any]) -> AsyncIterator[Sequence[Any]]:
+    for start in range(0, len(items), _SLICE):
+        if start:
+            await asyncio.sleep(0)
+        yield items[start : start + _SLICE]

@@ -1,0 +1,93 @@
+"""What the replicas' supervisors tell each other, several times a second."""
+
+from enum import StrEnum
+
+from weightline.protocol.config import MemberConfig
+from weightline.records.base import Data
+
+
+class Phase(StrEnum):
+    STOPPED = "stopped"
+    FOUNDING = "founding"
+    """Starting a one-member cluster, from the freshest disk or from a backup."""
+    LEARNING = "learning"
+    CAUGHT_UP = "caught_up"
+    """A learner whose new copy has replaced its old one."""
+    VOTING = "voting"
+
+
+class Membership(Data):
+    """Which controllers keep the catalog."""
+
+    version: int
+    """0 is the configuration file's list."""
+    members: tuple[MemberConfig, ...]
+    leaving: tuple[MemberConfig, ...] = ()
+    """Replaced, but still holding a vote."""
+
+    @property
+    def everyone(self) -> tuple[MemberConfig, ...]:
+        return self.members + self.leaving
+
+
+class Position(Data, order=True):
+    """How far a disk's log goes. The greatest of all holds every committed write."""
+
+    generation: int = 0
+    term: int = 0
+    index: int = 0
+    latest_term: int = 0
+    """The last term that it took part in, perhaps without storing an entry."""
+
+
+EMPTY = Position()
+
+
+class Override(Data):
+    """An operator's order to begin a new generation."""
+
+    generation: int
+    absent: tuple[str, ...] = ()
+    """Not waited for."""
+    restorer: str | None = None
+    """The controller that holds the backup to start from. None starts from the freshest disk."""
+
+
+class Ballot(Data):
+    """The stopped spells that a supervisor sees. Once all see the same, the freshest founds a cluster."""
+
+    spells: dict[str, str]
+    override: Override | None = None
+
+
+class Invitation(Data):
+    """A place as a learner. It names one spell, so no member id is ever started twice."""
+
+    spell: str
+    member_id: int
+    peers: dict[int, str]
+    """Every member's peer URL, by id."""
+
+
+class Lead(Data):
+    """Sent by the supervisor of the Raft leader, which alone changes etcd's membership."""
+
+    term: int
+    member_ids: tuple[int, ...]
+    invitation: Invitation | None = None
+
+
+class ReplicaNews(Data, tag="replica"):
+    phase: Phase
+    spell: str
+    """Random, and new each time that it stops. Its disk does not change while it stays stopped."""
+    membership: Membership
+    generation: int = 0
+    member_id: int = 0
+    """The etcd member that it runs now."""
+    position: Position | None = None
+    """None until it is needed, since reading the log takes time."""
+    may_bootstrap: bool = False
+    ballot: Ballot | None = None
+    override: Override | None = None
+    lead: Lead | None = None

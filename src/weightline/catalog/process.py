@@ -1,0 +1,143 @@
+"""One run of the etcd program."""
+
+import asyncio
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from weightline.catalog.disk import ReplicaDisk
+from weightline.catalog.etcd import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
+from weightline.catalog.news import Invitation
+from weightline.catalog.roster import peer_url
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.identity import Credentials
+from weightline.records.reasons import Code, WeightlineError
+
+HEARTBEAT_MS = 50
+ELECTION_MS = 500
+QUOTA_BYTES = 8 * 1024**3
+_LOG_BYTES = 8 * 1024**2
+_GRACE_S = 1.0
+
+
+def listen_urls(config: ControllerConfig) -> tuple[str, str]:
+    """For clients and for peers. Tries both, so that a taken port is not mistaken for a damaged disk."""
+    return (
+        _listen_url(config.listen_etcd_client or config.member.etcd_client),
+        _listen_url(config.listen_etcd_peer or config.member.etcd_peer),
+    )
+
+
+def _listen_url(address: str) -> str:
+    try:
+        # etcd listens only on numeric addresses.
+        found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+        family, *_, resolved = min(found, key=lambda entry: entry[0] != socket.AF_INET)
+        with socket.create_server(resolved, family=family) as probe:
+            return peer_url(join_address(*probe.getsockname()[:2]))
+    except OSError as error:
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"etcd cannot listen on {address}: {os.strerror(error.errno or 0)}; "
+            "free it, or set `listen_etcd_client` and `listen_etcd_peer`",
+        ) from None
+
+
+class EtcdProcess:
+    """Joins by `invitation`. Without one it founds a cluster of one, on whatever `copy` holds."""
+
+    def __init__(
+        self,
+        binary: Path,
+        config: ControllerConfig,
+        listen: tuple[str, str],
+        disk: ReplicaDisk,
+        copy: Path,
+        invitation: Invitation | None,
+    ) -> None:
+        files = Credentials(Path(config.etcd_credentials).absolute())
+        own_url = peer_url(config.member.etcd_peer)
+        peers = {config.name: own_url}
+        if invitation:
+            own_url = peers[config.name] = invitation.peers[invitation.member_id]
+            peers |= {f"{id:x}": url for id, url in invitation.peers.items() if id != invitation.member_id}
+        flags: dict[str, object] = {
+            "name": config.name,
+            "data-dir": copy.absolute(),
+            "listen-client-urls": listen[0],
+            "listen-peer-urls": listen[1],
+            "advertise-client-urls": peer_url(config.member.etcd_client),
+            "initial-advertise-peer-urls": own_url,
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
+            "initial-cluster-state": "existing" if invitation else "new",
+            "initial-cluster-token": secrets.token_hex(8),
+            "force-new-cluster": invitation is None and copy.exists(),
+            "heartbeat-interval": HEARTBEAT_MS,
+            "election-timeout": ELECTION_MS,
+            "pre-vote": True,
+            # It would hold up each change for 5 s. `roster` does the checking instead.
+            "strict-reconfig-check": False,
+            "max-request-bytes": MAX_TRANSACTION_BYTES,
+            "max-txn-ops": MAX_TRANSACTION_CHANGES,
+            "quota-backend-bytes": QUOTA_BYTES,
+            # Entries stay in memory until a snapshot, and one entry can be megabytes.
+            "snapshot-count": 2_000,
+            "max-snapshots": 2,
+            "max-wals": 2,
+            "enable-grpc-gateway": False,
+            "logger": "zap",
+            "log-outputs": "stderr",
+        }
+        for side in ("", "peer-"):
+            flags[f"{side}cert-file"] = files.certificate
+            flags[f"{side}key-file"] = files.key
+            flags[f"{side}trusted-ca-file"] = files.authority
+            flags[f"{side}client-cert-auth"] = True
+        self.log = disk.folder / "etcd.log"
+        tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
+        with open(self.log, "ab") as log:
+            # The kernel ties the child to the thread that starts it, so this must be the event loop's.
+            self._child = subprocess.Popen(
+                [*tether, str(binary.absolute()), *(f"--{flag}={value}" for flag, value in flags.items())],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd=disk.folder,
+                pass_fds=[disk.lock],
+                process_group=0,
+                env={name: value for name, value in os.environ.items() if name.startswith("GO")},
+            )
+        self.pid = self._child.pid
+
+    @property
+    def exit_status(self) -> int | None:
+        return self._child.poll()
+
+    async def stop(self, *, politely: bool = False) -> None:
+        """Asked politely, a Raft leader hands over first, which spares the others an election."""
+        try:
+            if politely:
+                self._child.terminate()
+                await asyncio.wait_for(self._ended(), _GRACE_S)
+        except TimeoutError:
+            pass
+        finally:
+            self.kill()
+        await self._ended()
+
+    def kill(self) -> None:
+        self._child.kill()
+
+    def rotate_log(self) -> None:
+        if self.log.stat().st_size > _LOG_BYTES:
+            shutil.copyfile(self.log, self.log.with_suffix(".log.1"))
+            os.truncate(self.log, 0)
+
+    async def _ended(self) -> None:
+        while self.exit_status is None:
+            await asyncio.sleep(0.005)

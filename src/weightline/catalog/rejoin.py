@@ -1,0 +1,218 @@
+"""When a replica may start, and when it must stop. Pure: news and time in, one action out.
+
+An old disk cannot tell that it is old, so no etcd member is ever started twice. While a cluster has a leader,
+a replica returns as a new, empty learner. Otherwise all stop, agree that they have, and the one with the
+freshest log founds a cluster that the others join.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightline.catalog.news import (
+    EMPTY,
+    Ballot,
+    Invitation,
+    Membership,
+    Override,
+    Phase,
+    Position,
+    ReplicaNews,
+)
+from weightline.catalog.roster import Seat, voters_needed
+from weightline.records.base import Data
+
+NEWS_LASTS_S = 2.0
+OVERRIDE_LASTS_S = 60.0
+LEADERLESS_S = 15.0
+"""After this long, members that could elect a leader but do not are restarted as well."""
+
+
+class Survey(Data):
+    """Read the log, and call `surveyed`."""
+
+
+class Join(Data):
+    invitation: Invitation
+
+
+class Found(Data):
+    generation: int
+    voters_needed: int
+    term: int | None
+    """To continue this disk's log under. None starts from nothing, or from a backup."""
+    restore: bool = False
+
+
+class Stop(Data):
+    why: str
+
+
+Action = Survey | Join | Found | Stop
+
+
+class Rejoin:
+    """`own` is what to tell the others. After a Join or Found, `stopped` must follow once etcd is gone."""
+
+    def __init__(
+        self, name: str, membership: Membership, may_bootstrap: bool, new_spell: Callable[[], str]
+    ) -> None:
+        self.name = name
+        self.own = ReplicaNews(Phase.STOPPED, new_spell(), membership, may_bootstrap=may_bootstrap)
+        self.seats: Sequence[Seat] = ()
+        """etcd's membership, as the running member has it."""
+        self.term = 0
+        self.waiting_for: tuple[str, ...] = ()
+        self.lost_disks: tuple[str, ...] = ()
+        """Set when so many are empty that a write may be gone, and only an operator can go on."""
+        self._new_spell = new_spell
+        self._heard: dict[str, tuple[float, ReplicaNews]] = {}
+        self._backed_another = False
+        self._led_at = 0.0
+        self._override_until = 0.0
+
+    def update(self, **fields: Any) -> None:
+        self.own = replace(self.own, **fields)
+
+    def hear(self, name: str, news: ReplicaNews, now: float) -> None:
+        if name != self.name:
+            self._heard[name] = (now, news)
+            self.learn(news.membership)
+
+    def learn(self, membership: Membership) -> None:
+        if membership.version > self.own.membership.version:
+            self.update(membership=membership)
+
+    def recent(self, now: float) -> dict[str, ReplicaNews]:
+        others = {name: news for name, (at, news) in self._heard.items() if now - at < NEWS_LASTS_S}
+        return others | {self.name: self.own}
+
+    def absent(self, now: float) -> tuple[str, ...]:
+        heard = self.recent(now)
+        return tuple(member.name for member in self.own.membership.everyone if member.name not in heard)
+
+    def stopped(self) -> None:
+        """Begins a spell."""
+        self.update(
+            phase=Phase.STOPPED, spell=self._new_spell(), member_id=0, position=None, ballot=None, lead=None
+        )
+        self.seats, self.term, self._backed_another = (), 0, False
+
+    def surveyed(self, position: Position) -> None:
+        self.update(position=position)
+
+    def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
+        known = max(news.generation for news in self.recent(now).values())
+        override = Override(_next_generation(known, wall_s), absent, self.name if restore else None)
+        self.update(override=override)
+        self._override_until = now + OVERRIDE_LASTS_S
+        return override
+
+    def step(self, now: float, wall_s: float) -> Action | None:
+        heard = self.recent(now)
+        generation = max(news.generation for news in heard.values())
+        # Someone who knows a later generation has seen this leader's cluster given up.
+        leaders = [news for news in heard.values() if news.lead and news.generation == generation]
+        if (own := self.own.override) and (own.generation <= generation or now > self._override_until):
+            self.update(override=None)
+        orders = (news.override for news in self.recent(now).values() if news.override)
+        override = max((o for o in orders if o.generation > generation), key=_rank, default=None)
+        if leaders and override and not override.restorer:
+            # The absent came back in time, so there is no loss to accept.
+            override = None
+            self.update(override=None)
+        if leaders or self.own.phase in (Phase.STOPPED, Phase.FOUNDING):
+            self._led_at = now
+        excused = override.absent if override else ()
+        self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
+        self.lost_disks = ()
+
+        if self.own.phase == Phase.FOUNDING:
+            return None
+        if self.own.phase != Phase.STOPPED:
+            why = self._reason_to_stop(heard, leaders, override, now)
+            return Stop(why) if why else None
+        if leaders and not override:
+            return self._accept_invitation(leaders)
+        if self.waiting_for:
+            return None
+        names = [member.name for member in self.own.membership.everyone if member.name not in excused]
+        if self.name not in names or any(name not in heard for name in names):
+            return None
+        if self.own.position is None:
+            return Survey()
+        return self._vote({name: heard[name] for name in names}, override, wall_s)
+
+    def _reason_to_stop(
+        self, heard: dict[str, ReplicaNews], leaders: list[ReplicaNews], override: Override | None, now: float
+    ) -> str | None:
+        if override:
+            return "an operator began a new generation"
+        if leaders:
+            lead = max((news.lead for news in leaders if news.lead), key=lambda lead: lead.term)
+            later = (leaders[0].generation, lead.term) > (self.own.generation, self.term)
+            left_out = self.seats and later and self.own.member_id not in lead.member_ids
+            return "the cluster went on without this member" if left_out else None
+        if self.waiting_for:
+            # An absent member may yet complete a quorum, and without it there can be no founding.
+            return None
+        running = {news.member_id for news in heard.values()}
+        voters = [seat.id for seat in self.seats if not seat.learner]
+        if self.own.phase == Phase.VOTING:
+            hopeless = len(running.intersection(voters)) <= len(voters) // 2
+        else:
+            hopeless = all(news.phase not in (Phase.VOTING, Phase.FOUNDING) for news in heard.values())
+        if hopeless:
+            return "too few members run to elect a leader"
+        return "no leader was elected" if now - self._led_at > LEADERLESS_S else None
+
+    def _accept_invitation(self, leaders: list[ReplicaNews]) -> Join | None:
+        for news in leaders:
+            if news.lead and (invitation := news.lead.invitation) and invitation.spell == self.own.spell:
+                self.update(phase=Phase.LEARNING, member_id=invitation.member_id, ballot=None)
+                return Join(invitation)
+        return None
+
+    def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Found | None:
+        positions = {n: s.position for n, s in heard.items() if s.phase == Phase.STOPPED and s.position}
+        if len(positions) < len(heard):
+            return None
+        freshest = max(positions, key=lambda name: (positions[name], name))
+        best = positions[freshest]
+        controllers = len(self.own.membership.members)
+        # Until a new cluster has opened, its empty disks have lost nothing.
+        lost = tuple(n for n in heard if positions[n] == EMPTY and not heard[n].may_bootstrap)
+        if not override and len(lost) > (0 if best == EMPTY else controllers // 2):
+            self.lost_disks = lost
+            return None
+
+        founder = (override and override.restorer) or freshest
+        if founder != self.name:
+            self._backed_another = True
+        elif self._backed_another:
+            # The other may still be acting on this spell's earlier ballot.
+            self.stopped()
+            return None
+        ballot = Ballot({name: news.spell for name, news in heard.items()}, override)
+        self.update(ballot=ballot)
+        if founder != self.name or any(news.ballot != ballot for n, news in heard.items() if n != self.name):
+            return None
+
+        self.update(phase=Phase.FOUNDING)
+        needed = min(voters_needed(controllers), len(heard))
+        generation = override.generation if override else best.generation or _next_generation(0, wall_s)
+        if override and override.restorer:
+            return Found(generation, needed, None, restore=True)
+        # The clock only tells apart two foundings of which the first was wiped before anyone joined it.
+        term = max(int(wall_s * 1000), *(max(p.term, p.latest_term) + 1 for p in positions.values()))
+        return Found(generation, needed, None if best == EMPTY else term)
+
+
+def _next_generation(known: int, wall_s: float) -> int:
+    """Agents remember generations that no disk here may, so the clock helps."""
+    return max(known + 1, int(wall_s))
+
+
+def _rank(override: Override) -> tuple[int, str, tuple[str, ...]]:
+    return override.generation, override.restorer or "", override.absent

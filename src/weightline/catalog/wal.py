@@ -1,0 +1,130 @@
+"""Reading how far a stopped etcd member's write-ahead log goes, and preparing it to found a cluster.
+
+A segment is a run of frames: an 8-byte length, a protobuf record (type, running CRC-32C, data), padding.
+"""
+
+import json
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from google_crc32c import extend
+
+_METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
+_CONF_CHANGE, _ADD_VOTER = 1, 0
+
+
+@dataclass
+class Tail:
+    """The end of the log's intact part."""
+
+    segment: Path
+    offset: int = 0
+    crc: int = 0
+    member_id: int = 0
+    term: int = 0
+    index: int = 0
+    latest_term: int = 0
+
+
+def read_tail(data_dir: Path) -> Tail | None:
+    """None if there is no log. A torn or damaged record ends it."""
+    segments = sorted((data_dir / "member" / "wal").glob("*.wal"))
+    # A segment that was only just begun has no entry of its own.
+    for first in reversed(range(len(segments))):
+        tail = Tail(segments[first])
+        has_entry = False
+        for segment in segments[first:]:
+            has_entry |= _read_segment(segment, tail)
+        if tail.member_id and tail.index and (has_entry or first == 0):
+            return tail
+    return None
+
+
+def commit_tail(tail: Tail, term: int) -> None:
+    """Marks the whole log committed under `term`, with its own member a voter.
+
+    `--force-new-cluster` drops what follows the commit index on disk, which lags acknowledged writes.
+    """
+    context = json.dumps({"id": tail.member_id, "isPromote": True}).encode()
+    promotion = _encode({2: _ADD_VOTER, 3: tail.member_id, 4: context})
+    index = tail.index + 1
+    crc, frames = tail.crc, b""
+    for kind, data in (
+        (_ENTRY, _encode({1: _CONF_CHANGE, 2: term, 3: index, 4: promotion})),
+        (_STATE, _encode({1: term, 2: tail.member_id, 3: index})),
+    ):
+        crc = extend(crc, data)
+        record = _encode({1: kind, 2: crc, 3: data})
+        padding = -len(record) % 8
+        length = len(record) | ((0x80 | padding) << 56 if padding else 0)
+        frames += length.to_bytes(8, "little") + record + bytes(padding)
+    with open(tail.segment, "r+b") as file:
+        file.truncate(tail.offset)
+        file.seek(tail.offset)
+        file.write(frames)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _read_segment(segment: Path, tail: Tail) -> bool:
+    """Advances `tail`, and says whether the segment has an entry."""
+    content = memoryview(segment.read_bytes())
+    tail.segment, tail.offset = segment, 0
+    has_entry = False
+    while length := int.from_bytes(content[tail.offset : tail.offset + 7], "little"):
+        start = tail.offset + 8
+        try:
+            end = start + length + (content[start - 1] & 7)
+            record, data = _decode(content[start : start + length])
+            kind = record[1]
+            crc = record.get(2, 0) if kind == _CRC else extend(tail.crc, bytes(data))
+            if end > len(content) or crc != record.get(2, 0):
+                break
+            fields = _decode(data)[0]
+            if kind == _ENTRY:
+                tail.term, tail.index, has_entry = fields[2], fields[3], True
+            elif kind == _SNAPSHOT:
+                tail.term, tail.index = max((tail.term, tail.index), (fields[2], fields[1]))
+            elif kind == _STATE:
+                tail.latest_term = fields[1]
+            elif kind == _METADATA:
+                tail.member_id = fields[1]
+        except (IndexError, KeyError):
+            break
+        tail.offset, tail.crc = end, crc
+    return has_entry
+
+
+def _decode(message: memoryview) -> tuple[dict[int, int], memoryview]:
+    """A protobuf message's integer fields, and its last field of bytes."""
+    numbers, data, at = {}, message[:0], 0
+    while at < len(message):
+        tag, value, shift = message[at], 0, 0
+        while True:
+            at += 1
+            value |= (message[at] & 0x7F) << shift
+            shift += 7
+            if message[at] < 0x80:
+                break
+        at += 1
+        if tag & 7:
+            data = message[at : at + value]
+            at += value
+        else:
+            numbers[tag >> 3] = value
+    return numbers, data
+
+
+def _encode(fields: dict[int, int | bytes]) -> bytes:
+    message = b""
+    for number, value in fields.items():
+        if isinstance(value, int):
+            message += _varint(number << 3) + _varint(value)
+        else:
+            message += _varint(number << 3 | 2) + _varint(len(value)) + value
+    return message
+
+
+def _varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _varint(value >> 7)

@@ -1,0 +1,169 @@
+"""Replicas with real etcd processes, whose supervisors share the test's event loop."""
+
+import asyncio
+import random
+import shutil
+import socket
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from msgspec import msgpack
+
+from weightline.catalog.news import ReplicaNews
+from weightline.catalog.replica import Replica, allow_bootstrap
+from weightline.catalog.store import Catalog
+from weightline.protocol.authority import Authority
+from weightline.protocol.config import ControllerConfig, MemberConfig, OriginAccess
+from weightline.protocol.identity import Role
+from weightline.records.catalog import Change, Fence
+from weightline.records.demand import Demand
+from weightline.records.reasons import WeightlineError
+
+PATIENCE_S = 60
+
+
+async def until(condition: Callable[[], object], timeout_s: float = PATIENCE_S) -> None:
+    async with asyncio.timeout(timeout_s):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def note(name: str) -> Demand:
+    return Demand(name, 0.0, {})
+
+
+class Replicas:
+    def __init__(self, folder: Path, count: int) -> None:
+        self.folder = folder
+        # An address of its own, so that no outgoing connection takes a port while its member is down.
+        self.host = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(3))
+        self._ports: set[int] = set()
+        self.authority = Authority.create(folder / "authority")
+        self.names = [f"c{i}" for i in range(count)]
+        members = tuple(map(self.new_member, self.names))
+        self.configs: dict[str, ControllerConfig] = {}
+        self.catalogs: dict[str, Catalog] = {}
+        self.tasks: dict[str, list[asyncio.Task[None]]] = {}
+        self.muted: set[str] = set()
+        for name in self.names:
+            allow_bootstrap(self.configure(name, members))
+
+    def new_member(self, name: str) -> MemberConfig:
+        return MemberConfig(
+            name=name,
+            api=f"http://{self._address()}",
+            address=self._address(),
+            etcd_client=self._address(),
+            etcd_peer=self._address(),
+        )
+
+    def configure(self, name: str, members: tuple[MemberConfig, ...]) -> ControllerConfig:
+        credentials = self.folder / f"{name}-credentials"
+        self.authority.issue(credentials, Role.CONTROLLER, name, [self.host, "127.0.0.1"])
+        self.configs[name] = ControllerConfig(
+            name=name,
+            dir=str(self.folder / name),
+            credentials=str(credentials),
+            etcd_credentials=str(credentials),
+            members=members,
+            tokens_file="unused",
+            origin=OriginAccess(url=f"file://{self.folder}/origin"),
+        )
+        return self.configs[name]
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            replica = Replica(self.configs[name])
+            replica.on_news = lambda name=name: self._broadcast(name)
+            catalog = self.catalogs[name] = Catalog(replica)
+            self.tasks[name] = [*map(asyncio.create_task, (replica.run(), catalog.run(), self._gossip(name)))]
+
+    async def kill(self, *names: str) -> None:
+        for name in names:
+            if process := self.catalogs.pop(name).replica.process:
+                process.kill()
+        tasks = [task for name in names for task in self.tasks.pop(name)]
+        for task in tasks:
+            task.cancel()
+        for outcome in await asyncio.gather(*tasks, return_exceptions=True):
+            if isinstance(outcome, Exception):
+                raise outcome
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def save_disk(self, name: str) -> None:
+        shutil.rmtree(self.folder / f"{name}-old", ignore_errors=True)
+        shutil.copytree(self.folder / name, self.folder / f"{name}-old")
+
+    def roll_back(self, name: str) -> None:
+        self.wipe(name)
+        shutil.copytree(self.folder / f"{name}-old", self.folder / name)
+
+    async def settled(self) -> None:
+        """Until every replica that runs votes and has its mirror."""
+
+        def ready() -> bool:
+            for task in (task for tasks in self.tasks.values() for task in tasks if task.done()):
+                task.result()
+            return all(c.loaded and c.replica.state == "voting" for c in self.catalogs.values())
+
+        await until(ready)
+
+    async def write(self, *changes: Change, through: str | None = None) -> int:
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                with suppress(WeightlineError, IndexError):
+                    name = through or random.choice(list(self.catalogs))
+                    if revision := await self.try_write(name, *changes):
+                        return revision
+                await asyncio.sleep(0.02)
+
+    async def try_write(self, name: str, *changes: Change, timeout_s: float = 1.0) -> int | None:
+        catalog = self.catalogs[name]
+        await catalog.barrier()
+        old = catalog.fence
+        return await catalog.commit(old, Fence(name, 1, old.sequence + 1 if old else 0), changes, timeout_s)
+
+    async def notes(self, name: str) -> set[str]:
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                with suppress(WeightlineError):
+                    await self.catalogs[name].barrier()
+                    return set(self.catalogs[name].state.demand)
+                await asyncio.sleep(0.02)
+
+    def raft_leader(self) -> str | None:
+        return next((name for name, c in self.catalogs.items() if c.replica.describe().lead), None)
+
+    async def _gossip(self, name: str) -> None:
+        while True:
+            self._broadcast(name)
+            await asyncio.sleep(0.2)
+
+    def _broadcast(self, name: str) -> None:
+        if name in self.catalogs and name not in self.muted:
+            news = msgpack.decode(msgpack.encode(self.catalogs[name].replica.describe()), type=ReplicaNews)
+            for other, catalog in self.catalogs.items():
+                if other not in self.muted:
+                    catalog.replica.hear(name, news)
+
+    def _address(self) -> str:
+        while True:
+            with socket.create_server((self.host, 0)) as probe:
+                port = probe.getsockname()[1]
+            if port not in self._ports:
+                self._ports.add(port)
+                return f"{self.host}:{port}"
+
+
+@asynccontextmanager
+async def running_replicas(folder: Path, count: int = 3) -> AsyncIterator[Replicas]:
+    replicas = Replicas(folder, count)
+    try:
+        replicas.start(*replicas.names)
+        await replicas.settled()
+        yield replicas
+    finally:
+        await replicas.kill(*replicas.catalogs)
