@@ -60,13 +60,17 @@ class History:
         upkeep: list[Change] = []
         for series in self._series:
             names = tuple(
-                change.name for change in batch if type(change) is series.kind and change.name.startswith(series.prefix)
+                change.name
+                for change in batch
+                if type(change) is series.kind and change.name.startswith(series.prefix)
             )
             if names:
                 series.total += len(names)
                 upkeep.append(Expiry(f"{series.name}{series.total:016x}", now, names, series.total))
             deleted = 0
-            while series.oldest and deleted < MAX_DELETIONS_A_BATCH and series.is_expired(series.oldest[0], now):
+            while (
+                series.oldest and deleted < MAX_DELETIONS_A_BATCH and series.is_expired(series.oldest[0], now)
+            ):
                 expiry = series.oldest.popleft()
                 upkeep.append(Deletion(Expiry, expiry.name))
                 upkeep += [Deletion(series.kind, name) for name in expiry.names if name not in names]

@@ -175,18 +175,27 @@ class Hub:
         """A process that is only changing controllers is known already, and costs the leader nothing."""
         state, credential = self._catalog.state, session.channel.peer.credential
         if not self._fitness.fit:
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog")
+            raise WeightlineError(
+                Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog"
+            )
         machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
         known = machine and (machine.process_id, machine.spec) == (hello.process_id, hello.spec)
         if not (known and enrolment and enrolment.credential == credential):
             await self._submit(
                 RegisterAgent(
-                    session.name, credential, hello.process_id, hello.incarnation, hello.generation, hello.spec
+                    session.name,
+                    credential,
+                    hello.process_id,
+                    hello.incarnation,
+                    hello.generation,
+                    hello.spec,
                 )
             )
             machine = state.machines.get(session.name)
         if machine is None or machine.process_id != hello.process_id:
-            raise WeightlineError(Code.NAME_IN_USE, f"another agent process is running as machine {session.name}")
+            raise WeightlineError(
+                Code.NAME_IN_USE, f"another agent process is running as machine {session.name}"
+            )
         return machine
 
     def _welcome(self, session: _Session) -> None:
@@ -198,7 +207,9 @@ class Hub:
         if machine is None:
             self._reject(session, Reason(Code.UNAUTHORIZED, f"machine {session.name} was forgotten"))
         elif machine.incarnation != session.incarnation:
-            self._reject(session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}"))
+            self._reject(
+                session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
+            )
         else:
             session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
             versions = {start.spec.version for start in session.orders.starts}

@@ -43,7 +43,9 @@ class Leadership:
             link_bytes_per_s=config.link_bytes_per_s,
             origin_bytes_per_s=config.origin_bytes_per_s,
         )
-        self._settings = SchedulerSettings(config.dead_after_s, config.stall_timeout_s, config.rack_bytes_per_s, planner)
+        self._settings = SchedulerSettings(
+            config.dead_after_s, config.stall_timeout_s, config.rack_bytes_per_s, planner
+        )
         self.scheduler = Scheduler(self._settings, Random())
         self._clock = clock
         self._catalog = catalog
@@ -99,7 +101,11 @@ class Leadership:
 
     def _patience_s(self) -> float:
         fence, mesh = self._catalog.fence, self._mesh
-        rivals = [m.name for m in self._catalog.members if mesh.hears(m.name) and not (fence and m.name == fence.leader)]
+        rivals = [
+            m.name
+            for m in self._catalog.members
+            if mesh.hears(m.name) and not (fence and m.name == fence.leader)
+        ]
         stagger_s = STAGGER_S * sum(name < mesh.name for name in rivals)
         if fence is None or mesh.has_hung_up(fence.leader):
             return PATIENCE_IF_GONE_S + stagger_s
@@ -150,7 +156,8 @@ class Leadership:
         self.scheduler = Scheduler(self._settings, Random())
         self.scheduler.committed(catalog.generation, catalog.revision, now)
         self.scheduler.follow(catalog.state, now)
-        for news in (*telemetry.inventories.values(), *telemetry.reports.values()):
+        latest: list[Inventory | Report] = [*telemetry.inventories.values(), *telemetry.reports.values()]
+        for news in latest:
             self.scheduler.hear(news, now)
         for machine in catalog.state.machines:
             self.scheduler.set_presence(machine, telemetry.presence(machine), now)

@@ -26,7 +26,13 @@ log = logging.getLogger(__name__)
 
 class Mesh:
     def __init__(
-        self, name: str, credentials: Credentials, gate: Gate, clock: Clock, replica: Replica, catalog: Catalog
+        self,
+        name: str,
+        credentials: Credentials,
+        gate: Gate,
+        clock: Clock,
+        replica: Replica,
+        catalog: Catalog,
     ) -> None:
         self.name = name
         self.on_message: Callable[[str, BetweenControllers], None] = lambda *_: None
@@ -44,7 +50,9 @@ class Mesh:
         self._heard_by_s: dict[str, float] = {}
 
     def hears(self, name: str) -> bool:
-        return name == self.name or (name in self._inbound and self._clock.awake_s - self._heard_s[name] < QUIET_S)
+        return name == self.name or (
+            name in self._inbound and self._clock.awake_s - self._heard_s[name] < QUIET_S
+        )
 
     def has_hung_up(self, name: str) -> bool:
         return name in self._heard_s and name not in self._inbound
@@ -92,7 +100,9 @@ class Mesh:
             with suppress(OSError):
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
                     context = self._credentials.client_context()
-                    channel = await connect(address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER))
+                    channel = await connect(
+                        address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER)
+                    )
                 if channel.peer.name == name:
                     self._outbound[name] = channel
                     self._heard_by_s[name] = self._clock.awake_s

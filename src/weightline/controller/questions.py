@@ -45,7 +45,9 @@ class Questions:
 
     def pass_on(self, asker: str, ask: Ask) -> None:
         self._passed_on[ask.machine, ask.id] = asker
-        asyncio.get_running_loop().call_later(_timeout_s(ask.ask), self._passed_on.pop, (ask.machine, ask.id), None)
+        asyncio.get_running_loop().call_later(
+            _timeout_s(ask.ask), self._passed_on.pop, (ask.machine, ask.id), None
+        )
         self._hub.ask(ask.machine, Question(ask.id, ask.ask))
 
     def answered(self, answer: Answer) -> None:

@@ -64,7 +64,8 @@ class Relay:
         telemetry.claim(controller, news.arrived)
         for machine in news.arrived:
             self.on_arrival(machine)
-        for item in (*news.inventories, *news.reports):
+        items: list[Inventory | Report] = [*news.inventories, *news.reports]
+        for item in items:
             if telemetry.hear(item, now):
                 self.on_news(item)
 
@@ -85,7 +86,9 @@ class Relay:
             tuple(machine for machine, presence in self._presence.items() if presence is wanted)
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)
         )
-        news = AgentNews(False, arrived, left, silent, tuple(self._inventories.values()), tuple(self._reports.values()))
+        news = AgentNews(
+            False, arrived, left, silent, tuple(self._inventories.values()), tuple(self._reports.values())
+        )
         self._presence, self._inventories, self._reports = {}, {}, {}
         self._mesh.send_to_others(news)
         self.receive(self._mesh.name, news)

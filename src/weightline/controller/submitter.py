@@ -86,5 +86,7 @@ class Submitter:
         live = self._catalog.state.starts
         found = {name: live[name] for name in ids if name in live}
         if gone := [name for name in ids if name not in found]:
-            found |= {name: ended.start for name, ended in (await self._catalog.read(EndedStart, gone)).items()}
+            found |= {
+                name: ended.start for name, ended in (await self._catalog.read(EndedStart, gone)).items()
+            }
         return tuple(found[name] for name in ids if name in found)

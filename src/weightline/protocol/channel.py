@@ -10,6 +10,7 @@ from msgspec import msgpack
 
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Identity, Role
+from weightline.records.reasons import Code, WeightlineError
 
 In = TypeVar("In")
 
@@ -133,4 +134,7 @@ async def connect(address: str, context: ssl.SSLContext, make: Callable[[], Chan
 
 async def listen(address: str, context: ssl.SSLContext, make: Callable[[], Channel[Any]]) -> asyncio.Server:
     host, port = split_address(address)
-    return await asyncio.get_running_loop().create_server(make, host, port, ssl=context, backlog=4096)
+    try:
+        return await asyncio.get_running_loop().create_server(make, host, port, ssl=context, backlog=4096)
+    except OSError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot listen on {address}: {error}") from None

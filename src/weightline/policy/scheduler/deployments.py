@@ -46,7 +46,7 @@ class Deployments:
             raise WeightlineError(Code.VERSION_RETIRED, f"version {spec.version} is retired")
         replicas = ledger.state.starts_of_deployment[command.name].values()
         running = next((start.spec for start in replicas if start.state is State.RUNNING), None)
-        last_good = known and (known.last_good or running)
+        last_good = (known.last_good or running) if known else None
         ledger.write(Deployment(command.name, spec, command.replicas, command.limits, ledger.now, last_good))
 
     def delete(self, command: DeleteDeployment) -> None:

@@ -64,7 +64,7 @@ class FaultyMachines:
 
     def _record(self, spec: StartSpec) -> _Record:
         release = _release(spec)
-        record = self._releases[release] = self._releases.pop(release, None) or _Record()
+        record = self._releases[release] = self._releases.pop(release, _Record())
         if len(self._releases) > MAX_RELEASES:
             del self._releases[next(iter(self._releases))]
         return record

@@ -1,0 +1,21 @@
+"""A controller as a process."""
+
+import gc
+
+from weightline.controller import api, console, enrolment
+from weightline.controller.core import Core
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.node import run_until_stopped
+
+
+def run(config: ControllerConfig) -> None:
+    # A full collection walks the whole mirror, so it must be rare.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
+    run_until_stopped(config.name, lambda: _serve(config))
+
+
+async def _serve(config: ControllerConfig) -> None:
+    core = Core(config)
+    async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
+        await core.run()
