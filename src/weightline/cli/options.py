@@ -11,6 +11,12 @@ ClusterOption = Annotated[
     str | None, Parameter(name="--cluster", help="The cluster.json file. Default: $WEIGHTLINE_CLUSTER.")
 ]
 JsonOption = Annotated[bool, Parameter(name="--json", negative=(), help="Print JSON.")]
+ParamOption = Annotated[
+    list[str] | None, Parameter(name="--param", help="NAME=VALUE for one of the runtime's params. Repeats.")
+]
+LabelOption = Annotated[
+    list[str] | None, Parameter(name="--label", help="NAME=VALUE that a machine must carry. Repeats.")
+]
 Flag = Annotated[bool, Parameter(negative=())]
 
 

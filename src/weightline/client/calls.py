@@ -11,7 +11,7 @@ import msgspec
 from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import HEDGE_S, Call, Controllers
 from weightline.client.events import EventStream
-from weightline.client.tracker import OnChange, Tracker
+from weightline.client.tracker import SETTLED, OnChange, Tracker
 from weightline.records import views
 from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.manifests import FileEntry
@@ -85,6 +85,9 @@ class Client:
 
     def wait(self, starts: Iterable[StartView], timeout_s: float | None = None) -> list[StartView]:
         """Returns the starts once none is queued or placed. Raises TimeoutError."""
+        starts = list(starts)
+        if all(start.state in SETTLED for start in starts):
+            return starts
         with self.tracker() as tracker:
             return tracker.wait(starts, timeout_s=timeout_s)
 
@@ -114,9 +117,12 @@ class Client:
         state: State | str | None = None,
         machine: str | None = None,
         deployment: str | None = None,
+        newest_first: bool = False,
+        page_size: int = MAX_PAGE_ITEMS,
     ) -> Iterator[StartView]:
-        """Oldest first. `state` may list several with commas, and knows `live` and `ended`."""
+        """`state` may list several with commas, and knows `live` and `ended`."""
         filters = {"version": version, "state": state, "machine": machine, "deployment": deployment}
+        filters |= {"newest_first": str(newest_first).lower(), "limit": str(page_size)}
         return self._pages("/v1/starts", Page[StartView], filters)
 
     def stop(self, ids: str | Iterable[str] = (), *, version: str | None = None) -> list[StartView]:
@@ -136,8 +142,8 @@ class Client:
 
     # Versions and copies
 
-    def versions(self) -> Iterator[views.VersionView]:
-        return self._pages("/v1/versions", Page[views.VersionView], {})
+    def versions(self, *, files: bool = True) -> Iterator[views.VersionView]:
+        return self._pages("/v1/versions", Page[views.VersionView], {"files": str(files).lower()})
 
     def get_version(self, version: str) -> views.VersionView:
         return self.call("GET", f"/v1/versions/{_segment(version)}", views.VersionView)
@@ -274,7 +280,6 @@ class Client:
         self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]
     ) -> Iterator[Reply]:
         query = {name: value for name, value in filters.items() if value is not None}
-        query["limit"] = str(MAX_PAGE_ITEMS)
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
             yield from reply.items

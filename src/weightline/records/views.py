@@ -7,7 +7,6 @@ from msgspec import Meta, Struct, field
 
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
 from weightline.records.reasons import Reason
-from weightline.records.reports import Phase
 from weightline.records.starts import State
 
 Item = TypeVar("Item")
@@ -39,7 +38,7 @@ class Page(View, Generic[Item]):
 
 
 class ProgressView(View):
-    phase: Phase
+    phase: str
     done_bytes: int
     total_bytes: int
     eta_s: float | None

@@ -93,13 +93,15 @@ class StartIndex:
     def count(self, state: State, term: Term = _EVERY_START) -> int:
         return len(self._ids[state].get(term, ()))
 
-    def find(self, states: Collection[State], terms: Collection[Term], after: str, limit: int) -> list[str]:
+    def find(self, states: Collection[State], terms: Collection[Term], after: str, limit: int, reverse: bool = False) -> list[str]:
         """The first ids beyond `after` that are in one of the states and have every term."""
         rarest = min(
             terms, key=lambda term: sum(self.count(state, term) for state in states), default=_EVERY_START
         )
         lists = [self._ids[state][rarest] for state in states if rarest in self._ids[state]]
-        ids: Iterable[str] = heapq.merge(*(each.irange(after, inclusive=(False, True)) for each in lists))
+        low, high = (None, after or None) if reverse else (after, None)
+        ranges = (each.irange(low, high, inclusive=(False, False), reverse=reverse) for each in lists)
+        ids: Iterable[str] = heapq.merge(*ranges, reverse=reverse)
         if len(terms) > 1:
             ids = (id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms))
         return list(islice(ids, limit))

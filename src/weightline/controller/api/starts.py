@@ -36,6 +36,7 @@ class StartsQuery(PageQuery):
     state: Annotated[str, Meta(description="States, `live` or `ended`, separated by commas.")] | None = None
     machine: str | None = None
     deployment: str | None = None
+    newest_first: bool = False
 
 
 class LogsQuery(views.Body):
@@ -59,13 +60,15 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Pa
 
 @routes("GET /v1/starts", "read", Lane.LIST)
 async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
-    """List live and ended starts, oldest first."""
+    """List live and ended starts, in order of creation."""
     states, after = _states(query.state), query.after
     fields = {"version": query.version, "machine": query.machine, "deployment": query.deployment}
     terms = [(name, value) for name, value in fields.items() if value is not None]
     await api.catch_up()
-    await (api.history_indexed if states & ENDED_STATES else api.live_indexed).wait()
-    ids = api.starts.find(states, terms, after, query.limit + 1)
+    indexed = api.history_indexed if states & ENDED_STATES else api.live_indexed
+    while not indexed.is_set():
+        await indexed.wait()
+    ids = api.starts.find(states, terms, after, query.limit + 1, query.newest_first)
     page = await _rendered(api, await api.read_starts(ids[: query.limit]))
     return Page(page.items, cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None)
 

@@ -11,11 +11,13 @@ from msgspec import Meta
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
+from weightline.origin.store import name_taken
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.machines import Machine
-from weightline.records.names import check_version, shown
+from weightline.records.manifests import check_files
+from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 from weightline.records.views import CopyView, Page, VersionView
@@ -70,9 +72,11 @@ async def retire_version(api: Api, version: str) -> VersionView:
 
 
 @routes("POST /v1/versions/{version:.+}/purge", "admin", Lane.LONG)
-async def purge_version(api: Api, version: str) -> views.Purged:
+async def purge_version(api: Api, version: str, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses."""
-    await api.core.submit(PurgeVersion(version))
+    await api.core.submit(PurgeVersion(version), key)
+    if not api.version(version).purged:
+        raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
     others = [each.manifest for each in api.state.versions.values() if not each.purged]
     return views.Purged(version, await api.core.origin.purge(api.version(version).manifest, others=others))
 
@@ -85,25 +89,23 @@ async def get_version(api: Api, version: str) -> VersionView:
 
 
 @routes("PUT /v1/versions/{version:.+}", "admin", Lane.LONG)
-async def save_version(api: Api, version: str, body: views.VersionBody) -> VersionView:
+async def save_version(api: Api, version: str, body: views.VersionBody, key: str | None) -> VersionView:
     """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
-    check_version(version)
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
-    check_listing(files)
+    check_files(version, files)
     if body.version not in (None, version):
         raise WeightlineError(Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}")
     await api.catch_up()
-    if saved := api.state.versions.get(version):
-        manifest = saved.manifest
-        if files != sorted((file.path, file.bytes, file.sha256) for file in manifest.files):
-            message = f"{version} is already saved with other bytes; publish under a new tag"
-            raise WeightlineError(Code.VERSION_CONFLICT, message)
+    saved = api.state.versions.get(version)
+    if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
+        raise name_taken(version)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
-    if not saved:
-        manifest = await api.core.origin.complete_manifest(version, files)
-        await api.core.origin.claim(manifest)
-    await api.core.submit(SaveVersion(manifest, body.gpus, body.warm))
+    if saved and not (saved.purged or saved.origin_broken):
+        return api.render.version(saved)
+    manifest = await api.core.origin.complete_manifest(version, files)
+    await api.core.origin.claim(manifest)
+    await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
     return api.render.version(api.version(version))
 
 

@@ -1,0 +1,203 @@
+"""Commands about starts."""
+
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterable
+from itertools import islice
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, ParamOption, parse_pairs
+from weightline.cli.output import format_counts, format_seconds, print_json, print_table, printable
+from weightline.client import Client
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
+from weightline.records.units import format_bytes, parse_bytes
+from weightline.records.views import Page, StartView
+
+SHOWN_ENDED = 100
+
+
+def start(
+    version: str,
+    /,
+    *,
+    replicas: Annotated[int, Parameter(name=["--replicas", "-n"])] = 1,
+    gpus: int | None = None,
+    runtime: str | None = None,
+    param: ParamOption = None,
+    label: LabelOption = None,
+    key: str | None = None,
+    no_wait: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Start replicas of a version, and wait until they run. Fails if any is refused or fails.
+
+    Args:
+        version: NAME:TAG.
+        replicas: How many.
+        gpus: GPUs for each replica. Default: the version's.
+        runtime: A runtime from the agents' configuration. Default: each machine's.
+        key: For a day, the same key returns the same starts.
+        no_wait: Return as soon as the starts are queued.
+    """
+    client = Client.from_file(cluster)
+    params, labels = parse_pairs("--param", param), parse_pairs("--label", label)
+    made = client.start(version, replicas, gpus=gpus, runtime=runtime, params=params, labels=labels, key=key)
+    try:
+        if not no_wait and sys.stderr.isatty() and not json:
+            from weightline.cli.progress import wait_with_progress
+
+            made = wait_with_progress(client, made)
+        elif not no_wait:
+            made = client.wait(made)
+    finally:
+        # Even after an interruption the starts go on, and their ids are needed to stop them.
+        print_starts(made, json)
+    if bad := [each for each in made if each.state not in (State.QUEUED, State.PLACED, State.RUNNING)]:
+        reason = next((each.reason for each in bad if each.reason), None)
+        counts = format_counts(Counter(each.state for each in bad))
+        cause = reason.message if reason else "someone stopped them"
+        raise WeightlineError(reason.code if reason else Code.CONFLICT, f"{counts} of {len(made)}: {cause}")
+
+
+def stop(
+    *ids: str,
+    version: str | None = None,
+    wait: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Stop or cancel starts.
+
+    Args:
+        ids: The starts.
+        version: Also every live start of this version.
+        wait: Return only when the servers have exited.
+    """
+    if not ids and version is None:
+        raise WeightlineError(Code.BAD_REQUEST, "say what to stop: start ids, or --version NAME:TAG")
+    client = Client.from_file(cluster)
+    stopped = client.stop(ids, version=version)
+    if wait:
+        with client.tracker() as tracker:
+            stopped = tracker.wait(stopped, until=())
+    print_starts(stopped, json)
+
+
+def starts(
+    *,
+    version: str | None = None,
+    state: str | None = None,
+    machine: str | None = None,
+    deployment: str | None = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """List starts. Without --state or --json, only the newest 100 of those that have ended.
+
+    Args:
+        version: Only this version's.
+        state: Only these states, separated by commas; `live` and `ended` stand for several.
+        machine: Only this machine's.
+        deployment: Only this deployment's.
+    """
+    client = Client.from_file(cluster)
+    if state or json:
+        found = client.starts(version=version, state=state, machine=machine, deployment=deployment)
+        return print_starts(found, json)
+    # Live ones first, so that a start which ends meanwhile is found twice instead of never.
+    live = list(client.starts(version=version, state="live", machine=machine, deployment=deployment))
+    newest = client.starts(
+        version=version,
+        state="ended",
+        machine=machine,
+        deployment=deployment,
+        newest_first=True,
+        page_size=SHOWN_ENDED + 1,
+    )
+    ended = list(islice(newest, SHOWN_ENDED + 1))
+    by_id = {each.id: each for each in live + ended[:SHOWN_ENDED]}
+    print_starts([by_id[id] for id in sorted(by_id)], json)
+    if len(ended) > SHOWN_ENDED:
+        print("Older starts are left out; --state ended lists them all.", file=sys.stderr)
+    return None
+
+
+def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Tell why a start went where it did, or nowhere, and where its seconds went."""
+    explanation = Client.from_file(cluster).explain(id)
+    if json:
+        return print_json(explanation)
+    it = explanation.start
+    lines = [f"{it.id}: {it.version} is {it.state}" + (f" on {it.machine}" if it.machine else "")]
+    if detail := _detail(it):
+        lines.append(f"  {detail}")
+    sections = {
+        "Decisions": explanation.decisions,
+        "Time": [f"{step:<10} {format_seconds(taken)}" for step, taken in explanation.seconds.items()],
+        "Other machines, as they are now": [
+            f"{group.count} ({', '.join(group.machines[:3])}{', ...' * (group.count > 3)}): {group.why}"
+            for group in explanation.others
+        ],
+    }
+    for heading, entries in sections.items():
+        if entries:
+            lines += ["", heading, *(f"  {entry}" for entry in entries)]
+    return print(printable("\n".join(lines)))
+
+
+def logs(
+    id: str, /, *, tail: str = "64KiB", cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Print the end of a server's output.
+
+    Args:
+        id: The start.
+        tail: How much, up to 1MiB.
+    """
+    found = Client.from_file(cluster).logs(id, parse_bytes(tail))
+    if json:
+        print_json(found)
+    else:
+        sys.stdout.write(printable(found.text) if sys.stdout.isatty() else found.text)
+
+
+def print_starts(found: Iterable[StartView], json: bool) -> None:
+    if json:
+        return print_json(Page(list(found)))
+    now = time.time()
+    return print_table(
+        ("ID", "VERSION", "STATE", "MACHINE", "GPUS", "AGE", "DETAIL"),
+        (
+            (
+                each.id,
+                each.version,
+                each.state,
+                each.machine,
+                ",".join(map(str, each.gpus)),
+                format_seconds(max(0, now - each.created_at)),
+                _detail(each),
+            )
+            for each in found
+        ),
+    )
+
+
+def _detail(it: StartView) -> str:
+    parts = []
+    if progress := it.progress:
+        text = str(progress.phase)
+        if 0 < progress.done_bytes < progress.total_bytes:
+            text += f" {format_bytes(progress.done_bytes)} of {format_bytes(progress.total_bytes)}"
+        if progress.sources:
+            text += f" from {', '.join(progress.sources)}"
+        parts.append(text + (f", {format_seconds(progress.eta_s)} left" if progress.eta_s else ""))
+    if it.endpoint and it.state is State.RUNNING:
+        parts.append(it.endpoint)
+    if it.reason:
+        parts.append(f"{it.reason.code}: {it.reason.message}")
+    return "; ".join(parts)

@@ -1,0 +1,107 @@
+"""Commands about versions and their copies."""
+
+from collections.abc import Iterable
+
+from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.output import print_json, print_table
+from weightline.client import Client
+from weightline.records.reasons import WeightlineError
+from weightline.records.units import format_bytes
+from weightline.records.views import Page, VersionView
+
+
+def versions(version: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List versions, or one version's files."""
+    client = Client.from_file(cluster)
+    if version is None:
+        return print_json(Page(list(client.versions()))) if json else _table(client.versions(files=False))
+    found = client.get_version(version)
+    _print_version(found, json)
+    if not json:
+        print()
+        rows = ((file.path, format_bytes(file.bytes), file.sha256) for file in found.files)
+        print_table(("FILE", "SIZE", "SHA-256"), rows)
+    return None
+
+
+def copies(
+    version: str | None = None,
+    *,
+    machine: str | None = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """List verified copies.
+
+    Args:
+        version: Only this version's.
+        machine: Only this machine's.
+    """
+    found = list(Client.from_file(cluster).copies(version=version, machine=machine))
+    if json:
+        print_json(Page(found))
+    else:
+        rows = ((copy.version, copy.machine, len(copy.pins), copy.path) for copy in found)
+        print_table(("VERSION", "MACHINE", "PINS", "PATH"), rows)
+
+
+def warm(
+    version: str, /, *, copies: int, keep: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Fetch copies of a version ahead of its starts.
+
+    Args:
+        version: NAME:TAG.
+        copies: How many there should be. 0 withdraws an earlier request, with or without --keep.
+        keep: Keep that many on disk even while they are idle.
+    """
+    _print_version(Client.from_file(cluster).warm(version, copies, keep=keep), json)
+
+
+def retire(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Refuse new starts of a version, for good. Running ones stay."""
+    _print_version(Client.from_file(cluster).retire(version), json)
+
+
+def verify(
+    *machines: str, version: str | None = None, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Re-hash copies, and repair those that are damaged. Fails if a machine could not be asked.
+
+    Args:
+        machines: Default: every machine that holds a copy.
+        version: Only this version's copies.
+    """
+    results = Client.from_file(cluster).verify(machines, version=version)
+    if json:
+        print_json(Page(results))
+    else:
+        rows = (
+            (each.machine, len(each.checked), ",".join(each.damaged), each.reason and each.reason.message)
+            for each in results
+        )
+        print_table(("MACHINE", "CHECKED", "DAMAGED", "PROBLEM"), rows)
+    if reasons := [each.reason for each in results if each.reason]:
+        message = f"{len(reasons)} of {len(results)} machines were not checked: {reasons[0].message}"
+        raise WeightlineError(reasons[0].code, message)
+
+
+def _print_version(version: VersionView, json: bool) -> None:
+    if json:
+        print_json(version)
+    else:
+        _table([version])
+
+
+def _table(found: Iterable[VersionView]) -> None:
+    rows = (
+        (each.version, format_bytes(each.bytes), each.gpus, each.copies, each.keep or None, _state(each))
+        for each in found
+    )
+    print_table(("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE"), rows)
+
+
+def _state(version: VersionView) -> str:
+    if version.retired:
+        return "purged" if version.purged else "retired"
+    return "origin_changed" if version.origin_broken else "saved"
