@@ -12,7 +12,7 @@ ISOLATED_S = 3.0
 class Fitness:
     """Unfit means that another controller would do better.
 
-    While the whole catalog is down, everyone stays fit, so that an election sets off no storm of reconnections.
+    While the whole catalog is down everyone stays fit, so that an election causes no storm of reconnections.
     """
 
     def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh) -> None:

@@ -26,6 +26,11 @@ class _Series:
     read_up_to: str | None = None
     read_again_at: float = 0.0
 
+    @property
+    def head(self) -> str:
+        """Names a record of the running total, which a new leader reads instead of the whole series."""
+        return f"head/{self.name}"
+
     def is_expired(self, expiry: Expiry, now: float) -> bool:
         surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
         return surplus or now - expiry.at > self.keep_s
@@ -43,9 +48,9 @@ class History:
         ]
 
     async def open(self) -> None:
+        heads = await self._catalog.read(Expiry, [series.head for series in self._series])
         for series in self._series:
-            newest = await self._catalog.scan(Expiry, None, 1, prefix=series.name, reverse=True)
-            series.total = newest[0].total if newest else 0
+            series.total = heads[series.head].total if series.head in heads else 0
 
     async def read_ahead(self, now: float) -> None:
         for series in self._series:
@@ -67,6 +72,7 @@ class History:
             if names:
                 series.total += len(names)
                 upkeep.append(Expiry(f"{series.name}{series.total:016x}", now, names, series.total))
+                upkeep.append(Expiry(series.head, now, (), series.total))
             deleted = 0
             while (
                 series.oldest and deleted < MAX_DELETIONS_A_BATCH and series.is_expired(series.oldest[0], now)

@@ -16,7 +16,7 @@ class Pulse(Data, tag="pulse"):
 
 
 class AgentNews(Data, tag="agents"):
-    """Changes among the sender's agents. The first on a connection is `whole`, and replaces all earlier ones."""
+    """Changes among the sender's agents. The first on a connection is `whole`: it replaces earlier ones."""
 
     whole: bool = False
     arrived: tuple[str, ...] = ()

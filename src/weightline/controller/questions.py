@@ -30,7 +30,8 @@ class Questions:
         loop = asyncio.get_running_loop()
         give_up_at = loop.time() + _timeout_s(ask)
         question_id = next(self._ids)
-        answer = self._asked[question_id] = loop.create_future()
+        answer: asyncio.Future[Answer] = loop.create_future()
+        self._asked[question_id] = answer
         try:
             home = next(iter(self._telemetry.homes(machine)), None)
             if home:

@@ -16,7 +16,7 @@ STALL_NOTICE_S = 5.0
 
 
 class Progress(Data):
-    phase: str
+    phase: Phase
     done_bytes: int
     total_bytes: int
     eta_s: float | None = None

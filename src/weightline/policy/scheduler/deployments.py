@@ -208,7 +208,9 @@ class Deployments:
         healthy = sum(other.spec == start.spec and self._is_proven(other) for other in replicas)
         rolling = not deployment.halted and deployment.last_good not in (None, deployment.spec)
         if rolling and failures >= max(HALT_AFTER_FAILURES, healthy / 4):
-            message = f"{failures} replicas of {start.spec.version} failed, so the roll was undone: {start.reason.message}"
+            message = (
+                f"rolled back, as {failures} replicas of {start.spec.version} failed: {start.reason.message}"
+            )
             ledger.write(
                 replace(
                     deployment,
