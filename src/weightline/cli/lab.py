@@ -1,17 +1,23 @@
 """Commands for a cluster on this machine."""
 
 import shlex
+import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from cyclopts import Parameter
 
-from weightline.cli.options import JsonOption
-from weightline.cli.output import print_json
+from weightline.cli.options import Flag, JsonOption
+from weightline.cli.output import print_json, print_table, printable
 from weightline.lab.blueprint import Policy, load_fleet, options_of_fleet
 from weightline.lab.cluster import Action, LocalCluster
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_bytes
+
+if TYPE_CHECKING:
+    from weightline.lab.bench.report import Report
+
+_MOST_EVENTS_SHOWN = 8
 
 Folder = Annotated[Path, Parameter(name="--dir", help="The cluster's folder.")]
 
@@ -105,3 +111,86 @@ def fault(action: Action, /, *nodes: str, folder: Folder, json: JsonOption = Fal
     LocalCluster(folder).fault(action, *nodes)
     if json:
         print_json({"action": action, "nodes": nodes})
+
+
+def demo(*, json: JsonOption = False) -> None:
+    """Show a cold burst and a warm one on a local cluster, then clean up."""
+    from weightline.lab.demo import run_demo
+
+    if json:
+        print_json(run_demo(_note, show_progress=False))
+    else:
+        run_demo(lambda text: print(text, flush=True), show_progress=True)
+
+
+def bench(
+    workload: Path,
+    /,
+    *,
+    policy: Policy | None = None,
+    folder: Annotated[Path | None, Parameter(name="--dir")] = None,
+    keep: Flag = False,
+    cluster: Path | None = None,
+    json: JsonOption = False,
+) -> None:
+    """Play a workload on a new local cluster, time each wait and check the promises.
+
+    Parameters
+    ----------
+    policy
+        `kubernetes` runs the baseline.
+    folder
+        Where to make the run's folder. Default: /dev/shm if it has room.
+    keep
+        Keep the run's folder, with the nodes' logs.
+    cluster
+        Play on the running cluster of this cluster.json instead.
+    """
+    from weightline.lab.bench.run import bench_existing_cluster, bench_new_cluster
+    from weightline.lab.workloads.model import load
+
+    if cluster is None:
+        report = bench_new_cluster(load(workload), policy or "weightline", folder, keep, _note)
+    elif policy or keep:
+        raise WeightlineError(Code.BAD_REQUEST, "--policy and --keep are for a new cluster, not for --cluster")
+    else:
+        report = bench_existing_cluster(load(workload), cluster, folder, _note)
+    if json:
+        print_json(report.flat())
+    else:
+        _print_report(report)
+    if count := report.summary.violations:
+        raise WeightlineError(Code.CONFLICT, f"{count} violations, first {report.details.violation_details[0]}")
+
+
+def _print_report(report: "Report") -> None:
+    details, rows = report.details, report.summary.rows()
+    ratios = {"p99 / floor": details.p99_over_floor, "origin copies": details.origin_copies}
+    rows |= {name: f"{ratio:.3g}" for name, ratio in ratios.items() if ratio is not None}
+    rows |= {f"not ready: {reason}": str(count) for reason, count in details.not_ready.items()}
+    print_table((report.summary.workload, report.summary.policy), rows.items())
+    groups = dict(details.groups)
+    for event in sorted(details.events, key=lambda event: -event.all.starts)[:_MOST_EVENTS_SHOWN]:
+        for label, waits in (("", event.unmoved), (", moved", event.moved)):
+            groups[f"{event.version} at {event.at_s:g} s{label}"] = waits
+    print()
+    print_table(
+        ("WAITS", "STARTS", "READY", "MEAN", "P50", "P99", "MAX"),
+        (
+            (name, w.starts, w.ready, *(f"{s:.2f}" for s in (w.mean_s, w.p50_s, w.p99_s, w.max_s)))
+            for name, w in groups.items()
+            if w.starts
+        ),
+    )
+    print()
+    mean, slowest = details.seconds["mean"], details.seconds["slowest"]
+    print_table(
+        ("SECONDS", "MEAN", "SLOWEST 1%"),
+        ((phase.replace("_", " "), f"{mean[phase]:.3f}", f"{slowest.get(phase, 0):.3f}") for phase in mean),
+    )
+    for violation in details.violation_details:
+        print(printable(violation))
+
+
+def _note(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)

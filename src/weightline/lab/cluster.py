@@ -143,7 +143,7 @@ class LocalCluster:
             if NodeProcesses(Layout(old.root), old).find(_names(old.nodes)):
                 raise WeightlineError(
                     Code.CONFLICT,
-                    f"the cluster is running with other options; run `weightline down --dir {old.root}` first",
+                    f"the cluster is up with other options; run `weightline down --dir {old.root}` first",
                 )
             amend(self.layout, new)
         return new

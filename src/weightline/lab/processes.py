@@ -162,9 +162,10 @@ def _wait_while(
     processes: Iterable[Process], condition: Callable[[Process], bool], timeout_s: float
 ) -> list[Process]:
     deadline = time.monotonic() + timeout_s
-    while (processes := list(filter(condition, processes))) and time.monotonic() < deadline:
+    left = list(processes)
+    while (left := list(filter(condition, left))) and time.monotonic() < deadline:
         time.sleep(_POLL_S)
-    return processes
+    return left
 
 
 class _Status(NamedTuple):

@@ -1,0 +1,1 @@
+"""Playing a workload on a live cluster, through its public API."""

@@ -1,0 +1,58 @@
+"""What the player records of each replica."""
+
+from dataclasses import dataclass
+
+from weightline.lab.workloads.model import StartEvent
+from weightline.lab.workloads.summary import Sample
+from weightline.records.starts import State
+from weightline.records.views import StartView
+
+
+@dataclass(slots=True)
+class Replica:
+    """Times are seconds of the run, on the client's clock."""
+
+    event: StartEvent
+    due_s: float
+    """Waits count from here, so a player that falls behind cannot flatter the cluster."""
+    first: StartView | None = None
+    settled: StartView | None = None
+    """Its first form that was neither queued nor placed."""
+    ready_s: float | None = None
+
+    @property
+    def wait_s(self) -> float | None:
+        return None if self.ready_s is None else self.ready_s - self.due_s
+
+    @property
+    def moved(self) -> bool:
+        return bool(self.first and self.settled and self.first.machine != self.settled.machine)
+
+    @property
+    def fetched(self) -> bool:
+        start = self.settled or self.first
+        return start is not None and start.fetched
+
+    def phases(self) -> dict[str, float]:
+        """Where the wait went. Only differences between the cluster's own times are used."""
+        start, wait_s = self.settled, self.wait_s
+        if start is None or wait_s is None or start.placed_at is None or start.running_at is None:
+            return {}
+        on_disk_at = (start.fetched_at or start.placed_at) if start.fetched else start.created_at
+        return {
+            "fetch": on_disk_at - start.created_at,
+            "verify_and_pin": start.placed_at - on_disk_at,
+            "server": start.running_at - start.placed_at,
+            "request_and_reply": wait_s - (start.running_at - start.created_at),
+        }
+
+    def sample(self) -> Sample:
+        return Sample(
+            version=self.event.version,
+            at_s=self.event.at_s,
+            wait_s=self.wait_s,
+            fetch_wait_s=self.phases().get("fetch", 0.0),
+            fetched=self.fetched,
+            refused=self.settled is not None and self.settled.state is State.REFUSED,
+            moved=self.moved,
+        )

@@ -1,0 +1,90 @@
+"""Looks at the cluster throughout a run, and feeds the checks."""
+
+import itertools
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+from weightline.client import Client, WeightlineError
+from weightline.lab.bench.checks import Checks
+from weightline.lab.bench.meters import Meters
+from weightline.lab.disks import used_bytes
+from weightline.records.views import MachineState
+
+_POLL_S = 1.0
+_DISKS_A_POLL = 50
+
+
+class Watcher:
+    def __init__(self, client: Client, checks: Checks, meters: Meters, disks: Mapping[str, Path]) -> None:
+        """`disks` are the machines' folders, if they are on this machine."""
+        self._client = client
+        self._checks = checks
+        self._meters = meters
+        self._disks = disks
+        self._turns = itertools.cycle(disks)
+        self._caps: dict[str, int] = {}
+        self._over = threading.Event()
+        self._failure: BaseException | None = None
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        self._stream = self._client.events()
+        for work in (self._listen, self._poll):
+            threading.Thread(target=self._repeat, args=(work,), daemon=True).start()
+        try:
+            yield
+        finally:
+            self._over.set()
+            self._stream.close()
+        # A run that nobody watched must not pass for one without violations.
+        if self._failure:
+            raise self._failure
+        for machine in self._disks:
+            self._measure_disk(machine)
+
+    def _repeat(self, work: Callable[[], None]) -> None:
+        try:
+            while not self._over.is_set():
+                work()
+                self._over.wait(_POLL_S)
+        except BaseException as error:
+            self._failure = error
+
+    def _listen(self) -> None:
+        try:
+            for start in self._stream:
+                self._checks.see_event(start)
+        except WeightlineError:
+            self._checks.missed_events()
+        while not self._over.is_set():
+            try:
+                self._stream = self._client.events()
+                return
+            except WeightlineError:
+                self._over.wait(_POLL_S)
+
+    def _poll(self) -> None:
+        machines = self._meters.read()
+        for machine in machines:
+            self._caps[machine.name] = machine.disk_bytes
+            self._checks.see_disk(machine.name, machine.used_bytes, machine.disk_bytes)
+        for name in itertools.islice(self._turns, min(len(self._disks), _DISKS_A_POLL)):
+            self._measure_disk(name)
+        known, asked_s = self._checks.live(), time.monotonic()
+        try:
+            starts = list(self._client.starts(state="queued,placed"))
+            self._checks.see_list(known, starts, asked_s, time.monotonic())
+            # A killed machine may count as ready for a moment after it has lost its pins.
+            ready = {m.name for m in machines if m.state is MachineState.READY} - self._checks.killed
+            self._checks.see_copies(known, list(self._client.copies()), ready)
+        except WeightlineError:
+            self._checks.missed_list()
+
+    def _measure_disk(self, machine: str) -> None:
+        # A walk is no snapshot: it can count an evicted file and the one that took its place.
+        cap = self._caps.get(machine)
+        if cap is not None and used_bytes(self._disks[machine]) > cap:
+            self._checks.see_disk(machine, min(used_bytes(self._disks[machine]) for _ in range(2)), cap)

@@ -1,0 +1,101 @@
+"""A cold burst and a warm one, on a cluster that is gone afterwards."""
+
+import time
+from collections.abc import Callable
+
+from msgspec import Struct
+from rich.console import Console
+from rich.progress import Progress
+
+from weightline.client import Client, ClusterFile
+from weightline.lab.bench.meters import Meters
+from weightline.lab.cluster import LocalCluster
+from weightline.lab.scratch import roomy_folder, scratch_folder
+from weightline.lab.synthetic import write_models
+from weightline.lab.workloads.model import Model, ModelFile
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
+from weightline.records.units import format_bytes
+from weightline.records.views import StartView
+
+MACHINES = 12
+RATE = 12_500_000
+MODEL = Model(
+    "demo:v1",
+    gpus=8,
+    files=tuple(ModelFile(f"model-{i}.safetensors", 12_500_000, content=i) for i in range(1, 5)),
+)
+_PATIENCE_S = 180.0
+_REDRAW_S = 0.2
+
+
+class Burst(Struct):
+    replicas: int
+    seconds: float
+    origin_bytes: int
+
+
+class Outcome(Struct):
+    floor_s: float
+    cold: Burst
+    warm: Burst
+
+
+def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
+    floor_s = MODEL.bytes / RATE
+    with scratch_folder(roomy_folder((MACHINES + 2) * MODEL.bytes)) as folder:
+        say(f"Starting an origin, 3 controllers and {MACHINES} machines, on links of {format_bytes(RATE)}/s.")
+        cluster = LocalCluster(folder)
+        cluster.up(machines=MACHINES, racks=3, link_bytes_per_s=RATE, origin_bytes_per_s=RATE)
+        with cluster.client() as client:
+            meters = Meters(client, ClusterFile.load(cluster.layout.cluster_file))
+            source = write_models([MODEL], folder / "models")[MODEL.version]
+            client.publish(MODEL.version, str(source), gpus=MODEL.gpus, warm=0)
+            say(f"Published {MODEL.version}, {format_bytes(MODEL.bytes)}. No machine has a byte of it.")
+
+            say(f"\nCold burst: {MACHINES} replicas at once.")
+            say(f"One copy takes {floor_s:.1f} s; {MACHINES} from the origin take {MACHINES * floor_s:.0f} s.")
+            cold = _burst(client, meters, show_progress)
+            say(
+                f"All ran on pinned, verified copies after {cold.seconds:.1f} s. The origin sent "
+                f"{cold.origin_bytes / MODEL.bytes:.1f} copies, and the machines passed on the rest."
+            )
+
+            with client.tracker() as tracker:
+                tracker.wait(client.stop(version=MODEL.version), until=(), timeout_s=_PATIENCE_S)
+            say(f"\nWarm burst: the servers were stopped, and {MACHINES} more are asked for.")
+            warm = _burst(client, meters, show_progress)
+            say(f"All ran after {warm.seconds:.1f} s. The origin sent {format_bytes(warm.origin_bytes)}.")
+    say("\nCleaned up. For a cluster that stays, run: weightline up --dir DIR")
+    return Outcome(floor_s, cold, warm)
+
+
+def _burst(client: Client, meters: Meters, show_progress: bool) -> Burst:
+    meters.begin()
+    began = time.monotonic()
+    starts = client.start(MODEL.version, MACHINES)
+    console = Console()
+    hidden = not (show_progress and console.is_terminal)
+    with client.tracker() as tracker, Progress(console=console, disable=hidden, transient=True) as bars:
+        tasks = {start.id: bars.add_task("", total=MODEL.bytes) for start in starts}
+        while True:
+            try:
+                starts = tracker.wait(starts, timeout_s=_REDRAW_S)
+                break
+            except TimeoutError as error:
+                if time.monotonic() > began + _PATIENCE_S:
+                    raise WeightlineError(Code.STALLED, f"the burst did not finish: {error}") from None
+            for start in () if hidden else client.lookup(tasks):
+                label = f"{start.machine:>4} {start.progress.phase if start.progress else start.state}"
+                bars.update(tasks[start.id], description=label, completed=_done_bytes(start))
+        seconds = time.monotonic() - began
+    for start in starts:
+        if start.state is not State.RUNNING:
+            cause = start.reason.message if start.reason else start.state
+            raise WeightlineError(Code.NOT_READY, f"a replica did not start: {cause}")
+    meters.read_origin()
+    return Burst(len(starts), seconds, meters.origin_bytes)
+
+
+def _done_bytes(start: StartView) -> int:
+    return start.progress.done_bytes if start.progress else MODEL.bytes
