@@ -152,7 +152,9 @@ def bench(
     if cluster is None:
         report = bench_new_cluster(load(workload), policy or "weightline", folder, keep, _note)
     elif policy or keep:
-        raise WeightlineError(Code.BAD_REQUEST, "--policy and --keep are for a new cluster, not for --cluster")
+        raise WeightlineError(
+            Code.BAD_REQUEST, "--policy and --keep are for a new cluster, not for --cluster"
+        )
     else:
         report = bench_existing_cluster(load(workload), cluster, folder, _note)
     if json:
@@ -160,7 +162,9 @@ def bench(
     else:
         _print_report(report)
     if count := report.summary.violations:
-        raise WeightlineError(Code.CONFLICT, f"{count} violations, first {report.details.violation_details[0]}")
+        raise WeightlineError(
+            Code.CONFLICT, f"{count} violations, first {report.details.violation_details[0]}"
+        )
 
 
 def _print_report(report: "Report") -> None:

@@ -54,7 +54,9 @@ def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
             say(f"Published {MODEL.version}, {format_bytes(MODEL.bytes)}. No machine has a byte of it.")
 
             say(f"\nCold burst: {MACHINES} replicas at once.")
-            say(f"One copy takes {floor_s:.1f} s; {MACHINES} from the origin take {MACHINES * floor_s:.0f} s.")
+            say(
+                f"One copy takes {floor_s:.1f} s; {MACHINES} from the origin take {MACHINES * floor_s:.0f} s."
+            )
             cold = _burst(client, meters, show_progress)
             say(
                 f"All ran on pinned, verified copies after {cold.seconds:.1f} s. The origin sent "

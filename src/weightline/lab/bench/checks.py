@@ -55,7 +55,7 @@ class Checks:
         self, known: Mapping[str, StartView], starts: Iterable[StartView], asked_s: float, answered_s: float
     ) -> None:
         """`known` is what `live` gave before the list was asked for."""
-        unchanged = {}
+        unchanged: dict[str, tuple[object, float]] = {}
         for start in starts:
             if start.id in known:
                 self._check_order(known[start.id], start)

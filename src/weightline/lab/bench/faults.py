@@ -95,7 +95,8 @@ class Faults:
     def _corrupt_unpinned(self, machine: str) -> None:
         # A queued start may hold a pin that has not been reported yet.
         in_use = {start.version for start in self._client.starts(machine=machine, state="live")}
-        spared, files = set(), {}
+        spared: set[int] = set()
+        files: dict[int, str] = {}
         for copy in self._client.copies(machine=machine):
             found = {status.st_ino: path for path, status in files_under(copy.path) if status.st_size}
             files.update(found)

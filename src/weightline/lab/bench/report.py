@@ -77,7 +77,9 @@ def describe(
     measured = [replica for replica in replicas if replica.event.at_s >= workload.measure_from_s]
     ready = sorted((r for r in measured if r.wait_s is not None), key=lambda r: r.wait_s or 0.0)
     served = {replica.event.version for replica in ready}
-    files = {f: size for m in workload.models if m.version in served for f, size in m.distinct_files().items()}
+    files = {
+        f: size for m in workload.models if m.version in served for f, size in m.distinct_files().items()
+    }
     model_bytes = sum(files.values())
     groups = _group(measured, lambda r: "moved" if r.moved else "unmoved") | _group(
         measured, lambda r: "cold" if r.fetched else "warm"

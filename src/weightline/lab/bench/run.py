@@ -30,7 +30,9 @@ _LAST_REPORTS_S = 0.8
 """Long enough for each machine's final byte count to reach the API."""
 
 
-def bench_new_cluster(workload: Workload, policy: Policy, parent: Path | None, keep: bool, say: Say) -> Report:
+def bench_new_cluster(
+    workload: Workload, policy: Policy, parent: Path | None, keep: bool, say: Say
+) -> Report:
     _check(workload, Options().controllers)
     fleet, data_bytes = workload.fleet, _data_bytes(workload)
     need_bytes = fleet.machines * min(fleet.disk_bytes, data_bytes) + 2 * data_bytes
@@ -125,7 +127,8 @@ def _check(workload: Workload, controllers: int | None) -> None:
             continue
         if controllers is None:
             raise WeightlineError(
-                Code.BAD_REQUEST, "faults need a cluster made by `weightline up`; take them out of the workload"
+                Code.BAD_REQUEST,
+                "faults need a cluster made by `weightline up`; take them out of the workload",
             )
         kind, _, index = event.target.partition(":")
         if kind == "catalog" and index.isdecimal() and int(index) >= controllers:
