@@ -44,7 +44,6 @@ async function poll() {
     if (mine !== latestPoll) return;
     if (error instanceof SignInNeeded) return signOut(error.message);
     showHealth(null, [`Not live: ${error.message}`]);
-    get("/v1/cluster").then((cluster) => show(byId("catalog"), panels.catalog(cluster)), () => show(byId("catalog"), []));
   }
   if (mine === latestPoll) timer = setTimeout(poll, POLL_MS);
 }
@@ -54,10 +53,8 @@ function accept(fresh) {
   const named = (fields, row) => Object.fromEntries(fields.map((field, index) => [field, row[index]]));
   const machines = fresh.machines.map((row) => named(fresh.machine_fields, row));
   for (const machine of machines) machine.work = machine.work.map((row) => named(fresh.work_fields, row));
-  if (fresh.at !== snapshot?.at) {
-    rates.shift();
-    rates.push(panels.transferRate(machines));
-  }
+  rates.shift();
+  rates.push(panels.transferRate(machines));
   snapshot = { ...fresh, machines };
   showHealth(fresh.cluster, fresh.cluster.notices);
   render();
@@ -68,7 +65,7 @@ function showHealth(cluster, notices) {
   byId("console").hidden = false;
   byId("console").classList.toggle("stale", !cluster);
   show(byId("notices"), notices.map((text) => el("p", text)));
-  if (cluster) show(byId("catalog"), panels.catalog(cluster));
+  show(byId("catalog"), cluster ? panels.catalog(cluster) : []);
 }
 
 function render() {
