@@ -57,7 +57,7 @@ def scale(
         "max_unavailable": max_unavailable,
         "drain_s": drain_seconds,
     }
-    changes = {field: value for field, value in given.items() if value is not None}
+    changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
     settings = _present_settings(client, name, given, version) | changes
     if "version" not in settings or "replicas" not in settings:
         raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"{name} is new, so give --version and --replicas")
@@ -65,7 +65,9 @@ def scale(
     return print_json(deployment) if json else _table([deployment])
 
 
-def deployments(name: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def deployments(
+    name: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """List deployments, or show one."""
     client = Client.from_file(cluster)
     found = list(client.deployments()) if name is None else [client.get_deployment(name)]
@@ -75,7 +77,9 @@ def deployments(name: str | None = None, /, *, cluster: ClusterOption = None, js
         _table(found)
 
 
-def _present_settings(client: Client, name: str, fields: Iterable[str], version: str | None) -> dict[str, Any]:
+def _present_settings(
+    client: Client, name: str, fields: Iterable[str], version: str | None
+) -> dict[str, Any]:
     """Changing the count must not drop a runtime or params, and so roll every replica to the defaults."""
     try:
         present = client.get_deployment(name)

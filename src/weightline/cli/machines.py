@@ -103,4 +103,6 @@ def _print(found: list[MachineView], json: bool) -> None:
         # Shorter names first puts m2 before m10.
         for each in sorted(found, key=lambda each: (len(each.name), each.name))
     )
-    return print_table(("NAME", "RACK", "STATE", "FREE-GPUS", "STARTS", "COPIES", "DISK", "FETCHED", "LABELS"), rows)
+    return print_table(
+        ("NAME", "RACK", "STATE", "FREE-GPUS", "STARTS", "COPIES", "DISK", "FETCHED", "LABELS"), rows
+    )

@@ -150,9 +150,7 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     return print(printable("\n".join(lines)))
 
 
-def logs(
-    id: str, /, *, tail: str = "64KiB", cluster: ClusterOption = None, json: JsonOption = False
-) -> None:
+def logs(id: str, /, *, tail: str = "64KiB", cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Print the end of a server's output.
 
     Args:

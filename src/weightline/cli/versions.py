@@ -10,7 +10,9 @@ from weightline.records.units import format_bytes
 from weightline.records.views import Page, VersionView
 
 
-def versions(version: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def versions(
+    version: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """List versions, or one version's files."""
     client = Client.from_file(cluster)
     if version is None:
@@ -46,7 +48,13 @@ def copies(
 
 
 def warm(
-    version: str, /, *, copies: int, keep: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+    version: str,
+    /,
+    *,
+    copies: int,
+    keep: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Fetch copies of a version ahead of its starts.
 

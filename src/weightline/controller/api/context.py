@@ -2,37 +2,35 @@
 
 import asyncio
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 from aiohttp import web
 
-from weightline.controller.api.eventlog import EventLog
+from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Names, StartIndex
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.render import Renderer
 from weightline.controller.api.routes import Role
+from weightline.controller.core import Core
 from weightline.policy.state import Transition
 from weightline.protocol.tokens import TokenFile
+from weightline.records.catalog import Record
 from weightline.records.machines import Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Start
 from weightline.records.versions import Version
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 HISTORY_BATCH = 500
 RETRY_S = 0.2
 
 
 class Api:
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Core) -> None:
         self.core = core
         self.state = core.catalog.state
         self.render = Renderer(core)
         self.pacer = Pacer()
-        self.events = EventLog()
+        self.events = EventLog(self.render.start)
         self.names = Names(self.state)
         self.starts = StartIndex()
         self.live_indexed = asyncio.Event()
@@ -40,6 +38,7 @@ class Api:
         self.closing = False
         self._tokens = TokenFile(core.config.tokens_file)
         self._loads = 0
+        self._replaying = asyncio.Lock()
         self._indexing: asyncio.Task[None] | None = None
         if core.catalog.loaded:
             self._rebuild()
@@ -88,15 +87,29 @@ class Api:
             found.update((id, record.start) for id, record in ended.items())
         return [start for start in found.values() if start]
 
+    async def recall_events(self, position: Position) -> None:
+        """Extends the log back to a position from before this mirror was loaded, if etcd still has it."""
+        log = self.events
+        async with self._replaying:
+            oldest = log.oldest
+            if position.generation != oldest.generation or position >= oldest or log.has_overflowed:
+                return
+            after = max(0, position.revision - 1)
+            revisions = await self.core.catalog.replay(after, oldest.revision)
+            if revisions is not None and log.oldest == oldest:
+                log.prepend(after, ((revision, _starts_among(puts)) for revision, puts in revisions))
+
     def _changed(self, transitions: list[Transition], ended: list[Start], revision: int) -> None:
         if self._loads != self.core.catalog.loads:
             self._rebuild()
+        if revision == self.events.newest.revision:
+            # Part of a load, all of which the rebuilding saw.
             return
         self.names.update(transitions)
         starts = [new for _, new in transitions if isinstance(new, Start)] + ended
         for start in starts:
             self.starts.put(start)
-        self.events.append(revision, map(self.render.start, starts))
+        self.events.append(revision, starts)
 
     def _expired(self, ids: list[str]) -> None:
         for start_id in ids:
@@ -136,3 +149,8 @@ class Api:
     def _index_live(self, start_id: str) -> None:
         if start := self.state.starts.get(start_id):
             self.starts.put(start)
+
+
+def _starts_among(records: Sequence[Record]) -> list[Start]:
+    starts = (record.start if isinstance(record, EndedStart) else record for record in records)
+    return [start for start in starts if isinstance(start, Start)]

@@ -19,7 +19,7 @@ async def list_deployments(api: Api, query: PageQuery) -> Page[DeploymentView]:
     after = query.after
     await api.catch_up()
     records = map(api.state.deployments.get, api.names.after(Deployment, after))
-    rendered = (record and api.render.deployment(record) for record in records)
+    rendered = (api.render.deployment(record) for record in records if record)
     return await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
 
 

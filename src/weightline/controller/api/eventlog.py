@@ -1,22 +1,24 @@
-"""Recent events, encoded once for all listeners. A listener is only a position in this log."""
+"""Recent events, each encoded at most once. A listener is only a position in this log."""
 
 import asyncio
 import re
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
 
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start
 from weightline.records.views import StartView
 
-MAX_LOG_BYTES = 32 * 1024 * 1024
-MAX_READ_EVENTS = 1_000
+MAX_EVENTS = 100_000
+MAX_READ_EVENTS = 250
 _WHOLE = 10**9
-_ID = re.compile(r"([0-9]{1,20})-([0-9]{1,20})(?:-([0-9]{1,9}))?")
+_ID = re.compile(r"([0-9]{1,18})-([0-9]{1,18})(?:-([0-9]{1,9}))?")
 
 
 class Position(NamedTuple):
@@ -36,73 +38,77 @@ class Position(NamedTuple):
         return "-".join(map(str, self if self.events < _WHOLE else self[:2]))
 
 
-class Batch(NamedTuple):
+class _Event(msgspec.Struct, gc=False):
     revision: int
-    events: list[bytes]
-
-
-def encode_batch(generation: int, revision: int, starts: Iterable[StartView]) -> Batch:
-    return Batch(
-        revision,
-        [
-            b"id: %d-%d-%d\nevent: start\ndata: %s\n\n"
-            % (generation, revision, number, msgspec.json.encode(start))
-            for number, start in enumerate(sorted(starts, key=lambda start: start.id), 1)
-        ],
-    )
+    number: int
+    content: Start | bytes
 
 
 class EventLog:
-    def __init__(self, max_bytes: int = MAX_LOG_BYTES) -> None:
-        self._max_bytes = max_bytes
+    """Holds every event between `oldest` and `newest`."""
+
+    def __init__(self, render: Callable[[Start], StartView], capacity: int = MAX_EVENTS) -> None:
+        self._render = render
+        self._capacity = capacity
         self._grown = asyncio.Event()
         self.restart(0, 0)
 
     def restart(self, generation: int, revision: int) -> None:
         """The mirror jumped here, so what happened before is unknown."""
         self.oldest = self.newest = Position(generation, revision)
-        self._batches: list[Batch] = []
-        self._bytes = 0
+        self.has_overflowed = False
+        self._events: list[_Event] = []
         self._wake()
 
-    def append(self, revision: int, starts: Iterable[StartView]) -> None:
+    def append(self, revision: int, starts: Sequence[Start]) -> None:
         self.newest = Position(self.newest.generation, revision)
-        batch = encode_batch(self.newest.generation, revision, starts)
-        if batch.events:
-            self._batches.append(batch)
-            self._bytes += sum(map(len, batch.events))
-            if self._bytes > self._max_bytes:
-                self._trim()
+        if starts:
+            self._events += _numbered(revision, starts)
+            self._trim()
             self._wake()
+
+    def prepend(self, after: int, revisions: Iterable[tuple[int, Sequence[Start]]]) -> None:
+        """Takes every revision between `after` and `oldest`."""
+        self._events[:0] = [event for revision, starts in revisions for event in _numbered(revision, starts)]
+        self.oldest = Position(self.oldest.generation, after)
+        self._trim()
 
     def covers(self, position: Position) -> bool:
         return self.oldest <= position <= self.newest
 
     def read(self, position: Position) -> tuple[list[bytes], Position]:
         """Some of the events after a position that the log covers, and the position after them."""
-        events: list[bytes] = []
-        first = bisect_right(self._batches, position.revision - 1, key=lambda batch: batch.revision)
-        for index in range(first, len(self._batches)):
-            revision, encoded = self._batches[index]
-            events += encoded[position.events :] if revision == position.revision else encoded
-            if len(events) >= MAX_READ_EVENTS:
-                return events, Position(position.generation, revision)
-        return events, self.newest
+        first = bisect_right(self._events, position[1:], key=attrgetter("revision", "number"))
+        events = self._events[first : first + MAX_READ_EVENTS]
+        more = first + len(events) < len(self._events)
+        return list(map(self._encode, events)), self._position(events[-1]) if more else self.newest
 
     async def wait(self, timeout_s: float) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._grown.wait()
 
+    def _position(self, event: _Event) -> Position:
+        return Position(self.newest.generation, event.revision, event.number)
+
+    def _encode(self, event: _Event) -> bytes:
+        # Left until now, so that a controller with no listeners spends nothing on it.
+        if isinstance(event.content, Start):
+            data = msgspec.json.encode(self._render(event.content))
+            event.content = b"id: %d-%d-%d\nevent: start\ndata: %s\n\n" % (*self._position(event), data)
+        return event.content
+
     def _wake(self) -> None:
         self._grown.set()
         self._grown.clear()
 
     def _trim(self) -> None:
-        dropped = 0
-        while self._bytes > self._max_bytes * 0.99:
-            batch = self._batches[dropped]
-            self._bytes -= sum(map(len, batch.events))
-            self.oldest = Position(self.oldest.generation, batch.revision)
-            dropped += 1
-        del self._batches[:dropped]
+        if (excess := len(self._events) - self._capacity) > self._capacity // 100:
+            self.oldest = self._position(self._events[excess - 1])
+            self.has_overflowed = True
+            del self._events[:excess]
+
+
+def _numbered(revision: int, starts: Sequence[Start]) -> list[_Event]:
+    ordered = sorted(starts, key=attrgetter("name"))
+    return [_Event(revision, number, start) for number, start in enumerate(ordered, 1)]

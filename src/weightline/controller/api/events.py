@@ -31,6 +31,8 @@ async def stream_events(api: Api, request: web.Request) -> web.StreamResponse:
     await api.catch_up()
     position = resume or api.events.newest
     if not api.events.covers(position):
+        await api.recall_events(position)
+    if not api.events.covers(position):
         raise WeightlineError(
             Code.EVENTS_EXPIRED,
             f"the events after {position} are no longer kept; "

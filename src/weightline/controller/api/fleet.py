@@ -116,12 +116,16 @@ async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
     )
 
 
-async def _change(api: Api, command: SetDuty | DeclareDead | ForgetMachines, key: str | None) -> Page[MachineView]:
+async def _change(
+    api: Api, command: SetDuty | DeclareDead | ForgetMachines, key: str | None
+) -> Page[MachineView]:
     await api.core.submit(command, key)
     return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
 
 
-def _rendered(api: Api, names: Iterable[str], query: MachinesQuery | None = None) -> Iterator[MachineView | None]:
+def _rendered(
+    api: Api, names: Iterable[str], query: MachinesQuery | None = None
+) -> Iterator[MachineView | None]:
     rack, state = (query.rack, query.state) if query else (None, None)
     for name in names:
         machine = api.state.machines.get(name)

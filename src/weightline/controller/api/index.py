@@ -24,7 +24,9 @@ class Names:
     """The names of versions, machines and deployments, in order."""
 
     def __init__(self, state: CatalogState) -> None:
-        self._sorted = {kind: SortedList(state.tables[kind]) for kind in (Version, Machine, Deployment)}
+        self._sorted: dict[type, SortedList[str]] = {
+            kind: SortedList(state.tables[kind]) for kind in (Version, Machine, Deployment)
+        }
 
     def update(self, transitions: Iterable[Transition]) -> None:
         for old, new in transitions:
@@ -93,7 +95,14 @@ class StartIndex:
     def count(self, state: State, term: Term = _EVERY_START) -> int:
         return len(self._ids[state].get(term, ()))
 
-    def find(self, states: Collection[State], terms: Collection[Term], after: str, limit: int, reverse: bool = False) -> list[str]:
+    def find(
+        self,
+        states: Collection[State],
+        terms: Collection[Term],
+        after: str,
+        limit: int,
+        reverse: bool = False,
+    ) -> list[str]:
         """The first ids beyond `after` that are in one of the states and have every term."""
         rarest = min(
             terms, key=lambda term: sum(self.count(state, term) for state in states), default=_EVERY_START
@@ -103,5 +112,7 @@ class StartIndex:
         ranges = (each.irange(low, high, inclusive=(False, False), reverse=reverse) for each in lists)
         ids: Iterable[str] = heapq.merge(*ranges, reverse=reverse)
         if len(terms) > 1:
-            ids = (id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms))
+            ids = (
+                id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms)
+            )
         return list(islice(ids, limit))

@@ -64,5 +64,7 @@ def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struc
         known = kind.__struct_fields__
         near = get_close_matches(unknown[1], known, n=1)
         fix = f"did you mean `{near[0]}`?" if near else f"it takes {', '.join(known)}"
-        return WeightlineError(Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}")
+        return WeightlineError(
+            Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}"
+        )
     return WeightlineError(Code.BAD_REQUEST, f"bad {part}: {message}")

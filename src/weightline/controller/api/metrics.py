@@ -38,7 +38,11 @@ class _ClusterGauges:
         for name, meaning, counts in (
             ("machines", "Machines.", status.machines),
             ("starts", "Live starts.", status.starts),
-            ("controllers", "Controllers.", {s: controllers.count(s) for s in ("voting", "catching_up", "down")}),
+            (
+                "controllers",
+                "Controllers.",
+                {s: controllers.count(s) for s in ("voting", "catching_up", "down")},
+            ),
         ):
             family = GaugeMetricFamily(f"weightline_{name}", meaning, labels=["state"])
             for state, count in counts.items():

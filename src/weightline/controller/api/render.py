@@ -2,8 +2,8 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
+from weightline.controller.core import Core
 from weightline.records import views
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine, copy_folder
@@ -12,16 +12,13 @@ from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 LIVE_STATES = tuple(state for state in State if state not in ENDED_STATES)
 
 
 class Renderer:
     """Pins and free GPUs are worked out from the same records as starts, so they cannot disagree."""
 
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Core) -> None:
         self._core = core
         self._state = core.catalog.state
 
@@ -30,8 +27,11 @@ class Renderer:
         if start.state in (State.QUEUED, State.PLACED):
             version = self._state.versions.get(start.spec.version)
             total_bytes = version.manifest.bytes if version else 0
-            progress, waiting_because = self._core.telemetry.progress(start, total_bytes, self._core.now())
-            reason = waiting_because or reason
+            seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.now())
+            if seen:
+                progress = views.ProgressView(
+                    seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
+                )
         return views.StartView(
             id=start.name,
             version=start.spec.version,
@@ -40,10 +40,7 @@ class Renderer:
             attempt=start.attempt,
             gpus=start.gpus,
             endpoint=start.endpoint,
-            progress=progress
-            and views.ProgressView(
-                progress.phase, progress.done_bytes, progress.total_bytes, progress.eta_s, progress.sources
-            ),
+            progress=progress,
             reason=reason,
             runtime=start.spec.runtime,
             deployment=start.deployment,
@@ -113,7 +110,9 @@ class Renderer:
         for start in self._state.starts_on.get(machine, {}).values():
             if start.placed_at is not None:
                 pins[start.spec.version] = (*pins.get(start.spec.version, ()), start.name)
-        for version in sorted(inventory.versions) if only is None else {only}.intersection(inventory.versions):
+        for version in (
+            sorted(inventory.versions) if only is None else {only}.intersection(inventory.versions)
+        ):
             if version > after:
                 path = f"{inventory.copies_dir}/{copy_folder(version)}"
                 yield views.CopyView(version, machine, path, tuple(sorted(pins.get(version, ()))))

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from functools import cache, partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
@@ -20,14 +20,12 @@ from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.routes import Lane, Role, Route, Routes
+from weightline.controller.core import Core
 from weightline.protocol.channel import split_address
 from weightline.protocol.identity import Credentials
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +36,9 @@ OPEN_PATHS = ("/v1/enrolment", "/console")
 
 _RANK: dict[Role, int] = {"read": 0, "start": 1, "admin": 2}
 
-ROUTES = Routes(route for part in (starts, versions, deployments, fleet, events, metrics) for route in part.routes)
+ROUTES = Routes(
+    route for part in (starts, versions, deployments, fleet, events, metrics) for route in part.routes
+)
 
 
 @ROUTES("GET /v1/openapi.json", "read", Lane.READ)
@@ -53,7 +53,7 @@ def openapi_document() -> dict[str, Any]:
 
 
 @asynccontextmanager
-async def serve(core: "Core", others: Iterable[web.AbstractRouteDef] = ()) -> AsyncIterator[None]:
+async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> AsyncIterator[None]:
     """`others` are further routes. They need the read token unless they are at `/` or in OPEN_PATHS."""
     config = core.config
     url = urlsplit(config.member.api)
@@ -73,7 +73,9 @@ async def serve(core: "Core", others: Iterable[web.AbstractRouteDef] = ()) -> As
         try:
             await web.TCPSite(runner, host, port, ssl_context=tls, backlog=4096).start()
         except OSError as error:
-            raise WeightlineError(Code.BAD_CONFIG, f"the API cannot listen on {host}:{port}: {error}") from None
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"the API cannot listen on {host}:{port}: {error}"
+            ) from None
         yield
     finally:
         api.close()

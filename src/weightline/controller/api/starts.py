@@ -54,7 +54,9 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Pa
     if body.version not in api.state.versions:
         await api.catch_up()
         api.version(body.version)
-    outcome = await api.core.submit(CreateStarts(body.key or key or secrets.token_hex(16), spec, body.replicas))
+    outcome = await api.core.submit(
+        CreateStarts(body.key or key or secrets.token_hex(16), spec, body.replicas)
+    )
     return await _rendered(api, outcome.starts)
 
 

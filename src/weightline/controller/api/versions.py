@@ -54,7 +54,8 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
                 return
 
     items = await api.pacer.collect(within_budget())
-    return Page(items, cursor_after(items[-1].version) if items and next(names, None) else None)
+    more = next(names, None)
+    return Page(items, cursor_after(items[-1].version) if more and items else None)
 
 
 @routes("POST /v1/versions/{version:.+}/warm", "start", Lane.WRITE)
@@ -94,7 +95,9 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
     check_files(version, files)
     if body.version not in (None, version):
-        raise WeightlineError(Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}")
+        raise WeightlineError(
+            Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}"
+        )
     await api.catch_up()
     saved = api.state.versions.get(version)
     if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
@@ -118,7 +121,9 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
     if query.machine is not None:
         machines = [query.machine] if query.machine >= last_machine else []
     elif query.version is not None:
-        machines = _in_order(name for name in api.state.holders.get(query.version, ()) if name >= last_machine)
+        machines = _in_order(
+            name for name in api.state.holders.get(query.version, ()) if name >= last_machine
+        )
     else:
         machines = chain([last_machine], api.names.after(Machine, last_machine))
     copies = (
