@@ -62,6 +62,8 @@ class Model(Data):
     files: Annotated[tuple[ModelFile, ...], Meta(min_length=1)]
     warm: Index | None = None
     """As `publish --warm`."""
+    copies: Index = 0
+    """Simulator only: how many machines hold it at the outset, standing in for weeks of warm-up."""
 
     @property
     def bytes(self) -> int:

@@ -12,10 +12,10 @@ _SAVED_COPIES_PER_MACHINE = 1.0
 
 
 class Budget:
-    """Two debts, which a copy adds to when warming makes it and takes back when a start turns out to need it.
+    """Two debts, which grow when warming makes a copy and shrink again if a start turns out to need it.
 
-    Wear is paid off by time. Risk is paid off by fetches that starts needed, so that all fetching stays within
-    a small multiple of what fetching on demand would move, however wrong the forecasts are.
+    Wear is paid off by time. Risk is paid off by fetches that starts needed, so that all fetching stays
+    within a small multiple of what fetching on demand would move, however wrong the forecasts.
     """
 
     def __init__(self, settings: PlannerSettings, fleet: Fleet, popularity: Popularity) -> None:

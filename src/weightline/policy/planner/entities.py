@@ -21,6 +21,8 @@ class Purpose(Enum):
     """A spare, or ahead of starts that are expected within a fetch time."""
     STANDING = auto()
     OPERATOR = auto()
+    ROLL = auto()
+    """Onto a machine whose replica a deployment is about to replace."""
     ADOPTED = auto()
     """Found in a report: a repair, or an earlier leader's."""
 
@@ -140,7 +142,7 @@ class Stock:
     """Copies made by warming that no start has used."""
     fetches: dict[Host, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
-    """Incoming copies in groups that began together, each with the time it should be whole; earliest first."""
+    """Incoming copies in groups, by the time at which they should be whole; earliest first."""
     spread: RackSpread | None = None
     live: int = 0
     value: float = 0.0

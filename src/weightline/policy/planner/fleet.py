@@ -32,7 +32,7 @@ class Fleet:
         """Neither dead nor draining, so their copies can be counted on."""
         self.usable: Mask = 0
         self.slow: Mask = 0
-        """Slow in the last fetch that they took part in."""
+        """Found slow in a fan-out that is still under way."""
         self.by_free_gpus: list[Mask] = [0]
         """Usable machines only."""
         self.size = 0

@@ -1,5 +1,6 @@
 """What is where: copies, fetches and live starts, kept in step with the catalog and with reports."""
 
+import math
 from bisect import insort
 
 from weightline.policy.planner.entities import Fetch, Host, Purpose, RackSpread, Stock
@@ -26,6 +27,7 @@ class Ledger:
         self.fleet = Fleet()
         self.kinship = Kinship()
         self.stocks: dict[str, Stock] = {}
+        self.leading = False
         self.fetching: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
@@ -146,14 +148,18 @@ class Ledger:
         host, stock = fetch.host, fetch.stock
         del host.fetches[stock], stock.fetches[host]
         stock.incoming ^= host.bit
-        stock.slow = without(stock.slow, host.bit)
         stock.cohorts = [(at, left) for at, mask in stock.cohorts if (left := mask & stock.incoming)]
         if not stock.fetches:
             del self.in_flight[stock]
+            self.set_slow(stock, 0)
         if stock not in host.held:
             stock.untouched = without(stock.untouched, host.bit)
             host.called_off.add(stock.name)
         self._reindex_fetches(host)
+
+    def set_slow(self, stock: Stock, slow: Mask) -> None:
+        self.fleet.slow = without(self.fleet.slow, stock.slow) | slow
+        stock.slow = slow
 
     def _reindex_fetches(self, host: Host) -> None:
         self.fetching = without(self.fetching, host.bit) | (host.bit if host.fetches else 0)
@@ -193,6 +199,16 @@ class Ledger:
             return
         fetching = {work.version: work for work in report.work if work.phase is Phase.FETCHING}
         host.called_off &= fetching.keys()
+        shown = {work.version: work for work in report.work}
+        for fetch in [fetch for fetch in host.fetches.values() if not fetch.waiting]:
+            name = fetch.stock.name
+            if name not in shown and (fetch.purpose is Purpose.ADOPTED or not self.leading):
+                self.end_fetch(fetch)
+                host.called_off.discard(name)
+            elif name in shown and name not in fetching and shown[name].reason:
+                # The agent has declined it, which counts as having stalled.
+                fetch.advanced_at = -math.inf
+                self.stirred[fetch.stock] = None
         for name, work in fetching.items():
             stock = self.stock(name)
             if stock not in host.fetches and stock not in host.held and name not in host.called_off:

@@ -8,7 +8,7 @@ from random import Random
 from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.baseline import KubernetesScores
 from weightline.policy.planner.budget import Budget
-from weightline.policy.planner.entities import Stock
+from weightline.policy.planner.entities import Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, SoonestReady, Spot
@@ -42,7 +42,7 @@ _FRESH_SHARE = 0.03
 
 
 class Planner:
-    """Pure: time comes in as `now` and chance as `rng`. Only a planner that has been told to `lead` warms."""
+    """Pure: time comes in as `now` and chance as `rng`. On a standby it only keeps track."""
 
     def __init__(self, state: CatalogState, settings: PlannerSettings, rng: Random) -> None:
         self._levers = levers = settings.levers()
@@ -57,7 +57,6 @@ class Planner:
         self._standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
         self._requests = Requests(ledger, values, warmer)
         self._advisor = Advisor(ledger, values, Lever.VALUE in levers)
-        self._leading = False
         self._reviews: list[tuple[float, str]] = []
         self._scheduled: set[Stock] = set()
         self._movable: dict[Stock, None] = {}
@@ -84,12 +83,12 @@ class Planner:
                 self._popularity.released(stock)
                 self._releases[stock] = None
                 self._sweep_at_wave = 0
-        elif isinstance(new, Demand) and not self._leading:
+        elif isinstance(new, Demand) and not self._ledger.leading:
             self._popularity.restore(new)
 
     def _start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         ledger = self._ledger
-        if new and old is None and not self._leading and now - new.created_at < _NEWS_S:
+        if new and old is None and not self._ledger.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         if not (new and new.machine) or (old and old.machine == new.machine):
             ledger.set_start(old, new, now)
@@ -120,11 +119,17 @@ class Planner:
 
     def set_slow(self, version: str, machines: Collection[str]) -> None:
         stock = self._ledger.stock(version)
-        slow = self._mask(machines) & stock.incoming
+        # One that was slow and has been relieved of its fetch must not be given it again.
+        slow = self._mask(machines) & stock.incoming | without(stock.slow, stock.incoming | stock.holders)
         if slow != stock.slow and Lever.SECONDS in self._levers:
-            self._fleet.slow = without(self._fleet.slow, stock.slow) | slow
-            stock.slow = slow
+            self._ledger.set_slow(stock, slow)
             self._ledger.stirred[stock] = None
+
+    def warm_on(self, version: str, machines: Collection[str]) -> None:
+        """Asks for copies on these very machines, in place of those asked for before."""
+        stock = self._ledger.stock(version)
+        self._requests.ask_on(stock, self._mask(machines))
+        self._ledger.stirred[stock] = None
 
     def requested(self, spec: StartSpec, count: int, now: float) -> None:
         stock = self._ledger.stocks.get(spec.version)
@@ -252,12 +257,21 @@ class Planner:
 
     def lead(self, now: float) -> None:
         """Fetches that reports show were adopted as they were heard; all wants will now be sent again."""
-        self._leading = True
+        self._ledger.leading = True
         self._ledger.stirred |= self._ledger.in_flight
         for stock in self._ledger.in_flight:
             for fetch in stock.fetches.values():
                 fetch.advanced_at = now
         self._advisor.start_over()
+
+    def follow(self) -> None:
+        """Another controller leads now, so what was being warmed is known only from reports."""
+        ledger = self._ledger
+        ledger.leading = False
+        self._requests.forget_machines()
+        for stock in ledger.in_flight:
+            for fetch in stock.fetches.values():
+                fetch.purpose = Purpose.ADOPTED
 
     def demand(self, now: float) -> Demand:
         return self._popularity.save(now)

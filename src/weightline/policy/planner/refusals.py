@@ -20,7 +20,7 @@ def _labels(spec: StartSpec) -> str:
 
 
 def refusal(fleet: Fleet, stock: Stock, spec: StartSpec, gpus: int, cramped: bool) -> Reason:
-    """Lasting causes come before passing ones. `cramped`: some machine had the GPUs, but not the disk room."""
+    """Lasting causes come before passing ones. `cramped`: a machine had the GPUs but no disk room."""
     labelled, suited = fleet.labelled(spec), fleet.suited(spec)
     machine = f"machine labelled {_labels(spec)}" if spec.labels else "machine"
     size = format_bytes(stock.bytes)
@@ -91,7 +91,7 @@ def explain(state: CatalogState, usable: Callable[[str], bool], spec: StartSpec)
         pinned = {start.spec.version for start in starts} & state.versions.keys()
         fixed = {f.digest: f.bytes for name in pinned for f in state.versions[name].manifest.files}
         if sum((fixed | files).values()) > own.disk_bytes:
-            return f"has {format_bytes(sum(fixed.values()))} pinned, which leaves no room for {format_bytes(size)}"
+            return f"has {format_bytes(sum(fixed.values()))} pinned, which leaves no room"
         return "has free GPUs, but would have to fetch"
 
     return {name: verdict(machine) for name, machine in state.machines.items()}

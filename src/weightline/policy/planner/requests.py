@@ -5,7 +5,7 @@ from itertools import islice
 
 from weightline.policy.planner.entities import Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import members, prefer, without
+from weightline.policy.planner.masks import Mask, members, prefer, without
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
@@ -21,12 +21,35 @@ class Requests:
         self._fleet = ledger.fleet
         self._values = values
         self._warmer = warmer
+        self._asked_on: dict[Stock, Mask] = {}
         self._met: dict[Stock, float] = {}
         self.standing: dict[Stock, None] = {}
         """Versions with a request or a protection in force."""
 
+    def ask_on(self, stock: Stock, machines: Mask) -> None:
+        self._asked_on[stock] = machines
+
+    def forget_machines(self) -> None:
+        self._asked_on.clear()
+
     def steer(self, stock: Stock, now: float) -> bool:
         """Returns whether copies are still missing."""
+        return self._steer_machines(stock, now) | self._steer_count(stock, now)
+
+    def _steer_machines(self, stock: Stock, now: float) -> bool:
+        if stock not in self._asked_on:
+            return False
+        machines = self._asked_on[stock] if stock.startable else 0
+        for fetch in list(stock.fetches.values()):
+            if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
+                self._warmer.call_off(fetch, now)
+        for index in members(machines & self._warmer.candidates(stock, even_slow=True)):
+            self._warmer.begin(stock, 1 << index, Purpose.ROLL, math.inf, now)
+        if not machines:
+            del self._asked_on[stock]
+        return bool(without(machines, stock.holders))
+
+    def _steer_count(self, stock: Stock, now: float) -> bool:
         version = stock.version
         keep = asked = last = 0
         if version and not version.retired:

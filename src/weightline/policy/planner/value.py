@@ -20,7 +20,7 @@ class Values:
         self._fleet = ledger.fleet
         self._popularity = popularity
         self.expected: dict[Stock, float] = {}
-        """A value below which a version's copies do not fall for now: it is bursting, or an operator asked."""
+        """A value below which a version's copies do not fall for now, because an operator asked for them."""
 
     def of_copy(self, stock: Stock, now: float) -> float:
         """What is lost with one of its copies."""

@@ -1,0 +1,91 @@
+"""The workloads that `weightline workload NAME` generates."""
+
+from dataclasses import replace
+from random import Random
+
+from weightline.lab.workloads.cold import ColdBurst
+from weightline.lab.workloads.mixed import MixedTraffic
+from weightline.lab.workloads.model import Workload
+from weightline.records.reasons import Code, WeightlineError
+
+_AT_ONCE = (0.0, 1.0)
+_READS = MixedTraffic("", disk_bytes_per_s=5e9, page_cache_bytes_per_s=20e9)
+_LAB = MixedTraffic(
+    "mixed traffic for a local cluster: 64 machines, about 4 minutes",
+    machines=64,
+    machines_per_rack=8,
+    disk_bytes=250 * 10**6,
+    link_bytes_per_s=12.5e6,
+    origin_links=4,
+    models=24,
+    smallest_bytes=6 * 10**6,
+    day_s=60.0,
+    days=2.5,
+    starts_per_machine_day=2.5,
+    burst_sizes=(6, 30),
+    burst_spread_s=(8.0, 30.0),
+    releases_per_day=1.0,
+    preloaded=False,
+)
+
+RECIPES: dict[str, ColdBurst | MixedTraffic] = {
+    "standard-burst": ColdBurst("300 replicas of 128 MiB at once, on 330 machines"),
+    "ramp": ColdBurst("the standard burst, arriving over 120 s", over_s=120.0),
+    "stopped-ramp": ColdBurst("the ramp, stopping at 20 replicas", over_s=120.0, stops_at_share=20 / 300),
+    "slow-machines": ColdBurst("the standard burst with 5% of machines at quarter speed", slow_share=0.05),
+    "killed-halfway": ColdBurst("5% of machines and the leader die halfway through", killed_share=0.05),
+    "three-bursts": ColdBurst(
+        "three bursts of 100 at once, and steady warm starts", bursts=3, steady_per_s=2
+    ),
+    "narrow-racks": ColdBurst("the standard burst with rack uplinks 4 links wide", uplink_links=4),
+    "thousand": ColdBurst(
+        "1,000 replicas of 50 MB",
+        machines=1_000,
+        racks=25,
+        model_bytes=50 * 10**6,
+        link_bytes_per_s=1.25e6,
+        busy_share=1.0,
+    ),
+    "large-model": ColdBurst(
+        "16 replicas of 2 GB", machines=18, racks=2, model_bytes=2 * 10**9, link_bytes_per_s=125e6
+    ),
+    "mixed-lab": _LAB,
+    "mixed-65": MixedTraffic("2,000 machines, 3 days, GPUs 65% busy, bursts arrive over 30-120 s"),
+    "mixed-80": MixedTraffic("the same at 80%", load=0.8),
+    "at-once-65": MixedTraffic("mixed-65 with bursts that arrive within 1 s", burst_spread_s=_AT_ONCE),
+    "at-once-80": MixedTraffic("the same at 80%", burst_spread_s=_AT_ONCE, load=0.8),
+    "mixed-65-reads": replace(_READS, about="mixed-65 with disks at 5 GB/s and the page cache at 20 GB/s"),
+    "mixed-80-reads": replace(_READS, about="mixed-80, likewise", load=0.8),
+    "at-once-65-reads": replace(_READS, about="at-once-65, likewise", burst_spread_s=_AT_ONCE),
+    "at-once-80-reads": replace(_READS, about="at-once-80, likewise", burst_spread_s=_AT_ONCE, load=0.8),
+    "flat": MixedTraffic("mixed-65 with all models about equally popular", skew=0.2),
+    "steep": MixedTraffic("mixed-65 with a few models taking nearly all starts", skew=1.6),
+    "fast-drift": MixedTraffic("mixed-65 where yesterday's popularity says little", drift=3.0),
+    "no-bursts": MixedTraffic("mixed-65 with single starts only", burst_share=0.0),
+    "false-bursts": MixedTraffic(
+        "mixed-65 where most bursts stop after a few starts", false_bursts_per_day=1_000
+    ),
+    "many-releases": MixedTraffic("mixed-65 with 40 releases a day", releases_per_day=40),
+    "unused-releases": MixedTraffic(
+        "40 releases a day that nobody starts", releases_per_day=40, release_uptake=0
+    ),
+    "small-disks": MixedTraffic("mixed-65 with disks that hold about three models", disk_bytes=160 * 10**9),
+    "no-history": MixedTraffic("mixed-65 with disks that begin full of unused versions", preloaded=False),
+    "overloaded": MixedTraffic("more starts than the GPUs can hold", load=1.05),
+}
+
+
+def generate(name: str, seed: int = 0, machines: int | None = None, days: float | None = None) -> Workload:
+    """The same arguments always give the same workload."""
+    recipe = RECIPES.get(name)
+    if recipe is None:
+        raise WeightlineError(
+            Code.BAD_REQUEST, f"no workload is named {name!r}; there are {', '.join(RECIPES)}"
+        )
+    if machines is not None:
+        recipe = replace(recipe, machines=machines)
+    if days is not None:
+        if not isinstance(recipe, MixedTraffic):
+            raise WeightlineError(Code.BAD_REQUEST, f"{name} is one burst, so it has no --days")
+        recipe = replace(recipe, days=days)
+    return recipe.generate(name, Random(seed))
