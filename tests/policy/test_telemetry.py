@@ -1,0 +1,59 @@
+from weightline.policy.telemetry import FAILOVER_S, RECONNECT_S, Telemetry
+from weightline.records.reasons import Code
+from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.starts import Start, StartSpec, State
+
+
+def connected() -> Telemetry:
+    telemetry = Telemetry()
+    for controller in ("c0", "c1"):
+        telemetry.set_relaying(controller, True, 0)
+    telemetry.claim("c0", ["m0"])
+    return telemetry
+
+
+def fetching(sequence: int, done_bytes: int) -> Report:
+    return Report("m0", 1, sequence, 1, 1, work=(CopyWork("a:1", Phase.FETCHING, done_bytes, 100, 10),))
+
+
+def test_a_quiet_controller_makes_its_machines_unknown_and_only_later_silent():
+    telemetry = connected()
+    telemetry.set_relaying("c0", False, 10)
+    telemetry.tick(10 + FAILOVER_S - 0.1)
+    assert telemetry.presence("m0") is Presence.UNKNOWN
+    telemetry.tick(10 + FAILOVER_S)
+    assert telemetry.presence("m0") is Presence.SILENT
+
+
+def test_one_controller_cannot_silence_a_machine_that_another_hears():
+    telemetry = connected()
+    telemetry.claim("c1", ["m0"])
+    telemetry.release("c0", ["m0"], silent_at=0)
+    telemetry.tick(100)
+    assert (telemetry.presence("m0"), telemetry.homes("m0")) == (Presence.HEARD, ["c1"])
+
+
+def test_reconnecting_in_time_calls_off_the_silence():
+    telemetry = connected()
+    telemetry.release("c0", ["m0"], silent_at=RECONNECT_S)
+    telemetry.claim("c1", ["m0"])
+    telemetry.tick(100)
+    assert telemetry.presence("m0") is Presence.HEARD
+
+
+def test_an_overtaken_report_is_dropped():
+    telemetry = connected()
+    assert telemetry.hear(fetching(2, 50), 0)
+    assert not telemetry.hear(fetching(1, 10), 0)
+    assert telemetry.reports["m0"].sequence == 2
+
+
+def test_a_start_that_stands_still_gets_a_reason_even_if_reports_keep_coming():
+    telemetry = connected()
+    start = Start("s", StartSpec("a:1"), State.QUEUED, 0, "m0", 1)
+    telemetry.start_changed(None, start, 0)
+    telemetry.hear(fetching(1, 50), 20)
+    progress, reason = telemetry.progress(start, 100, 21)
+    assert (progress.done_bytes, progress.eta_s, reason) == (50, 5, None)
+    telemetry.hear(fetching(2, 50), 27)
+    assert telemetry.progress(start, 100, 28)[1].code is Code.STALLED

@@ -1,0 +1,139 @@
+"""The scheduler with scripted agents: no sockets, no sleeps."""
+
+import hashlib
+import itertools
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from weightline.policy.scheduler import Scheduler, SchedulerSettings
+from weightline.policy.state import CatalogState
+from weightline.records import commands
+from weightline.records.catalog import Change
+from weightline.records.deployments import RollLimits
+from weightline.records.machines import Inventory, MachineSpec
+from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase, Presence, Report
+from weightline.records.starts import EndedStart, Start, StartSpec, State
+
+TICK_S = 0.25
+
+
+def manifest(version: str, content: str | None = None, size: int = 1_000_000) -> Manifest:
+    digest = hashlib.sha256((content or version).encode()).hexdigest()
+    return Manifest(MANIFEST_FORMAT, version, (FileEntry("weights", size, digest, 65_536, digest),))
+
+
+class Fleet:
+    """Agents obey at the next tick, unless they are in `stuck` or `silent`, or `breaks` fails the server."""
+
+    def __init__(self, machines: int, gpus: int = 1, **settings: Any) -> None:
+        self.settings = SchedulerSettings(**settings)
+        self.scheduler = Scheduler(self.settings, Random(1))
+        self.catalog = CatalogState()
+        self.ended: dict[str, Start] = {}
+        self.now = 1_000_000.0
+        self.revision = 1
+        self.epoch = 1
+        self.stuck: set[str] = set()
+        self.silent: set[str] = set()
+        self.breaks: Callable[[Start], bool] = lambda _: False
+        self.spec = MachineSpec("r0", gpus, 10**9, 10**9, "127.0.0.1:1", {"checksum": ()}, "checksum")
+        self._sequence = itertools.count(1)
+        self._copies: dict[str, dict[str, None]] = {}
+        self.scheduler.committed(1, self.revision, self.now)
+        self.scheduler.lead(self.epoch, self.now)
+        for index in range(machines):
+            self.join(f"m{index}")
+
+    def join(self, name: str, process_id: str = "first") -> None:
+        self.scheduler.set_presence(name, Presence.UNKNOWN, self.now)
+        assert (
+            self.submit(commands.RegisterAgent(name, f"key-{name}", process_id, 0, 0, self.spec)).refusal
+            is None
+        )
+        self.scheduler.set_presence(name, Presence.HEARD, self.now)
+        self.report(name)
+
+    def submit(self, command: commands.Command) -> commands.Outcome:
+        outcome = self.scheduler.submit(command, self.now)
+        self.commit()
+        return outcome
+
+    def publish(self, *versions: str) -> None:
+        for version in versions:
+            self.submit(commands.SaveVersion(manifest(version), gpus=1, warm=0))
+
+    def start(self, version: str, replicas: int = 1) -> tuple[Start, ...]:
+        return self.submit(commands.CreateStarts("key", StartSpec(version), replicas)).starts
+
+    def scale(self, version: str, replicas: int, **limits: Any) -> None:
+        command = commands.SetDeployment("chat", StartSpec(version), replicas, RollLimits(**limits))
+        assert self.submit(command).refusal is None
+
+    def latest(self, start: Start) -> Start:
+        return self.catalog.starts.get(start.name) or self.ended[start.name]
+
+    def running(self, version: str | None = None) -> list[Start]:
+        starts = self.catalog.starts.values()
+        return [s for s in starts if s.state is State.RUNNING and version in (None, s.spec.version)]
+
+    def silence(self, *names: str) -> None:
+        for name in names:
+            self.silent.add(name)
+            self.scheduler.set_presence(name, Presence.SILENT, self.now)
+
+    def restore(self, name: str) -> None:
+        self.silent.remove(name)
+        self.scheduler.set_presence(name, Presence.HEARD, self.now)
+
+    def report(self, name: str, *holdings: Holding, incarnation: int | None = None) -> None:
+        incarnation = incarnation or self.catalog.machines[name].incarnation
+        report = Report(name, incarnation, next(self._sequence), 1, self.revision, holdings)
+        self.scheduler.hear(report, self.now)
+
+    def commit(self) -> list[Change]:
+        changes = self.scheduler.step(self.now).changes
+        for change in changes:
+            self.catalog.apply(change)
+            if isinstance(change, EndedStart):
+                self.ended[change.name] = change.start
+        self.revision += 1
+        self.scheduler.committed(1, self.revision, self.now)
+        for starts in self.catalog.starts_on.values():
+            gpus = [gpu for start in starts.values() for gpu in start.gpus]
+            assert len(gpus) == len(set(gpus))
+        return changes
+
+    def run(self, seconds: float, each_tick: Callable[[], None] = lambda: None) -> None:
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            for name in self.catalog.machines:
+                if name not in self.silent:
+                    self._obey(name)
+            self.commit()
+            each_tick()
+
+    def _obey(self, name: str) -> None:
+        holdings = [self._holding(start) for start in self.catalog.starts_on[name].values()]
+        copies = self._copies.setdefault(name, {})
+        if new := [held.spec.version for held in holdings if held.phase is Phase.PINNED]:
+            copies |= dict.fromkeys(new)
+            incarnation = self.catalog.machines[name].incarnation
+            self.scheduler.hear(
+                Inventory(name, incarnation, next(self._sequence), tuple(copies), "/"), self.now
+            )
+        self.report(name, *holdings)
+
+    def _holding(self, start: Start) -> Holding:
+        if start.state is State.QUEUED:
+            return holding(start, Phase.WAITING if start.machine in self.stuck else Phase.PINNED)
+        if self.breaks(start):
+            return holding(start, Phase.EXITED, Reason(Code.SERVER_EXITED, "exit status 1"))
+        stops = start.state is State.STOPPING and start.stop_at is None
+        return holding(start, Phase.EXITED if stops else Phase.READY)
+
+
+def holding(start: Start, phase: Phase, reason: Reason | None = None) -> Holding:
+    return Holding(start.name, start.attempt, start.spec, start.gpus, phase, reason=reason)
