@@ -43,6 +43,7 @@ class Core:
         self._credentials = Credentials(config.credentials)
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
+        self._generation: int | None = None
         self.replica = Replica(config)
         self.catalog = catalog = Catalog(self.replica)
         self.origin = Origin(config.origin, self._gate)
@@ -150,8 +151,19 @@ class Core:
             log.info("machine is silent", extra={"machine": machine})
         self._leadership.set_presence(machine, presence)
 
+    def _begin_generation(self) -> None:
+        """After a restore, revisions and incarnations may be lower, so all that agents said is void."""
+        if self._generation is not None:
+            self._hub.disconnect_all()
+            self.telemetry.reports.clear()
+            self.telemetry.inventories.clear()
+            self._leadership.start_over()
+        self._generation = self.catalog.generation
+
     def _catalog_changed(self, transitions: list[Transition]) -> None:
         now = self.now()
+        if self.catalog.generation != self._generation:
+            self._begin_generation()
         self._hub.catalog_changed(transitions)
         self._leadership.catalog_changed(transitions)
         for old, new in transitions:

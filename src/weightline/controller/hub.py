@@ -101,6 +101,10 @@ class Hub:
         if session := self._sessions.get(machine):
             session.channel.send(question)
 
+    def disconnect_all(self) -> None:
+        for session in list(self._sessions.values()):
+            session.channel.close()
+
     def catalog_changed(self, transitions: Iterable[Transition]) -> None:
         touched: set[str | None] = set()
         for transition in transitions:
@@ -180,7 +184,8 @@ class Hub:
             )
         machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
         known = machine and (machine.process_id, machine.spec) == (hello.process_id, hello.spec)
-        if not (known and enrolment and enrolment.credential == credential):
+        current = hello.generation == self._catalog.generation or not hello.incarnation
+        if not (known and current and enrolment and enrolment.credential == credential):
             await self._submit(
                 RegisterAgent(
                     session.name,

@@ -84,6 +84,9 @@ class Leadership:
                     self.scheduler.observe(Deletion(type(old), old.name), now)
             self.scheduler.committed(catalog.generation, catalog.revision, now)
 
+    def start_over(self) -> None:
+        self._broken = True
+
     def hear(self, news: Report | Inventory) -> None:
         self._tell(lambda now: self.scheduler.hear(news, now))
 

@@ -25,7 +25,7 @@ class Submitter:
         # Random, so that an answer meant for an earlier process of this controller matches nothing.
         self._ids = itertools.count(secrets.randbits(62))
         self._pending: dict[int, tuple[Submit, asyncio.Future[Decided]]] = {}
-        self._epoch = 0
+        self._term = (0, 0)
 
     async def submit(self, command: Command, key: str | None = None) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
@@ -59,8 +59,8 @@ class Submitter:
     def catalog_changed(self) -> None:
         # A leader's second commit shows that it is ready for commands.
         fence = self._catalog.fence
-        if fence and fence.epoch != self._epoch and fence.sequence > 0:
-            self._epoch = fence.epoch
+        if fence and fence.sequence > 0 and (term := (self._catalog.generation, fence.epoch)) != self._term:
+            self._term = term
             asyncio.get_running_loop().call_soon(self.resend)
 
     def resend(self) -> None:

@@ -63,6 +63,7 @@ class Term:
         self._catalog = catalog
         self._scheduler = scheduler
         self._send_guidance = send_guidance
+        self._generation = catalog.generation
         self._history = History(catalog)
         self._waiting: deque[_Waiting] = deque()
         self._woken = asyncio.Event()
@@ -159,8 +160,11 @@ class Term:
         return revision or catalog.revision
 
     async def _persist(self, call: Callable[[], Awaitable[T]]) -> T:
-        """Outlasts an election or an outage, but not a new leader."""
-        while self._catalog.fence is None or self._catalog.fence.epoch <= self.fence.epoch:
+        """Outlasts an election or an outage, but not a new leader or a restore."""
+        catalog = self._catalog
+        while catalog.generation == self._generation and not (
+            catalog.fence and catalog.fence.epoch > self.fence.epoch
+        ):
             try:
                 return await call()
             except WeightlineError as error:

@@ -34,7 +34,7 @@ def register(ledger: Ledger, command: RegisterAgent, heard: bool) -> None:
         raise WeightlineError(Code.NAME_IN_USE, f"another agent process is running as machine {name}")
     enrol(ledger, EnrolMachine(name, command.credential))
     if known and same_process:
-        ledger.write(replace(known, spec=command.spec))
+        ledger.write(replace(known, spec=command.spec, dead_revision=0 if restored else known.dead_revision))
         return
     # Starting from the revision keeps incarnations rising even when a name is forgotten and used again.
     incarnation = max(known.incarnation if known else 0, command.incarnation, ledger.revision) + 1
