@@ -1,0 +1,261 @@
+"""Fetching one stripe, in a thread of its own: ask, receive, check, write, and change source when it fails."""
+
+import logging
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import closing, suppress
+
+from weightline.records.plans import Peer, Route, StripeState
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer.copy import ArrivingCopy
+from weightline.transfer.meter import Meter
+from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
+from weightline.transfer.sources import OriginSource, PeerSource, Source
+from weightline.transfer.station import Station
+from weightline.transfer.stripes import Piece
+from weightline.transfer.wire import CHUNK_LIST, Note
+
+log = logging.getLogger(__name__)
+
+MIN_WINDOW_CHUNKS = 3
+MAX_WINDOW_PIECES = 256
+IDLE_S = 0.1
+MAX_BACKOFF_S = 4.0
+ORIGIN_TRIES = 3
+_YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
+
+
+class SourceError(Exception):
+    def __init__(self, fault: Fault, cause: object) -> None:
+        super().__init__(str(cause))
+        self.fault = fault
+
+    @classmethod
+    def of(cls, error: OSError) -> "SourceError":
+        return cls(Fault.SILENT if isinstance(error, TimeoutError) else Fault.UNREACHABLE, error)
+
+
+class Feed:
+    def __init__(
+        self,
+        station: Station,
+        copy: ArrivingCopy,
+        stripe: int,
+        route: Route,
+        stop: threading.Event,
+        outranked: Callable[[], bool],
+    ) -> None:
+        self.awaited = False
+        self.reading: Choice = None
+        self.reason: Reason | None = None
+        """A hold-up that another source would not cure."""
+        self.last_fault: str | None = None
+        self._station = station
+        self._copy = copy
+        self._stripes = copy.stripes
+        self._stripe = stripe
+        self._router = Router(station.config.name, route, time.monotonic())
+        self._stop = stop
+        self._outranked = outranked
+        self._wake = threading.Event()
+        self._source: Source | None = None
+        self._meter = Meter()
+        self._asked: deque[Piece] = deque()
+        self._asked_bytes = 0
+        self._chunk_bytes = 0
+        self._help_at = 0.0
+        self._origin_failures = 0
+        self._origin_wrongs = 0
+
+    def steer(self, route: Route) -> None:
+        now = time.monotonic()
+        self._router.steer(route, now)
+        if self._router.choose(now) != self.reading:
+            self.interrupt()
+
+    def interrupt(self) -> None:
+        self._wake.set()
+        if source := self._source:
+            source.abort()
+
+    def explain(self) -> Note:
+        return Note(upstream=self._router.upstream, reason=self.reason)
+
+    def state(self, now: float) -> StripeState:
+        bytes_per_s, starved, span_s = self._meter.read(now)
+        reading = self.reading
+        return StripeState(
+            self._stripes.lacking_bytes[self._stripe],
+            reading.name if isinstance(reading, Peer) else None,
+            round(bytes_per_s),
+            round(starved, 2),
+            round(span_s, 2),
+        )
+
+    def run(self) -> None:
+        """Until the copy is complete or stopped. Raises WeightlineError if final, OSError for our own disk."""
+        while not self._copy.complete:
+            self._wake.clear()
+            if self._stop.is_set():
+                return
+            choice = self._router.choose(time.monotonic())
+            outranked = self._outranked()
+            if outranked or self.reason is _YIELDING:
+                self.reason = _YIELDING if outranked else None
+            if outranked or choice is None or not self._stripes.has_unclaimed(self._stripe):
+                self._wake.wait(IDLE_S)
+            elif isinstance(choice, Peer):
+                self._read_peer(choice)
+            else:
+                self._read_origin()
+
+    def _read_peer(self, peer: Peer) -> None:
+        try:
+            source = self._connect(peer)
+            self._router.connected(peer, time.monotonic())
+            self._pump(source, peer)
+        except SourceError as error:
+            if not self._wake.is_set():
+                self.last_fault = f"{peer.name}: {error}"
+                log.info("leaving source %s", self.last_fault)
+                self._router.shun(peer, error.fault, time.monotonic())
+        finally:
+            self.reason = None
+            self._router.upstream = ()
+
+    def _connect(self, peer: Peer) -> PeerSource:
+        try:
+            return PeerSource(self._station, peer, self._stripe, self._router.timeout_s(peer))
+        except OSError as error:
+            raise SourceError.of(error) from None
+
+    def _read_origin(self) -> None:
+        try:
+            self._pump(OriginSource(self._station), ORIGIN)
+        except WeightlineError as error:
+            self.reason = error.reason
+            if error.reason.code != Code.ORIGIN_UNAVAILABLE:
+                # Bytes can be damaged on the way, and a peer that failed may be back.
+                self._origin_wrongs += 1
+                if self._origin_wrongs >= ORIGIN_TRIES:
+                    raise
+            self._origin_failures += 1
+            backoff_s = min(IDLE_S * 2 ** min(self._origin_failures, 8), MAX_BACKOFF_S)
+            self._wake.wait(backoff_s * random.uniform(0.5, 1))
+
+    def _pump(self, source: Source, choice: Peer | str) -> None:
+        peer = choice if isinstance(choice, Peer) else None
+        self._source, self.reading = source, peer or ORIGIN
+        try:
+            while not (self._stop.is_set() or self._wake.is_set() or self._copy.complete):
+                if self._router.choose(time.monotonic()) != choice or self._outranked():
+                    return
+                self._ask(source, helping=peer is not None)
+                if self._asked:
+                    self._receive(source, peer)
+                elif peer:
+                    self._wake.wait(IDLE_S)
+                else:
+                    return
+        finally:
+            self._source = self.reading = None
+            self._meter = Meter()
+            source.close()
+            while self._asked:
+                self._give_back(self._take_asked())
+
+    def _ask(self, source: Source, helping: bool) -> None:
+        now = time.monotonic()
+        window = max(source.window_bytes(self._meter.read(now)[0]), MIN_WINDOW_CHUNKS * self._chunk_bytes, 1)
+        # Asking in batches saves messages and makes long ranges.
+        if self._asked_bytes > 0.75 * window:
+            return
+        pieces: list[Piece] = []
+        while self._asked_bytes < window and len(self._asked) < MAX_WINDOW_PIECES:
+            piece = self._stripes.claim(self._stripe) or (self._claim_other(now) if helping else None)
+            if piece is None:
+                break
+            file, new = piece.file, [piece]
+            self._chunk_bytes = file.entry.chunk_bytes
+            window = max(window, MIN_WINDOW_CHUNKS * self._chunk_bytes)
+            if file.chunk_list is None and not (self._asked and self._asked[-1].file is file):
+                new.insert(0, piece._replace(chunk=CHUNK_LIST, size=file.piece_bytes(CHUNK_LIST)))
+            if blocked := file.leftovers is not None:  # The chunk list may show that we have this one.
+                self._stripes.give_back(new.pop())
+            pieces += new
+            self._asked += new
+            self._asked_bytes += sum(piece.size for piece in new)
+            if blocked:
+                break
+        if pieces:
+            try:
+                source.ask(pieces, window, self.awaited)
+            except OSError as error:
+                raise SourceError.of(error) from None
+
+    def _claim_other(self, now: float) -> Piece | None:
+        """With its own stripe done, a feed takes what its source has of the stripe that is furthest behind."""
+        if now < self._help_at:
+            return None
+        lacking = self._stripes.lacking_bytes
+        piece = self._stripes.claim(lacking.index(max(lacking)))
+        if piece and piece.file.chunk_list is None:
+            self._stripes.give_back(piece)
+            return None
+        return piece
+
+    def _receive(self, source: Source, peer: Peer | None) -> None:
+        try:
+            reply, starved_s = source.receive(self._asked[0])
+        except OSError as error:
+            raise SourceError.of(error) from None
+        if isinstance(reply, memoryview):
+            self._keep(self._asked[0], reply, peer)
+            self._meter.add(time.monotonic(), self._take_asked().size, starved_s)
+            return
+        now = time.monotonic()
+        self._meter.add(now, 0, starved_s)
+        if reply is None:
+            self._give_back(self._take_asked())
+            self._help_at = now + IDLE_S
+        elif peer:
+            self.reason = reply.reason
+            if not self._router.heard(peer, reply, now):
+                raise SourceError(Fault.NOT_AHEAD, "it has no such file" if reply.absent else "it is not ahead")
+
+    def _keep(self, piece: Piece, data: memoryview, peer: Peer | None) -> None:
+        due = self._station.inbound.reserve(piece.size, peer and peer.rack)
+        if not piece.file.matches(piece.chunk, data):
+            self._reject(piece, peer)
+        if (delay := due - time.monotonic()) > IDLE_S:
+            self._stop.wait(delay)
+        elif delay > 0:
+            time.sleep(delay)
+        self._copy.keep(piece, data)
+        self.reason = self.last_fault = None
+        if peer:
+            self._router.fed(peer, time.monotonic())
+        elif piece.chunk != CHUNK_LIST:
+            self._origin_failures = self._origin_wrongs = 0
+
+    def _reject(self, piece: Piece, peer: Peer | None) -> None:
+        path = piece.file.entry.path
+        if peer is None:
+            message = f"the origin's bytes for {path} are not those that were published; restore or republish it"
+            raise WeightlineError(Code.ORIGIN_CHANGED, message)
+        # On a new connection, since this one has requests queued ahead.
+        with suppress(OSError, SourceError), closing(self._connect(peer)) as source:
+            source.complain(piece)
+        raise SourceError(Fault.WRONG_BYTES, f"it sent wrong bytes for {path}")
+
+    def _take_asked(self) -> Piece:
+        piece = self._asked.popleft()
+        self._asked_bytes -= piece.size
+        return piece
+
+    def _give_back(self, piece: Piece) -> None:
+        if piece.chunk != CHUNK_LIST:
+            self._stripes.give_back(piece)

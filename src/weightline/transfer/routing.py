@@ -1,0 +1,83 @@
+"""Choosing one stripe's source from its route, with no help from the planner. Pure."""
+
+from enum import Enum
+from typing import Literal
+
+from weightline.records.plans import Peer, Route
+from weightline.transfer.wire import Note
+
+SILENCE_S = 1.2
+"""Five missed notes."""
+LATE_PLAN_S = 1.5
+"""A source may hear of the plan this much later than we did."""
+STARVED_S = 8.0
+MAX_SHUN_S = 60.0
+MAX_UPSTREAM = 128
+
+ORIGIN: Literal["origin"] = "origin"
+Choice = Peer | Literal["origin"] | None
+
+
+class Fault(Enum):
+    """The value is how long a peer is first left alone for it. Each repeat doubles that."""
+
+    UNREACHABLE = 2.0
+    SILENT = 6.0
+    NOT_AHEAD = 1.5
+    WRONG_BYTES = MAX_SHUN_S
+
+
+class Router:
+    def __init__(self, machine: str, route: Route, now: float) -> None:
+        self.route = route
+        self.upstream: tuple[str, ...] = ()
+        self._machine = machine
+        self._planned_at = self._fed_at = self._explained_at = now
+        self._shunned_until: dict[str, float] = {}
+        self._faults: dict[str, int] = {}
+        self._loops = 0
+
+    def steer(self, route: Route, now: float) -> None:
+        if route.peers[:1] != self.route.peers[:1]:
+            self._planned_at = now
+        if not self.route.peers:
+            self._fed_at = now
+        self.route = route
+
+    def choose(self, now: float) -> Choice:
+        """None means wait: a moment without a source must not send a whole burst to the origin."""
+        route = self.route
+        for peer in route.peers:
+            if now >= self._shunned_until.get(peer.name, now):
+                return peer
+        return ORIGIN if now >= self._fed_at + route.origin_after_s else None
+
+    def timeout_s(self, peer: Peer) -> float:
+        """It grows, so that a peer on a very slow disk or path is heard in the end."""
+        return SILENCE_S * (1 + min(self._faults.get(peer.name, 0), 8) / 2)
+
+    def connected(self, peer: Peer, now: float) -> None:
+        self._explained_at = now
+        self._loops = 0
+        self.upstream = (peer.name,)
+
+    def fed(self, peer: Peer, now: float) -> None:
+        self._fed_at = now
+        self._faults.pop(peer.name, None)
+        self.connected(peer, now)
+
+    def heard(self, peer: Peer, note: Note, now: float) -> bool:
+        """Whether the peer is still worth waiting for."""
+        # A loop must be seen more than once, since the path may date from the previous plan.
+        self._loops = self._loops + 1 if self._machine in note.upstream else 0
+        self.upstream = (peer.name, *note.upstream[:MAX_UPSTREAM])
+        if note.reason and not self._loops:
+            self._explained_at = self._fed_at = now
+        if note.absent and now > self._planned_at + LATE_PLAN_S:
+            return False
+        return self._loops < 3 and now < self._explained_at + STARVED_S
+
+    def shun(self, peer: Peer, fault: Fault, now: float) -> None:
+        repeats = self._faults.get(peer.name, 0)
+        self._faults[peer.name] = repeats + 1
+        self._shunned_until[peer.name] = now + min(fault.value * 2 ** min(repeats, 8), MAX_SHUN_S)

@@ -1,0 +1,77 @@
+"""One agent's transfers: what it offers to peers, and what it fetches."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from weightline.protocol.config import AgentConfig
+from weightline.protocol.gate import Gate
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import FetchPlan
+from weightline.transfer.fetch import Fetch
+from weightline.transfer.files import StoredFile
+from weightline.transfer.station import Station
+from weightline.transfer.upload import Uploads
+
+__all__ = ["Fetch", "Transfers"]
+
+
+class Transfers:
+    """Use it from the event loop."""
+
+    def __init__(self, config: AgentConfig, gate: Gate) -> None:
+        self.on_damage: Callable[[str], None] = lambda digest: None
+        """An offered file was found wrong, and is no longer offered."""
+        self.station = Station(config, gate)
+        self._uploads = Uploads(self.station, self._suspect)
+        self._fetches: set[Fetch] = set()
+
+    @property
+    def fetched_bytes(self) -> int:
+        return self.station.inbound.total_bytes
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.station.outbound.total_bytes
+
+    async def start(self) -> None:
+        self.station.loop = asyncio.get_running_loop()
+        self._uploads.listen(self.station.config.listen_peer or self.station.config.peer_address)
+
+    async def close(self) -> None:
+        await self._uploads.close()
+        await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
+
+    def set_revoked(self, credentials: Iterable[str]) -> None:
+        self.station.revoked = frozenset(credentials)
+        self._uploads.drop_unwelcome()
+
+    def offer(self, file: FileEntry, path: Path, chunk_list: Callable[[], bytes]) -> None:
+        """Lets peers read a whole, verified file. `chunk_list` is called from other threads."""
+        self.station.shelf.whole[file.digest] = StoredFile(file, path, chunk_list)
+
+    def withdraw(self, digest: str) -> None:
+        self.station.shelf.whole.pop(digest, None)
+
+    def fetch(
+        self, manifest: Manifest, targets: Mapping[str, Path], plan: FetchPlan | None, urgent: bool
+    ) -> Fetch:
+        """Fills `targets`, by digest. Chunks that they hold already are kept if they are right."""
+        fetch = Fetch(self.station, self._fetches, manifest, targets)
+        fetch.update(plan, urgent)
+        fetch.start()
+        return fetch
+
+    def _suspect(self, file: StoredFile) -> None:
+        with suppress(RuntimeError):  # The loop has closed.
+            self.station.loop.call_soon_threadsafe(self._condemn, file)
+
+    def _condemn(self, file: StoredFile) -> None:
+        digest, shelf = file.entry.digest, self.station.shelf
+        if shelf.whole.get(digest) is file:
+            self.withdraw(digest)
+            self.on_damage(digest)
+        elif shelf.arriving.get(digest) is file:
+            for fetch in self._fetches:
+                fetch.found_damage(digest)
