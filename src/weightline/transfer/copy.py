@@ -46,7 +46,9 @@ class ArrivingCopy:
 
         def check(part: int) -> None:
             scratch = memoryview(bytearray(max(file.entry.chunk_bytes for file in self.files.values())))
-            for file, chunk in leftovers[len(leftovers) * part // threads : len(leftovers) * (part + 1) // threads]:
+            for file, chunk in leftovers[
+                len(leftovers) * part // threads : len(leftovers) * (part + 1) // threads
+            ]:
                 if stop.is_set():
                     return
                 file.hash_leftover(chunk, scratch)

@@ -1,4 +1,4 @@
-"""Fetching one stripe, in a thread of its own: ask, receive, check, write, and change source when it fails."""
+"""Fetching one stripe, in its own thread: ask, receive, check, write, and change source when it fails."""
 
 import logging
 import random
@@ -96,7 +96,7 @@ class Feed:
         )
 
     def run(self) -> None:
-        """Until the copy is complete or stopped. Raises WeightlineError if final, OSError for our own disk."""
+        """Until the copy is complete or stopped. Raises WeightlineError if final, OSError for our disk."""
         while not self._copy.complete:
             self._wake.clear()
             if self._stop.is_set():
@@ -197,7 +197,7 @@ class Feed:
                 raise SourceError.of(error) from None
 
     def _claim_other(self, now: float) -> Piece | None:
-        """With its own stripe done, a feed takes what its source has of the stripe that is furthest behind."""
+        """With its own stripe done, a feed takes what its source has of the stripe furthest behind."""
         if now < self._help_at:
             return None
         lacking = self._stripes.lacking_bytes
@@ -224,10 +224,12 @@ class Feed:
         elif peer:
             self.reason = reply.reason
             if not self._router.heard(peer, reply, now):
-                raise SourceError(Fault.NOT_AHEAD, "it has no such file" if reply.absent else "it is not ahead")
+                raise SourceError(
+                    Fault.NOT_AHEAD, "it has no such file" if reply.absent else "it is not ahead"
+                )
 
     def _keep(self, piece: Piece, data: memoryview, peer: Peer | None) -> None:
-        due = self._station.inbound.reserve(piece.size, peer and peer.rack)
+        due = self._station.inbound.reserve(piece.size, peer.rack if peer else None)
         if not piece.file.matches(piece.chunk, data):
             self._reject(piece, peer)
         if (delay := due - time.monotonic()) > IDLE_S:
@@ -244,7 +246,7 @@ class Feed:
     def _reject(self, piece: Piece, peer: Peer | None) -> None:
         path = piece.file.entry.path
         if peer is None:
-            message = f"the origin's bytes for {path} are not those that were published; restore or republish it"
+            message = f"{path} has changed at the origin; run `weightline publish --repair`"
             raise WeightlineError(Code.ORIGIN_CHANGED, message)
         # On a new connection, since this one has requests queued ahead.
         with suppress(OSError, SourceError), closing(self._connect(peer)) as source:

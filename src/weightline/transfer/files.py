@@ -129,4 +129,6 @@ class ArrivingFile(StoredFile):
                 rest = rest[count:]
             # Keeps dirty pages few and the store's final fsync short, without dropping the cache.
             if offset % WRITEBACK_BYTES == 0:
-                _sync_file_range(descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE)
+                _sync_file_range(
+                    descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE
+                )

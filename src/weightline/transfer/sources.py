@@ -9,7 +9,17 @@ from typing import Protocol
 from weightline.records.plans import Peer
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
-from weightline.transfer.wire import CHUNK_LIST, NOTE_S, Complaint, Hello, Note, ProtocolError, Terms, Want, Wire
+from weightline.transfer.wire import (
+    CHUNK_LIST,
+    NOTE_S,
+    Complaint,
+    Hello,
+    Note,
+    ProtocolError,
+    Terms,
+    Want,
+    Wire,
+)
 
 MIB = 1024 * 1024
 Reply = tuple[memoryview | Note | None, float]
@@ -91,7 +101,7 @@ class PeerSource:
 
 
 class OriginSource:
-    """Keeps several ranges in flight, since object stores are slow for each request. Raises WeightlineError."""
+    """Keeps several ranges in flight, since each request to a bucket is slow. Raises WeightlineError."""
 
     MEMORY_BYTES = 96 * MIB
     """For all of an agent's reads together."""

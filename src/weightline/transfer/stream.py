@@ -84,7 +84,9 @@ class Streams:
         self._gate = gate
 
     def connect(self, address: str, timeout_s: float) -> Stream:
-        return self._open(socket.create_connection(split_address(address), timeout_s), self._client, timeout_s)
+        return self._open(
+            socket.create_connection(split_address(address), timeout_s), self._client, timeout_s
+        )
 
     def accept(self, connection: socket.socket, timeout_s: float) -> Stream:
         return self._open(connection, self._server, timeout_s)

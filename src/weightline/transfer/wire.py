@@ -1,7 +1,7 @@
 """What two agents say to each other.
 
-The receiver says Hello and then asks for pieces of files, a few ahead. The sender answers each piece in order,
-as soon as it holds it, and sends a Note whenever it has been quiet, so that silence always means a fault.
+The receiver says Hello and then asks for pieces of files, a few ahead. The sender answers each piece in
+order, as soon as it holds it, and sends a Note whenever it has been quiet, so silence always means a fault.
 """
 
 import struct
