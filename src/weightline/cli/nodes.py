@@ -5,7 +5,7 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from weightline.cli.options import JsonOption, parse_pairs
+from weightline.cli.options import Flag, JsonOption, parse_pairs
 from weightline.cli.output import print_json, print_table
 from weightline.protocol import config, logs
 from weightline.records.units import parse_bytes
@@ -94,6 +94,7 @@ def agent(
     default_runtime: str | None = None,
     label: list[str] | None = None,
     link: str | None = None,
+    renew: Flag = False,
 ) -> None:
     """Run a machine's agent, enrolling it the first time. Options are saved, so later runs need only --dir.
 
@@ -127,12 +128,18 @@ def agent(
         NAME=VALUE, which a start can require. Repeats.
     link
         A cap on transfers each way, such as 10GB/s.
+    renew
+        Only renew the certificate and the origin's token, now instead of within the hour, and exit.
     """
     from weightline.agent.process import run
     from weightline.agent.runtimes import load_runtimes
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
 
+    home = _config_file(dir).parent
+    if renew:
+        machine.renew(home)
+        return
     if runtimes:
         load_runtimes(runtimes.expanduser())
     given = {
@@ -146,7 +153,6 @@ def agent(
         "labels": label and parse_pairs("--label", label),
         "link_bytes_per_s": link,
     }
-    home = _config_file(dir).parent
     logs.configure(name or "agent")
     settings = machine.prepare(
         home,

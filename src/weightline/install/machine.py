@@ -12,7 +12,7 @@ from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
 from weightline.protocol import config
 from weightline.protocol.channel import split_address
-from weightline.protocol.config import CONFIG_NAME, AgentConfig
+from weightline.protocol.config import CONFIG_NAME, AgentConfig, is_loopback
 from weightline.protocol.enrolment import Admission
 from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Credentials
@@ -67,7 +67,7 @@ def prepare(
 
 def renew(home: Path) -> None:
     """Takes a new certificate, the origin's current token and the controllers' current addresses."""
-    agent = config.load(home / CONFIG_NAME, AgentConfig)
+    agent = config.load(home / CONFIG_NAME, AgentConfig, is_loopback)
     admission = joining.renew(agent.name, Credentials(agent.credentials), random.choice(agent.api))
     if (renewed := _accept(agent, admission)) != agent:
         config.save(home / CONFIG_NAME, renewed, durable=True)
@@ -95,7 +95,7 @@ def _addresses(host: str, port: int, may_be_translated: bool) -> dict[str, Any]:
         "host": site.host,
         "peer_address": site.address(),
         "listen_peer": site.listen() if may_be_translated else None,
-        "metrics_address": f"127.0.0.1:{site.port + 1}",
+        "metrics_address": (site if is_loopback(site.host) else Site("127.0.0.1", site.port)).address(1),
     }
 
 

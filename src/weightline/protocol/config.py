@@ -127,6 +127,10 @@ class AgentConfig(Config, kw_only=True):
     api: tuple[str, ...] = ()
     """The controllers' API, where the agent renews its certificate."""
 
+    def __post_init__(self) -> None:
+        if self.metrics_address:
+            refuse_plain_http("metrics_address", f"http://{self.metrics_address}")
+
 
 class OriginConfig(Config, kw_only=True):
     dir: FilePath

@@ -1,0 +1,123 @@
+"""Joining, against real controllers."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.clusters import eventually
+from tests.support.real_cluster import real_cluster
+from weightline.client import ClusterFile
+from weightline.install import joining
+from weightline.protocol.authority import Authority, create_key, load_key
+from weightline.protocol.enrolment import new_join_token
+from weightline.protocol.identity import Credentials, Role
+from weightline.records.reasons import Code, WeightlineError
+
+
+@pytest.fixture(scope="module")
+def real():
+    with real_cluster() as cluster:
+        cluster.join("first")
+        cluster.await_ready("first")
+        yield cluster
+
+
+def enrol(real, name, folder):
+    urls = [f"https://{real.host(controller)}:7401" for controller in real.controllers]
+    token = (real.setup / "join.token").read_text().strip()
+    return joining.join(name, Credentials(folder), urls, token)[0]
+
+
+def test_300_machines_enrol_at_once(real, tmp_path):
+    with ThreadPoolExecutor(300) as pool:
+        admissions = list(pool.map(lambda i: enrol(real, f"n{i}", tmp_path / str(i)), range(300)))
+    assert len({admission.certificate for admission in admissions}) == 300
+
+
+def test_a_name_belongs_to_one_key_and_asking_twice_is_harmless(real, tmp_path):
+    def attempt(index):
+        try:
+            return enrol(real, "contested", tmp_path / str(index)) and None
+        except WeightlineError as error:
+            return error.reason.code
+
+    with ThreadPoolExecutor(12) as pool:
+        outcomes = list(pool.map(attempt, range(12)))
+    assert (outcomes.count(None), outcomes.count(Code.NAME_IN_USE)) == (1, 11)
+    assert attempt(outcomes.index(None)) is None
+
+
+def test_a_second_machine_cannot_take_a_name(real):
+    real.join("twin", name="first")
+    assert "forget" in real.failure("twin")
+    real.join("twin")
+    real.await_ready("first", "twin")
+
+
+def test_renewal_needs_the_enrolled_key(real, tmp_path):
+    stranger = Credentials(shutil.copytree(real.root / "first/credentials", tmp_path / "copy"))
+    create_key(stranger.key)
+    with pytest.raises(WeightlineError, match="not enrolled as first"):
+        joining.renew("first", stranger, f"https://{real.host('c1')}:7401")
+
+
+def test_wrong_tokens_are_explained_and_never_shown(real, tmp_path):
+    right = (real.setup / "join.token").read_text().strip()
+    admin = ClusterFile.load(real.setup).token
+    foreign = new_join_token(Authority.create(tmp_path / "other").pem.decode())
+    for token, said in (
+        (foreign, "the token was not sent"),
+        (right[:-4] + "zzzz", "wrong or was withdrawn"),
+        (admin, "not a join token"),
+    ):
+        (tmp_path / "token").write_text(token)
+        real.join("stranger", token_file=tmp_path / "token")
+        assert said in real.failure("stranger")
+        assert token not in real.log("stranger")
+    real.join("stranger", token_file=right)
+    assert "cannot read the --token-file" in real.failure("stranger")
+    assert right not in real.log("stranger")
+
+
+@pytest.mark.parametrize(
+    ("flags", "said"),
+    [
+        ({"gpus": None, "disk": None}, "--gpus N and --disk SIZE"),
+        ({"join": None}, "add --join"),
+        ({"disk": "plenty"}, "write it like 4GB"),
+        ({"rack": "row 1"}, "not a rack name"),
+        ({"runtimes": "/nonexistent/runtimes.toml"}, "/nonexistent/runtimes.toml"),
+    ],
+)
+def test_bad_flags_claim_no_name(real, flags, said):
+    real.join("careless", **flags)
+    assert said in real.failure("careless")
+    assert not (real.root / "careless/credentials").exists()
+
+
+def test_a_machine_that_was_off_for_over_a_year_comes_back(real):
+    real.join("sleeper")
+    real.await_ready("sleeper")
+    real.stop("sleeper")
+    credentials = Credentials(real.root / "sleeper/credentials")
+    key = load_key(credentials.key).public_key()
+    expired = Authority(real.setup / "authorities/nodes").sign(Role.AGENT, "sleeper", key, days=-1)
+    credentials.certificate.write_bytes(expired)
+    real.start("agent", "sleeper", "--gpus", 5)
+    with real.client() as client:
+        eventually(lambda: client.get_machine("sleeper").gpus == 5)
+
+
+def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
+    real.join("leaver")
+    real.await_ready("leaver")
+    real.run("forget", "leaver")
+    assert real.failure("leaver")
+    with pytest.raises(WeightlineError, match="not enrolled"):
+        joining.renew("leaver", Credentials(real.root / "leaver/credentials"), f"https://{real.host('c2')}:7401")
+    with pytest.raises(WeightlineError):
+        enrol(real, "leaver", real.root / "leaver/credentials")
+    shutil.rmtree(real.root / "leaver/credentials")
+    real.join("leaver")
+    real.await_ready("leaver")

@@ -1,0 +1,109 @@
+import json
+import ssl
+
+import pytest
+
+from tests.support.clusters import weightline
+from weightline.install.initialise import initialise
+from weightline.install.renewal import renew_controller
+from weightline.protocol import config
+from weightline.protocol.authority import Authority
+from weightline.protocol.config import ControllerConfig
+from weightline.protocol.identity import Credentials, Role
+from weightline.records.reasons import WeightlineError
+
+# Nothing here opens a socket.
+HOSTS = ["ctl1.example.com", "https://10.0.0.2:9000/", "fd00::3"]
+
+
+def handshake(client: ssl.SSLContext, server: ssl.SSLContext, host: str | None = None) -> dict:
+    """In memory. Returns the server's certificate."""
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    ends = [client.wrap_bio(down, up, server_hostname=host), server.wrap_bio(up, down, server_side=True)]
+    for end in ends * 3:
+        try:
+            end.do_handshake()
+        except ssl.SSLWantReadError:
+            continue
+    return ends[0].getpeercert()
+
+
+@pytest.fixture
+def setup(tmp_path):
+    initialise(tmp_path / "setup", HOSTS, "s3://weights/live", {"region": "eu-west-1"})
+    return tmp_path / "setup"
+
+
+def test_a_controllers_folder_works_wherever_it_is_moved(setup, tmp_path):
+    home = (setup / "c1").rename(tmp_path / "elsewhere")
+    controller = config.load(home / "config.toml", ControllerConfig)
+    assert [member.api for member in controller.members] == [
+        "https://ctl1.example.com:7401",
+        "https://10.0.0.2:9000",
+        "https://[fd00::3]:7401",
+    ]
+    assert (controller.listen, controller.dir) == ("0.0.0.0:9001", str(home / "data"))
+    described = json.loads((setup / "cluster.json").read_text())
+    trust = ssl.create_default_context(cafile=setup / described["ca_file"])
+    trust.verify_flags |= ssl.VERIFY_X509_STRICT
+    assert handshake(trust, Credentials(controller.credentials).https_context(), "10.0.0.2")
+
+
+def test_only_the_owner_can_read_anything(setup):
+    assert {path.stat().st_mode & 0o077 for path in [setup, *setup.rglob("*")]} == {0}
+
+
+def test_a_machine_named_like_a_controller_cannot_serve_its_api(setup, tmp_path):
+    machine = Authority(setup / "authorities/nodes").issue(tmp_path / "m", Role.AGENT, "ctl1.example.com")
+    trust = ssl.create_default_context(cafile=setup / "ca.pem")
+    with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
+        handshake(trust, machine.https_context(), "ctl1.example.com")
+
+
+def test_a_machines_certificate_does_not_open_the_catalog(setup, tmp_path):
+    machine = Authority(setup / "authorities/nodes").issue(tmp_path / "m", Role.AGENT, "m")
+    client = machine.client_context()
+    client.verify_mode = ssl.CERT_NONE
+    with pytest.raises(ssl.SSLCertVerificationError):
+        handshake(client, Credentials(setup / "c0/etcd-credentials").server_context())
+
+
+def test_a_live_context_serves_a_renewed_certificate_and_survives_a_broken_one(setup):
+    controller = config.load(setup / "c0/config.toml", ControllerConfig)
+    credentials = Credentials(controller.credentials)
+    client, server = credentials.client_context(), credentials.server_context()
+    before = handshake(client, server)
+    renew_controller(controller)
+    after = handshake(client, server)
+    assert after["serialNumber"] != before["serialNumber"]
+    assert after["subject"] == before["subject"]
+    credentials.certificate.write_bytes((setup / "c1/credentials/cert.pem").read_bytes())
+    assert handshake(client, server) == after
+
+
+@pytest.mark.parametrize(
+    ("controllers", "origin", "options", "said"),
+    [
+        (["a", "b"], "s3://w", {}, "3 or 5 times"),
+        (["a", "a:7403", "b"], "s3://w", {}, "a:7403 would be used twice"),
+        (["http://a"], "s3://w", {}, "https://, not http://"),
+        (["a:port"], "s3://w", {}, "write HOST or HOST:PORT"),
+        (["0.0.0.0"], "s3://w", {}, "that other machines reach"),
+        (["localhost", "b", "c"], "s3://w", {}, "cannot reach a loopback host"),
+        (["a"], "ftp://w", {}, "s3://, gs:// or az://"),
+        (["a"], "/mnt/weights", {}, "--origin"),
+        (["a"], "s3://w", {"aws_secret_access_key": "x"}, "through its environment"),
+    ],
+)
+def test_bad_input_is_explained_and_writes_nothing(tmp_path, controllers, origin, options, said):
+    with pytest.raises(WeightlineError, match=said):
+        initialise(tmp_path / "setup", controllers, origin, options)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_init_never_replaces_a_clusters_keys(setup):
+    before = {path: path.read_bytes() for path in setup.rglob("*") if path.is_file()}
+    result = weightline("init", "--dir", setup, "--controller", "a", "--origin", "s3://w")
+    assert result.returncode == 1
+    assert "not an empty folder" in result.stderr
+    assert before == {path: path.read_bytes() for path in setup.rglob("*") if path.is_file()}

@@ -1,0 +1,119 @@
+"""The steps of docs/operating.md, with servers running throughout."""
+
+import json
+import secrets
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.support.clusters import eventually, sha256_of_files, weightline, write_model
+from tests.support.real_cluster import real_cluster
+from weightline.client import ClusterFile
+
+MACHINES = ("gpu1", "gpu2", "gpu3")
+
+
+def publish(real, version):
+    source = write_model(real.root / "sources" / version, {"a.bin": 3_000_000, "b/c.txt": 10}, version)
+    real.run("publish", version, source, "--gpus", 2, "--warm", 0)
+    return source
+
+
+def servers(real):
+    """The first deployment's starts and processes."""
+    with real.client() as client:
+        starts = {(start.id, start.machine) for start in client.starts(deployment="demo", state="running")}
+    ids = {start_id for start_id, _ in starts}
+    running = psutil.process_iter(["environ"])
+    return starts, {p.pid for p in running if (p.info["environ"] or {}).get("WEIGHTLINE_START_ID") in ids}
+
+
+def cold_start(real, version):
+    """Needs the origin, the catalog and every machine."""
+    source = publish(real, version)
+    starts = json.loads(real.run("start", version, "-n", len(MACHINES), "--gpus", 2, "--json"))["items"]
+    assert sorted((start["machine"], start["state"]) for start in starts) == [(m, "running") for m in MACHINES]
+    assert all(sha256_of_files(start["model_dir"]) == sha256_of_files(source) for start in starts)
+    real.run("stop", *(start["id"] for start in starts))
+    with real.client() as client:
+        eventually(lambda: all(client.get_start(start["id"]).state == "stopped" for start in starts))
+
+
+def edit(path: Path, old: str, new: str):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+@pytest.fixture(scope="module")
+def real():
+    with real_cluster() as cluster:
+        # Three GPUs each leave room for just one more two-GPU server beside these.
+        for name in MACHINES:
+            cluster.join(name, gpus=3)
+        cluster.await_ready(*MACHINES)
+        publish(cluster, "demo:v1")
+        cluster.run("scale", "demo", "--version", "demo:v1", "--replicas", 3, "--gpus", 0)
+        eventually(lambda: len(servers(cluster)[0]) == 3)
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def no_server_stops(real):
+    before = servers(real)
+    assert len(before[1]) >= 3
+    yield
+    assert servers(real) == before
+
+
+def test_a_first_start_leaks_no_secret(real):
+    cold_start(real, "first:v1")
+    tokens = [ClusterFile.load(real.setup).token, (real.setup / "join.token").read_text().strip()]
+    tokens += [path.read_text().strip() for path in (real.root / "c0").glob("origin-*.token")]
+    processes = [psutil.Process(pid) for pid in {*servers(real)[1], *(p.pid for p in real.processes.values())}]
+    seen = [str((process.cmdline(), process.environ())) for process in processes]
+    seen += [real.log(name) for name in real.processes]
+    assert [token for token in tokens if any(token in text for text in seen)] == []
+
+
+def test_a_rolling_upgrade(real):
+    for name in real.controllers:
+        assert real.stop(name) == 0
+        real.start("controller", name)
+        real.await_voters()
+    for name in MACHINES:
+        assert real.stop(name) == 0
+        real.start("agent", name, "--label", "release=2")
+    with real.client() as client:
+        eventually(lambda: [m.labels for m in client.machines(state="ready")] == [{"release": "2"}] * 3)
+    cold_start(real, "upgraded:v1")
+
+
+def test_rotating_the_admin_token(real, tmp_path):
+    old, new = ClusterFile.load(real.setup).token, secrets.token_hex(24)
+    stale = shutil.copytree(real.setup, tmp_path / "stale")
+    files = [real.root / name / "tokens.toml" for name in (*real.controllers, "origin")]
+    for file in files:
+        edit(file, f'"{old}"', f'"{old}", "{new}"')
+    edit(real.setup / "cluster.json", old, new)
+    assert weightline("status", "--cluster", stale).returncode == 0
+    for file in files:
+        edit(file, f'"{old}", ', "")
+    assert "unauthorized" in weightline("status", "--cluster", stale).stderr
+    cold_start(real, "rotated:v1")
+
+
+def test_rotating_the_origins_read_token_and_the_certificates(real):
+    accepted = real.root / "origin/origin-read.token"
+    old, new = accepted.read_text(), secrets.token_hex(24) + "\n"
+    accepted.write_text(old + new)
+    for name in real.controllers:
+        (real.root / name / "origin-read.token").write_text(new)
+    certificates = [real.root / name / "credentials/cert.pem" for name in MACHINES]
+    before = [path.read_text() for path in certificates]
+    for name in MACHINES:
+        assert weightline("agent", "--dir", real.root / name, "--renew").returncode == 0
+    accepted.write_text(new)
+    cold_start(real, "renewed:v1")
+    assert all(path.read_text() not in before for path in certificates)

@@ -1,0 +1,131 @@
+"""A cluster made by the commands of docs/operating.md, with a loopback address for each host."""
+
+import os
+import random
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import psutil
+
+from tests.support.clusters import PATIENCE_S, eventually, weightline, weightline_json
+from weightline.client import Client
+from weightline.lab.disks import remove_tree
+from weightline.records.reasons import WeightlineError
+
+
+class RealCluster:
+    def __init__(self, root: Path, controllers: int) -> None:
+        rng = random.SystemRandom()
+        self.root = root
+        self.setup = root / "setup"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._network = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}"
+        self._hosts: dict[str, str] = {}
+        self._orphans: list[psutil.Process] = []
+        self.controllers = [f"c{index}" for index in range(controllers)]
+        hosts = [word for name in self.controllers for word in ("--controller", self.host(name))]
+        made = weightline_json("init", "--dir", self.setup, *hosts, "--origin", self.host("origin"))
+        for node in made["nodes"]:
+            Path(node["folder"]).rename(root / node["name"])
+
+    def host(self, name: str) -> str:
+        return self._hosts.setdefault(name, f"{self._network}.{len(self._hosts) + 1}")
+
+    def start(self, role: str, name: str, *options: object) -> subprocess.Popen[bytes]:
+        words = [sys.executable, "-m", "weightline", role, "--dir", self.root / name, *options]
+        with open(self.root / f"{name}.log", "ab") as log:
+            process = subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.processes[name] = process
+        return process
+
+    def start_control_plane(self) -> None:
+        self.start("origin", "origin")
+        for name in self.controllers:
+            self.start("controller", name)
+        self.await_voters()
+
+    def join(self, folder: str, *options: object, **replaced: object) -> subprocess.Popen[bytes]:
+        flags = {
+            "join": self.host("c0"),
+            "token_file": self.setup / "join.token",
+            "name": folder,
+            "host": self.host(folder),
+            "gpus": 2,
+            "disk": "200MB",
+            "default_runtime": "checksum",
+        } | replaced
+        words = [f"--{flag.replace('_', '-')}={value}" for flag, value in flags.items() if value is not None]
+        return self.start("agent", folder, *words, *options)
+
+    def stop(self, name: str) -> int:
+        """As systemd does with KillMode=process."""
+        process = self.processes[name]
+        self._orphans += self.children(name)
+        process.terminate()
+        return process.wait(PATIENCE_S)
+
+    def children(self, name: str) -> list[psutil.Process]:
+        if self.processes[name].poll() is not None:
+            return []
+        return psutil.Process(self.processes[name].pid).children(recursive=True)
+
+    def failure(self, name: str) -> str:
+        """The last line of a node that is expected to give up."""
+        assert self.processes[name].wait(PATIENCE_S) != 0
+        return self.log(name).splitlines()[-1]
+
+    def log(self, name: str) -> str:
+        return (self.root / f"{name}.log").read_text(errors="replace")
+
+    def client(self) -> Client:
+        return Client.from_file(self.setup / "cluster.json")
+
+    def run(self, *words: object) -> str:
+        result = weightline(*words, "--cluster", self.setup / "cluster.json")
+        assert result.returncode == 0, result.stderr + result.stdout
+        return result.stdout
+
+    def await_voters(self) -> None:
+        def all_vote() -> bool:
+            with self.client() as client, suppress(WeightlineError):
+                cluster = client.cluster()
+                return bool(cluster.leader) and all(each.state == "voting" for each in cluster.controllers)
+            return False
+
+        eventually(all_vote)
+
+    def await_ready(self, *machines: str) -> None:
+        with self.client() as client:
+            eventually(lambda: {machine.name for machine in client.machines(state="ready")} >= set(machines))
+
+    def close(self) -> None:
+        # Servers leave their agent's process tree, but they all run in this cluster's folder.
+        doomed = [*self._orphans, *(child for name in self.processes for child in self.children(name))]
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        for other in psutil.process_iter(["environ"]):
+            if (other.info["environ"] or {}).get("WEIGHTLINE_MODEL_DIR", "").startswith(f"{self.root}{os.sep}"):
+                doomed.append(other)
+        for child in doomed:
+            with suppress(psutil.NoSuchProcess):
+                child.kill()
+
+
+@contextmanager
+def real_cluster(controllers: int = 3) -> Iterator[RealCluster]:
+    root = Path(tempfile.mkdtemp(prefix="weightline-test-"))
+    root.chmod(0o755)
+    cluster = RealCluster(root, controllers)
+    try:
+        cluster.start_control_plane()
+        yield cluster
+    finally:
+        cluster.close()
+        for name in cluster.processes:
+            print(f"--- {name}", *cluster.log(name).splitlines()[-15:], sep="\n")
+        remove_tree(root)
