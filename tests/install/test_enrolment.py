@@ -115,7 +115,9 @@ def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
     real.run("forget", "leaver")
     assert real.failure("leaver")
     with pytest.raises(WeightlineError, match="not enrolled"):
-        joining.renew("leaver", Credentials(real.root / "leaver/credentials"), f"https://{real.host('c2')}:7401")
+        joining.renew(
+            "leaver", Credentials(real.root / "leaver/credentials"), f"https://{real.host('c2')}:7401"
+        )
     with pytest.raises(WeightlineError):
         enrol(real, "leaver", real.root / "leaver/credentials")
     shutil.rmtree(real.root / "leaver/credentials")

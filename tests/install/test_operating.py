@@ -34,7 +34,9 @@ def cold_start(real, version):
     """Needs the origin, the catalog and every machine."""
     source = publish(real, version)
     starts = json.loads(real.run("start", version, "-n", len(MACHINES), "--gpus", 2, "--json"))["items"]
-    assert sorted((start["machine"], start["state"]) for start in starts) == [(m, "running") for m in MACHINES]
+    assert sorted((start["machine"], start["state"]) for start in starts) == [
+        (m, "running") for m in MACHINES
+    ]
     assert all(sha256_of_files(start["model_dir"]) == sha256_of_files(source) for start in starts)
     real.run("stop", *(start["id"] for start in starts))
     with real.client() as client:
@@ -71,7 +73,9 @@ def test_a_first_start_leaks_no_secret(real):
     cold_start(real, "first:v1")
     tokens = [ClusterFile.load(real.setup).token, (real.setup / "join.token").read_text().strip()]
     tokens += [path.read_text().strip() for path in (real.root / "c0").glob("origin-*.token")]
-    processes = [psutil.Process(pid) for pid in {*servers(real)[1], *(p.pid for p in real.processes.values())}]
+    processes = [
+        psutil.Process(pid) for pid in {*servers(real)[1], *(p.pid for p in real.processes.values())}
+    ]
     seen = [str((process.cmdline(), process.environ())) for process in processes]
     seen += [real.log(name) for name in real.processes]
     assert [token for token in tokens if any(token in text for text in seen)] == []

@@ -38,7 +38,9 @@ class RealCluster:
     def start(self, role: str, name: str, *options: object) -> subprocess.Popen[bytes]:
         words = [sys.executable, "-m", "weightline", role, "--dir", self.root / name, *options]
         with open(self.root / f"{name}.log", "ab") as log:
-            process = subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
         self.processes[name] = process
         return process
 
@@ -109,7 +111,11 @@ class RealCluster:
             process.kill()
             process.wait()
         for other in psutil.process_iter(["environ"]):
-            if (other.info["environ"] or {}).get("WEIGHTLINE_MODEL_DIR", "").startswith(f"{self.root}{os.sep}"):
+            if (
+                (other.info["environ"] or {})
+                .get("WEIGHTLINE_MODEL_DIR", "")
+                .startswith(f"{self.root}{os.sep}")
+            ):
                 doomed.append(other)
         for child in doomed:
             with suppress(psutil.NoSuchProcess):

@@ -47,8 +47,9 @@ class Installation:
         self.members = tuple(members)
         self._origin = OriginAccess(url=origin_url, options=origin_options or {})
         self._own_origin = own_origin
-        self._nodes = Authority.create(folder / "authorities" / "nodes")
-        self._etcd = Authority.create(folder / "authorities" / "etcd")
+        authorities = self._make_folder("authorities")
+        self._nodes = Authority.create(authorities / "nodes")
+        self._etcd = Authority.create(authorities / "etcd")
         self.tokens = Tokens(
             read=(_new_token(),),
             start=(_new_token(),),
@@ -58,7 +59,7 @@ class Installation:
         self._origin_tokens = {"read": _new_token(), "write": _new_token()}
 
     def add_controller(self, name: str, dir: Path | str, **settings: Any) -> Path:
-        home = self.folder / name
+        home = self._make_folder(name)
         member = next(member for member in self.members if member.name == name)
         etcd_hosts = {split_address(address)[0] for address in (member.etcd_client, member.etcd_peer)}
         # `weightline controller` replaces it at once with a shorter one; a local cluster never does.
@@ -88,7 +89,7 @@ class Installation:
         return _save(home, controller)
 
     def add_origin(self, dir: Path | str, listen: str, **settings: Any) -> Path:
-        home = self.folder / "origin"
+        home = self._make_folder("origin")
         url = urlsplit(self._origin.url)
         if url.scheme == "https":
             self._nodes.issue(
@@ -108,7 +109,7 @@ class Installation:
 
     def add_agent(self, name: str, dir: Path | str, **settings: Any) -> Path:
         """For a local cluster. A real machine makes its own key and enrols."""
-        home = self.folder / name
+        home = self._make_folder(name)
         self._nodes.issue(home / "credentials", Role.AGENT, name, days=AUTHORITY_DAYS)
         settings.setdefault("controllers", tuple(member.address for member in self.members))
         agent = AgentConfig(
@@ -134,6 +135,10 @@ class Installation:
             write_secret(path.with_name("ca.pem"), self._nodes.pem)
             described["ca_file"] = "ca.pem"
         write_secret(path, msgspec.json.format(msgspec.json.encode(described | extra)) + b"\n")
+
+    def _make_folder(self, name: str) -> Path:
+        (self.folder / name).mkdir(mode=0o700, parents=True, exist_ok=True)
+        return self.folder / name
 
     def _grant_origin(self, home: Path, right: str) -> OriginAccess:
         if not self._own_origin:

@@ -67,7 +67,7 @@ def prepare(
 
 def renew(home: Path) -> None:
     """Takes a new certificate, the origin's current token and the controllers' current addresses."""
-    agent = config.load(home / CONFIG_NAME, AgentConfig, is_loopback)
+    agent = config.load(home / CONFIG_NAME, AgentConfig)
     admission = joining.renew(agent.name, Credentials(agent.credentials), random.choice(agent.api))
     if (renewed := _accept(agent, admission)) != agent:
         config.save(home / CONFIG_NAME, renewed, durable=True)
