@@ -127,7 +127,7 @@ def _pace(feeds: list[StripeState], full: float) -> float:
 
 def _deserted(members: Iterable[Member], now: float) -> dict[str, tuple[float, float]]:
     """Parents whose children have all gone elsewhere: they answer the controllers but not their peers."""
-    left, stayed = set(), set()
+    left, stayed = set[str](), set[str]()
     for member in members:
         if member.reported_at > member.placed_at + DESERTED_AFTER_S:
             for parent, feed in zip(member.parents, member.stripes, strict=False):

@@ -32,7 +32,7 @@ class Fanout:
     def plan(
         self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
     ) -> dict[str, FetchPlan]:
-        """The plans that are new or have changed. Call it when either map changes, and four times a second."""
+        """The plans that are new or changed. Call it when either map changes, and four times a second."""
         burst = self._bursts.get(version.name)
         if burst is None:
             burst = self._bursts[version.name] = Burst(version.manifest, self._rng)
