@@ -16,7 +16,7 @@ from weightline.protocol.channel import split_address
 LOCALHOST = "127.0.0.1"
 _PORTS = range(20_000, 32_768)
 """Above the ports that agents give to servers."""
-_CONTROLLER_PURPOSES = ("nodes", "etcd_client", "etcd_peer", "switch_client", "switch_peer")
+_CONTROLLER_PURPOSES = ("nodes", "etcd_client", "etcd_peer", "switch")
 
 
 def plan_nodes(options: Options, claims: ExitStack) -> tuple[Node, ...]:

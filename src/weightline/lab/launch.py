@@ -31,7 +31,7 @@ class Launch:
     def __init__(self, layout: Layout, blueprint: Blueprint, processes: NodeProcesses) -> None:
         self._layout = layout
         self._processes = processes
-        self._switch_address = blueprint.of(Kind.CONTROLLER)[-1].addresses["switch_peer"]
+        self._switch_address = blueprint.of(Kind.CONTROLLER)[-1].addresses["switch"]
         self._started: dict[str, _Started] = {}
         self._booting: list[str] = []
 

@@ -21,8 +21,8 @@ def provision(layout: Layout, blueprint: Blueprint) -> None:
             name=node.name,
             api=node.url,
             address=node.addresses["nodes"],
-            etcd_client=node.addresses["switch_client"],
-            etcd_peer=node.addresses["switch_peer"],
+            etcd_client=node.addresses["etcd_client"],
+            etcd_peer=node.addresses["switch"],
         )
         for node in blueprint.of(Kind.CONTROLLER)
     ]
@@ -58,7 +58,6 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         return common | {"listen": addresses["http"], "bytes_per_s": options.origin_bytes_per_s}
     if node.role is Kind.CONTROLLER:
         return common | {
-            "listen_etcd_client": addresses["etcd_client"],
             "listen_etcd_peer": addresses["etcd_peer"],
             "dead_after_s": options.dead_after_s,
             "policy": options.policy,

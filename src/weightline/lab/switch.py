@@ -1,7 +1,7 @@
-"""Carries the traffic of a local cluster's etcd members, which cannot read a gate themselves.
+"""Carries the traffic between a local cluster's etcd members, which cannot read a gate themselves.
 
-It listens on the members' advertised addresses, works out which node is calling, and holds the bytes that
-either node's gate forbids. Callers that are no controller are clients, which a cut does not affect.
+It listens on the members' advertised peer addresses, works out which node is calling, and holds the bytes that
+either node's gate forbids.
 """
 
 import asyncio
@@ -40,11 +40,8 @@ class Switch:
                 with suppress(OSError):
                     claims.enter_context(hold(node.addresses["http"]))
             for node in self._controllers:
-                for side in ("client", "peer"):
-                    carry = partial(self._carry, node.name, node.addresses[f"etcd_{side}"])
-                    await asyncio.start_server(
-                        carry, *split_address(node.addresses[f"switch_{side}"]), limit=_READ_BYTES
-                    )
+                carry = partial(self._carry, node.name, node.addresses["etcd_peer"])
+                await asyncio.start_server(carry, *split_address(node.addresses["switch"]), limit=_READ_BYTES)
             await asyncio.Event().wait()
 
     async def _carry(
@@ -59,11 +56,10 @@ class Switch:
         caller = asyncio.create_task(asyncio.to_thread(self._find_caller, *ends))
 
         def is_open(towards_callee: bool) -> bool:
-            if not caller.done():
+            name = caller.result() if caller.done() else None
+            if name is None:
+                # Not known yet, or gone already: no cut may leak.
                 return all(gate.can_send and gate.can_receive for gate in self._gates.values())
-            name = caller.result()
-            if name is None or name == callee:
-                return True
             sender, receiver = (name, callee) if towards_callee else (callee, name)
             return self._gates[sender].can_send and self._gates[receiver].can_receive
 
