@@ -154,10 +154,12 @@ class Deployments:
         limits = deployment.limits
         surge = -(-deployment.replicas // 4) if limits.max_surge is None else limits.max_surge
         draining = sum(
-            start.state is State.STOPPING and not self._liveness.is_silent(start.machine or "")
+            start.state is State.STOPPING
+            and (start.spec != target or bool(outgoing))
+            and not self._liveness.is_silent(start.machine or "")
             for start in self._ledger.state.starts_of_deployment[deployment.name].values()
         )
-        room = deployment.replicas + surge - current - len(outgoing) - (draining if outgoing else 0)
+        room = deployment.replicas + surge - current - len(outgoing) - draining
         missing = min(deployment.replicas - current, room)
         if missing <= 0 or self._ledger.now < deployment.retry_at:
             return deployment.reason if deployment.failures else None

@@ -59,7 +59,7 @@ class Lifecycle:
                     machine.name,
                     held.attempt,
                     held.gpus,
-                    decisions=(f"{machine.name}: found running, with no record in the catalog",),
+                    decisions=(f"{machine.name} was found running it, with no record in the catalog",),
                     placed_at=ledger.now,
                 )
             )

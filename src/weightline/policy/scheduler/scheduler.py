@@ -145,10 +145,14 @@ class Scheduler:
             self._sweep()
         self._reconcile_machines()
         for start, spot in self.planner.moves(now):
-            self._starts.attempt(start, spot, "it will be ready sooner there")
+            if spot.machine not in self._shunned_by(start):
+                self._starts.attempt(start, spot)
         self._deployments.reconcile()
         guidance = self._guide.step()
         return Step(ledger.take_batch(), guidance)
+
+    def _shunned_by(self, start: Start) -> list[str]:
+        return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec)]
 
     def _apply(self, command: Command) -> list[Start] | None:
         ledger = self._ledger

@@ -52,7 +52,7 @@ class Starts:
         """The new attempt number voids any pin that an earlier machine holds or is about to take."""
         if start.state is not State.QUEUED:
             raise RuntimeError(f"start {start.name} is {start.state} and must not move")
-        decision = f"{spot.machine}: {spot.why}" + (f" (moved because {cause})" if cause else "")
+        decision = spot.why + (f" (moved because {cause})" if cause else "")
         moved = replace(
             start,
             machine=spot.machine,

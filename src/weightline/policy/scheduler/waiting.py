@@ -40,6 +40,9 @@ class Waiting:
     def queued(self) -> int:
         return len(self._queued)
 
+    def rejected_by(self, start: Start) -> list[str]:
+        return self._queued[start.name].rejected_by
+
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
         wait = self._queued[start.name]
         wait.rejected_by.append(machine)
