@@ -144,6 +144,12 @@ class AnswerVerify(Data):
     refusal: Reason | None = None
 
 
+class Note(Data):
+    """For the agent's log."""
+
+    text: str
+
+
 Action = (
     StoreAction
     | SteerFetch
@@ -154,6 +160,7 @@ Action = (
     | Launch
     | StopServer
     | AnswerVerify
+    | Note
 )
 
 

@@ -21,6 +21,8 @@ STAGING = "staging"
 STORE_FOLDERS = (BLOBS, CHUNK_LISTS, MANIFESTS, COPIES, STAGING)
 LOGS = "logs"
 """Has a budget of its own, and is no part of the store."""
+SCRATCH = "scratch"
+"""Always empty. Each server sees a file system of its own here, held in memory."""
 
 BLOCK_BYTES = 4096
 _HASH_BYTES = 32

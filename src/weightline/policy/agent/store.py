@@ -6,7 +6,16 @@ from math import inf
 from typing import NamedTuple
 
 from weightline.policy.agent import durable
-from weightline.policy.agent.actions import Agenda, BeginFetch, EndFetch, Offer, SteerFetch, Survey, Withdraw
+from weightline.policy.agent.actions import (
+    Agenda,
+    BeginFetch,
+    EndFetch,
+    Note,
+    Offer,
+    SteerFetch,
+    Survey,
+    Withdraw,
+)
 from weightline.policy.agent.events import DiskDone, Fetched, FetchFailed, Surveyed
 from weightline.policy.agent.ledger import Copy, Eviction, Ledger, Stage
 from weightline.policy.agent.recovery import recover
@@ -50,6 +59,8 @@ class Store:
         self.condition = Condition.SURVEYING
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the starts that wait for them, and clears this."""
+        self.evictions = 0
+        self.damaged_files = 0
         self._agenda = agenda
         self._repairs: dict[str, Manifest] = {}
         self._setbacks: dict[str, Setback] = {}
@@ -118,6 +129,7 @@ class Store:
     def damaged(self, digest: str) -> None:
         blob = self.ledger.blobs[digest]
         blob.whole, blob.read_at = False, -inf
+        self.damaged_files += 1
         self._agenda.add(Withdraw((digest,)))
         for copy in self.ledger.copies.values():
             if digest in copy.files and copy.has_folder:
@@ -125,6 +137,7 @@ class Store:
 
     def withdraw(self, copy: Copy, fault: str) -> None:
         copy.stage, copy.fault = Stage.WITHDRAWN, fault
+        self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}"))
 
     def advance(self, needs: Needs, now: float) -> None:
         if self.condition is Condition.BROKEN:
@@ -173,9 +186,8 @@ class Store:
             self._evict(self.ledger.plan_eviction(None, victims) or Eviction(victims, leftovers), needs)
         for version, manifest in wanted.items():
             if reason := self._obstacle(manifest):
-                if copy := self.ledger.copies.get(version):
-                    if not copy.has_folder:
-                        self._give_up(copy)
+                if (copy := self.ledger.copies.get(version)) and not copy.has_folder:
+                    self._give_up(copy)
                 self._fail(manifest, reason, now)
             elif version not in self.ledger.copies and version not in self._setbacks:
                 self._reserve(Copy(manifest, now), needs, now)
@@ -212,6 +224,7 @@ class Store:
             if copy.version in needs.pinned:
                 raise RuntimeError(f"{copy.version} was chosen for eviction while pinned")
             if copy.has_folder:
+                self.evictions += 1
                 self._agenda.on_disk(durable.unlist_copy(copy.manifest))
             self._give_up(copy)
         if eviction.digests:

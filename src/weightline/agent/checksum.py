@@ -1,0 +1,46 @@
+"""The built-in `checksum` server: it reads every file, checks it against the manifest, and says "ready".
+
+Hundreds start at once, so it imports next to nothing. Its standard input has the manifest.
+"""
+
+import marshal
+import os
+import time
+
+from blake3 import blake3
+
+_BYTES_PER_THREAD = 128 * 1024 * 1024
+
+Entry = tuple[str, int, int, str]
+"""A file's path, size, chunk size and digest."""
+
+
+def main() -> None:
+    files: list[Entry] = marshal.loads(open(0, "rb").read())  # noqa: SIM115
+    os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
+    total = sum(entry[1] for entry in files)
+    if (threads := min(len(files), len(os.sched_getaffinity(0)), total // _BYTES_PER_THREAD)) > 1:
+        from concurrent.futures import ThreadPoolExecutor
+
+        with ThreadPoolExecutor(threads) as pool:
+            faults = list(pool.map(_fault, files))
+    else:
+        faults = list(map(_fault, files))
+    if any(faults):
+        raise SystemExit("; ".join(filter(None, faults)))
+    print(f"ready: {len(files)} files, {total} bytes, every checksum matches", flush=True)
+    while True:
+        time.sleep(86_400)
+
+
+def _fault(entry: Entry) -> str | None:
+    path, _, chunk_bytes, digest = entry
+    chunk_list = blake3()
+    buffer = memoryview(bytearray(chunk_bytes))
+    try:
+        with open(path, "rb") as file:
+            while count := file.readinto(buffer):
+                chunk_list.update(blake3(buffer[:count]).digest())
+    except OSError as error:
+        return f"checksum mismatch: cannot read {path}: {error.strerror}"
+    return None if chunk_list.hexdigest() == digest else f"checksum mismatch in {path}"

@@ -1,0 +1,95 @@
+"""Taking possession of an agent's directory."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+
+from weightline.policy.agent import layout
+from weightline.protocol.files import write_secret
+from weightline.records.reasons import Code, WeightlineError
+
+FORMAT_FILE = "format"
+CONTROLLERS_FILE = "controllers"
+_FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS, layout.SCRATCH)
+_LOCK_WAIT_S = 1.0
+"""A process that was only just killed may not have closed its files yet."""
+
+
+def claim(path: str) -> Path:
+    """Creates, locks and checks the directory. The kernel drops the lock when the process ends."""
+    root = Path(path).resolve()
+    try:
+        root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _lock(root)
+        _check_format(root)
+        make_folders(root)
+        if not os.access(root / layout.BLOBS, os.W_OK):
+            raise PermissionError(0, "it is not writable")
+    except OSError as error:
+        message = f"cannot keep weights in {path}: {error.strerror}; set `dir` to a writable folder"
+        raise WeightlineError(Code.BAD_CONFIG, message) from None
+    return root
+
+
+def make_folders(root: Path) -> None:
+    missing = [folder for folder in _FOLDERS if not (root / folder).is_dir()]
+    if not (root / FORMAT_FILE).exists():
+        write_secret(root / FORMAT_FILE, b"%d\n" % layout.DISK_FORMAT, durable=True)
+    for folder in missing:
+        (root / folder).mkdir(mode=0o755)
+    if missing:
+        sync(str(root))
+
+
+def sync(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def known_controllers(root: Path) -> list[str]:
+    """As the cluster last named them, which matters once those in the configuration have been replaced."""
+    try:
+        return (root / CONTROLLERS_FILE).read_text().split()
+    except (OSError, ValueError):
+        return []
+
+
+def remember_controllers(root: Path, addresses: tuple[str, ...]) -> None:
+    write_secret(root / CONTROLLERS_FILE, "\n".join(addresses).encode())
+
+
+def _lock(root: Path) -> None:
+    descriptor = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
+    deadline = time.monotonic() + _LOCK_WAIT_S
+    while True:
+        try:
+            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            if time.monotonic() > deadline:
+                message = f"another agent is using {root}; stop it, or give this one its own `dir`"
+                raise WeightlineError(Code.BAD_CONFIG, message) from None
+            time.sleep(0.02)
+
+
+def _check_format(root: Path) -> None:
+    marker = root / FORMAT_FILE
+    if marker.exists():
+        found = marker.read_bytes()[:20].decode(errors="replace").strip()
+        if found != str(layout.DISK_FORMAT):
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"{root} has disk format {found!r} and this release reads format {layout.DISK_FORMAT}; "
+                "run the release that wrote it, or empty the folder",
+            )
+        return
+    # The agent deletes what it does not recognise in its folders, so it must be sure that they are its own.
+    for folder in _FOLDERS:
+        if (root / folder).exists() and any((root / folder).iterdir()):
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"{root / folder} holds files that no agent wrote; set `dir` to an empty folder",
+            )

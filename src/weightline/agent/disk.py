@@ -1,0 +1,112 @@
+"""The file operations that the state machine orders. They block, so they run in threads."""
+
+import os
+import shutil
+import stat
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from weightline.agent import directory
+from weightline.policy.agent import layout
+from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
+from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
+from weightline.records.manifests import Manifest
+
+SYNC_THREADS = 16
+"""Syncs that overlap share the file system's journal commits."""
+
+
+class Disk:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self._syncers = ThreadPoolExecutor(SYNC_THREADS, "sync")
+
+    def path(self, relative: str) -> str:
+        return f"{self.root}/{relative}"
+
+    def blob(self, digest: str) -> str:
+        return self.path(layout.blob_path(digest))
+
+    def perform(self, job: DiskJob) -> DiskDone:
+        stamps = []
+        for step in job.steps:
+            match step:
+                case Write():
+                    with open(self.path(step.path), "wb") as file:
+                        file.write(step.content)
+                case MakeFolder():
+                    os.mkdir(self.path(step.path), 0o755)
+                case Link():
+                    os.link(self.path(step.existing), self.path(step.path))
+                case Rename():
+                    os.rename(self.path(step.existing), self.path(step.path))
+                case Remove():
+                    _remove(self.path(step.path))
+                case Sync():
+                    list(self._syncers.map(directory.sync, map(self.path, step.paths)))
+                case Stat():
+                    stamps.append(self.stamps(step.digests))
+        return DiskDone(job.job, tuple(stamps))
+
+    def stamps(self, digests: Iterable[str]) -> Stamps:
+        found = {}
+        for digest in digests:
+            with suppress(FileNotFoundError):
+                found[digest] = stamp_of(os.lstat(self.blob(digest)))
+        return found
+
+    def survey(self) -> Surveyed:
+        directory.make_folders(self.root)
+        files, folders, manifests = {}, [], []
+        for path, status in walk(str(self.root), skip=(layout.LOGS, "lost+found")):
+            if stat.S_ISDIR(status.st_mode):
+                folders.append(path)
+                continue
+            files[path] = stamp_of(status)
+            if path.startswith(f"{layout.MANIFESTS}/"):
+                with suppress(ValueError), open(self.path(path), "rb") as file:
+                    manifests.append(msgspec.json.decode(file.read(), type=Manifest))
+        return Surveyed(files, tuple(folders), tuple(manifests))
+
+    def folder_fault(self, manifest: Manifest, stamps: Stamps) -> str | None:
+        """Whether a server would find anything but the blobs that `stamps` describes."""
+        expected = {file.path: stamps.get(file.digest) for file in manifest.files}
+        folders = set(layout.subfolders(manifest))
+        try:
+            for path, status in walk(self.path(layout.copy_path(manifest.version))):
+                if path in expected:
+                    blob = expected.pop(path)
+                    if blob is None or blob.inode != status.st_ino:
+                        return f"{path} was replaced"
+                elif path not in folders:
+                    return f"{path!r} is no part of it"
+        except (FileNotFoundError, NotADirectoryError):
+            return "its folder is gone"
+        return f"{next(iter(expected))} is gone" if expected else None
+
+
+def stamp_of(status: os.stat_result) -> Stamp:
+    return Stamp(status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:
+    """Follows no links, and unlike os.walk passes over no error."""
+    with os.scandir(f"{root}/{below}") as scan:
+        entries = [entry for entry in scan if entry.name not in skip]
+    for entry in entries:
+        yield below + entry.name, entry.stat(follow_symlinks=False)
+        if entry.is_dir(follow_symlinks=False):
+            yield from walk(root, below=f"{below}{entry.name}/")
+
+
+def _remove(path: str) -> None:
+    try:
+        os.unlink(path)
+    except IsADirectoryError:
+        shutil.rmtree(path)
+    except FileNotFoundError:
+        pass

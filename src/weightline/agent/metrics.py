@@ -1,0 +1,64 @@
+"""The agent's /metrics. It names no version and no start, so it needs no token."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+
+from weightline.policy.agent import AgentState
+from weightline.protocol.channel import split_address
+from weightline.records.reports import Phase
+
+Sample = tuple[str, str, float | dict[str, float]]
+"""A name, its meaning, and a value or values by phase. A name that ends in _total is a counter."""
+
+
+def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[Sample]:
+    phases = Counter(hold.phase for hold in state.holdings.holds.values())
+    work = Counter(work.phase for work in (*state.store.work(), *state.inspector.work()))
+    yield "connected", "Whether a controller has accepted this agent", connected
+    yield "disk_cap_bytes", "The cap on the agent's directory", state.settings.disk_cap_bytes
+    yield "disk_used_bytes", "Held or reserved by the store", state.store.ledger.used_bytes
+    yield "copies", "Whole, verified copies", len(state.store.listed_copies())
+    yield "starts", "Starts on this machine", {phase: phases[phase] for phase in Phase}
+    yield (
+        "copy_work",
+        "Fetches and re-reads",
+        {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)},
+    )
+    yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
+    yield "evictions_total", "Copies given up for space", state.store.evictions
+    yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
+    yield "reread_bytes_per_second", "The speed of recent re-reads", state.inspector.read_bytes_per_s
+
+
+async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Server:
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 10)
+            if request.startswith((b"GET /metrics ", b"GET /metrics?")):
+                status, body = b"200 OK", _render(sample())
+            else:
+                status, body = b"404 Not Found", b"An agent serves only GET /metrics.\n"
+            head = b"HTTP/1.1 %s\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: %d\r\n"
+            writer.write(head % (status, len(body)) + b"Connection: close\r\n\r\n" + body)
+
+    return await asyncio.start_server(answer, *split_address(address))
+
+
+def _render(found: list[Sample]) -> bytes:
+    # Imported on the first scrape, since it would slow every agent's start.
+    from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, generate_latest
+
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+    for name, meaning, value in found:
+        kind = Counter if name.endswith("_total") else Gauge
+        labels = ["phase"] if isinstance(value, dict) else []
+        metric = kind(f"weightline_agent_{name}", meaning, labels, registry=registry)
+        if isinstance(value, dict):
+            for phase, count in value.items():
+                metric.labels(phase).inc(count)
+        else:
+            metric.inc(value)
+    return generate_latest(registry)

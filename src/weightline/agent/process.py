@@ -1,0 +1,212 @@
+"""The agent process: it connects the state machine to the disk, the servers and the controllers."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+import time
+from collections import deque
+from contextlib import AsyncExitStack
+from pathlib import Path
+from random import Random
+
+import uvloop
+
+from weightline.agent import directory, metrics
+from weightline.agent.disk import Disk
+from weightline.agent.runtimes import RuntimesWatcher
+from weightline.agent.servers import Servers
+from weightline.agent.storage import Storage
+from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
+from weightline.protocol import messages
+from weightline.protocol.config import AgentConfig
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Credentials
+from weightline.protocol.link import Link
+from weightline.records.guidance import Guidance
+from weightline.records.machines import MachineSpec
+from weightline.records.orders import Orders
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer.service import Transfers
+
+log = logging.getLogger(__name__)
+
+
+def run(config: AgentConfig, config_file: Path | None = None) -> None:
+    """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    watcher = RuntimesWatcher(config.runtimes_file)
+    if config.default_runtime and config.default_runtime not in watcher.runtimes:
+        known = ", ".join(watcher.runtimes)
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"the default runtime {config.default_runtime} is none of {known}"
+        )
+    root = directory.claim(config.dir)
+    gc.freeze()
+    try:
+        uvloop.run(_serve(config, root, config_file, watcher))
+    except* _Stopped:
+        log.info("stopped")
+    except* WeightlineError as errors:
+        raise errors.exceptions[0] from None
+
+
+class _Stopped(Exception):
+    pass
+
+
+async def _serve(config: AgentConfig, root: Path, config_file: Path | None, watcher: RuntimesWatcher) -> None:
+    stopping = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+    async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
+        await Agent(config, root, config_file, watcher, tasks).start(cleanup)
+        await stopping.wait()
+        raise _Stopped
+
+
+class Agent:
+    def __init__(
+        self,
+        config: AgentConfig,
+        root: Path,
+        config_file: Path | None,
+        watcher: RuntimesWatcher,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._config = config
+        self._root = root
+        self._watcher = watcher
+        self._tasks = tasks
+        self._clock_offset = time.time() - time.monotonic()
+        self._events: deque[events.Event] = deque()
+        self._handling = False
+        self._remembered = tuple(directory.known_controllers(root))
+        copies_dir = str(root / layout.COPIES)
+        self._state = AgentState(
+            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
+        )
+        gate = Gate(config.gate_file)
+        self._transfers = Transfers(config, gate)
+        self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
+        self._storage = Storage(config, Disk(root), self._transfers, tasks, self._emit)
+        self._servers = Servers(config, root, config_file, watcher, tasks, self._emit)
+        controllers = list(dict.fromkeys((*config.controllers, *self._remembered)))
+        context = Credentials(config.credentials).client_context()
+        self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
+
+    async def start(self, cleanup: AsyncExitStack) -> None:
+        config = self._config
+        try:
+            await self._transfers.start()
+            cleanup.push_async_callback(self._transfers.close)
+            if config.metrics_address:
+                cleanup.callback((await metrics.serve(config.metrics_address, self._samples)).close)
+        except OSError as error:
+            message = f"cannot listen on `peer_address` or `metrics_address`: {error}"
+            raise WeightlineError(Code.BAD_CONFIG, message) from None
+        await self._servers.boot()
+        self._tasks.create_task(self._storage.run())
+        self._tasks.create_task(self._link.run())
+
+    def _emit(self, event: events.Event) -> None:
+        """Events that arise while one is handled wait their turn."""
+        self._events.append(event)
+        if self._handling:
+            return
+        self._handling = True
+        now = time.monotonic() + self._clock_offset
+        try:
+            while self._events:
+                for action in self._state.handle(self._events.popleft(), now):
+                    self._perform(action)
+            if self._link.welcomed and (news := self._state.messages(now)):
+                self._link.send(*news)
+        except Exception as error:
+            # Callbacks would swallow it. The state can no longer be trusted, so nothing more is handled.
+            self._tasks.create_task(_raise(error))
+        else:
+            self._handling = False
+
+    def _perform(self, action: actions.Action) -> None:
+        match action:
+            case actions.SteerFetch():
+                self._storage.steer(action)
+            case actions.Inspect():
+                self._storage.inspect(action)
+            case actions.CancelInspection():
+                self._storage.cancel_inspection(action.job)
+            case actions.PrepareServer(start=start):
+                self._servers.prepare(start.name, soon=bool(self._state.store.listed(start.spec.version)))
+            case actions.DiscardServer():
+                self._servers.discard(action.start_id)
+            case actions.Launch(start=start):
+                self._servers.launch(start, self._state.store.ledger.copies[start.spec.version].manifest)
+            case actions.StopServer():
+                self._servers.stop(action.start_id)
+            case actions.AnswerVerify():
+                self._link.send(
+                    messages.Answer(action.question, "", action.checked, action.damaged, action.refusal)
+                )
+            case actions.Note():
+                log.warning("%s", action.text)
+            case _:
+                self._storage.enqueue(action)
+
+    def _hear(self, message: messages.ToAgent) -> None:
+        match message:
+            case Orders() | Guidance():
+                self._emit(message)
+            case messages.Manifests():
+                self._emit(events.ManifestsArrived(message.manifests))
+            case messages.Welcome():
+                self._transfers.set_revoked(message.revoked)
+                self._emit(events.Welcomed(message.generation, message.incarnation))
+                self._remember(message.controllers)
+            case messages.Question(ask=messages.VerifyCopies(version=version)):
+                self._emit(events.VerifyAsked(message.id, version))
+            case messages.Question(ask=messages.ReadLogs() as ask):
+                self._link.send(self._read_logs(message.id, ask))
+
+    def _read_logs(self, question: int, ask: messages.ReadLogs) -> messages.Answer:
+        if self._servers.logs.knows(ask.start_id):
+            return messages.Answer(question, self._servers.logs.tail(ask.start_id, ask.max_bytes))
+        message = (
+            f"{self._config.name} has no log of it: it was never launched there, or newer logs replaced it"
+        )
+        return messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message))
+
+    def _remember(self, controllers: tuple[str, ...]) -> None:
+        if set(controllers) != set(self._remembered or self._config.controllers):
+            try:
+                directory.remember_controllers(self._root, controllers)
+                self._remembered = controllers
+            except OSError as error:
+                log.warning("cannot save the controllers' addresses: %s", error)
+
+    def _tick(self) -> None:
+        if self._watcher.refresh():
+            self._link.set_spec(self._spec())
+        self._emit(self._storage.tick())
+
+    def _samples(self) -> list[metrics.Sample]:
+        return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))
+
+    def _spec(self) -> MachineSpec:
+        config = self._config
+        return MachineSpec(
+            rack=config.rack,
+            gpus=config.gpus,
+            disk_bytes=layout.Budget.of_cap(config.disk_bytes).weights_bytes,
+            disk_cap_bytes=config.disk_bytes,
+            peer_address=config.peer_address,
+            runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},
+            default_runtime=config.default_runtime,
+            labels=config.labels,
+        )
+
+
+async def _raise(error: Exception) -> None:
+    raise error

@@ -1,0 +1,145 @@
+"""Starting keepers, and finding them again. The process table, not the disk, says what is running."""
+
+import asyncio
+import marshal
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.util import find_spec
+from pathlib import Path
+
+from weightline.agent.keeper import Charter, read_charter
+
+DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
+START_VARIABLE = "WEIGHTLINE_START_ID"
+_CHARTER_VARIABLE = "WEIGHTLINE_CHARTER_FD"
+
+
+def light_python(module: str, *packages: str) -> list[str]:
+    """Runs the module's `main` without site set-up, which would take longer than all the rest."""
+    specs = filter(None, map(find_spec, ("weightline", *packages)))
+    folders = [str(Path(spec.origin or "").parents[1]) for spec in specs]
+    return [sys.executable, "-ISc", f"import sys; sys.path += {folders!r}; import {module} as m; m.main()"]
+
+
+_KEEPER = light_python("weightline.agent.keeper")
+
+
+class Process:
+    """A handle that cannot come to mean another process when the id is reused."""
+
+    def __init__(self, pid: int) -> None:
+        self._handle: int | None = os.pidfd_open(pid)
+
+    def send(self, number: signal.Signals) -> None:
+        if self._handle is not None:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._handle, number)
+
+    async def ended(self) -> None:
+        if self._handle is not None:
+            await readable(self._handle)
+            os.close(self._handle)
+            self._handle = None
+
+
+class NewKeeper(Process):
+    """Starts at once, and runs nothing until it is given a charter."""
+
+    def __init__(self, root: Path) -> None:
+        self._charter = open(os.memfd_create("charter"), "wb")  # noqa: SIM115
+        descriptor = str(self._charter.fileno())
+        (go, self._go), (self.ready_pipe, ready) = os.pipe(), os.pipe()
+        try:
+            self._child = subprocess.Popen(
+                [*_KEEPER, descriptor],
+                stdin=go,
+                stdout=ready,
+                # Not the agent's: whoever reads that must see it end when the agent does.
+                stderr=subprocess.DEVNULL,
+                pass_fds=[int(descriptor)],
+                cwd="/",
+                env={DIR_VARIABLE: str(root), _CHARTER_VARIABLE: descriptor, **_interpreter_needs()},
+                start_new_session=True,
+            )
+        except OSError:
+            self.release(None)
+            os.close(self.ready_pipe)
+            raise
+        finally:
+            os.close(go)
+            os.close(ready)
+        super().__init__(self._child.pid)
+
+    @property
+    def alive(self) -> bool:
+        return self._child.poll() is None
+
+    def release(self, charter: Charter | None) -> None:
+        """Launches the server, or with None lets the keeper exit."""
+        try:
+            with self._charter as file:
+                file.write(marshal.dumps(vars(charter)) if charter else b"")
+        finally:
+            os.close(self._go)
+
+    async def ended(self) -> None:
+        await super().ended()
+        self._child.wait()
+
+
+async def readable(descriptor: int) -> None:
+    loop, event = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, event.set)
+    try:
+        await event.wait()
+    finally:
+        loop.remove_reader(descriptor)
+
+
+def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], set[str]]:
+    """The keepers of earlier agents on this directory, and the ids of all starts with a process left."""
+    keepers, starts = [], set()
+    for pid, environment in _marked(root):
+        if START_VARIABLE in environment:
+            starts.add(environment[START_VARIABLE])
+        elif _CHARTER_VARIABLE in environment:
+            with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                # Until its exec, a keeper's child looks the same, but leads no session.
+                charter = read_charter(f"/proc/{pid}/fd/{environment[_CHARTER_VARIABLE]}")
+                if charter and os.getsid(pid) == pid:
+                    keepers.append((Process(pid), charter))
+    return keepers, starts
+
+
+async def kill_strays(root: Path, start_id: str) -> None:
+    """For when a keeper was itself killed. Returns once no process of that start is left."""
+
+    def kill() -> bool:
+        strays = [pid for pid, environment in _marked(root) if environment.get(START_VARIABLE) == start_id]
+        for pid in strays:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        return bool(strays)
+
+    while await asyncio.to_thread(kill):
+        await asyncio.sleep(0.05)
+
+
+def _marked(root: Path) -> Iterator[tuple[int, dict[str, str]]]:
+    mark = os.fsencode(f"\0{DIR_VARIABLE}={root}\0")
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            with open(f"/proc/{name}/environ", "rb", buffering=0) as file:
+                block = file.read()
+        except OSError:
+            continue
+        if mark in b"\0" + block:
+            yield int(name), dict(os.fsdecode(entry).partition("=")[::2] for entry in block.split(b"\0"))
+
+
+def _interpreter_needs() -> dict[str, str]:
+    return {name: os.environ[name] for name in ("LD_LIBRARY_PATH", "LANG", "LC_ALL") if name in os.environ}

@@ -1,0 +1,211 @@
+"""An agent's connection to the controllers: one active, and one standing by with its handshake done."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from random import Random
+from ssl import SSLContext
+from typing import NamedTuple, NoReturn
+
+from msgspec import msgpack
+
+from weightline.protocol.channel import Channel, connect
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Role
+from weightline.protocol.messages import HEARTBEAT_S, FromAgent, Heartbeat, Hello, Rejection, ToAgent, Welcome
+from weightline.records.machines import MachineSpec
+from weightline.records.reasons import Code, Reason, WeightlineError
+
+log = logging.getLogger(__name__)
+
+MISSED_BEATS = 2
+"""Counted in beats, not seconds, so that a pause of the agent itself is not blamed on the controller."""
+MAX_WELCOME_BEATS = 12
+CONNECT_TIMEOUT_S = 5.0
+NEXT_DIAL_S = 0.5
+NAME_WAIT_S = 6.0
+"""How long a new process waits for the last one under its name to be seen gone."""
+MAX_BACKOFF_S = 1.0
+
+_decoder: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
+
+
+class _Connection(NamedTuple):
+    address: str
+    channel: Channel[ToAgent]
+
+
+class Link:
+    """`on_message` gets every Welcome, and after one, all that follows it but heartbeats."""
+
+    def __init__(
+        self,
+        controllers: Sequence[str],
+        context: SSLContext,
+        gate: Gate,
+        spec: MachineSpec,
+        on_message: Callable[[ToAgent], None],
+        rng: Random,
+        on_beat: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`on_beat` is called about every HEARTBEAT_S, connected or not."""
+        self.welcomed = False
+        """Whether `send` leads anywhere. What is sent meanwhile is dropped."""
+        self._configured = self._controllers = tuple(controllers)
+        self._context = context
+        self._gate = gate
+        self._spec = spec
+        self._on_message = on_message
+        self._on_beat = on_beat
+        self._rng = rng
+        self._process_id = f"{rng.getrandbits(96):024x}"
+        self._generation = self._incarnation = 0
+        self._active: _Connection | None = None
+        self._standby: _Connection | None = None
+        self._left = ""
+        self._unanswered = 0
+        self._failures = 0
+        self._rejection: Reason | None = None
+        self._name_refused_at: float | None = None
+        self._complaint = ""
+
+    def send(self, *messages: FromAgent) -> None:
+        if self._active and self.welcomed:
+            self._active.channel.send(*messages)
+
+    def set_spec(self, spec: MachineSpec) -> None:
+        if spec != self._spec:
+            self._spec = spec
+            self._say_hello()
+
+    async def run(self) -> NoReturn:
+        """Raises WeightlineError if the cluster will not have this process."""
+        beating = asyncio.create_task(self._beat())
+        try:
+            while True:
+                spare, self._standby = self._standby, None
+                self._active = spare if spare and not spare.channel.closed else await self._dial_any()
+                await self._converse(self._active)
+                self._left, self._active, self.welcomed = self._active.address, None, False
+                await asyncio.sleep(self._judge_ending())
+        finally:
+            beating.cancel()
+            for connection in (self._active, self._standby):
+                if connection:
+                    connection.channel.close()
+
+    async def _stand_by(self, active: str) -> None:
+        while True:
+            # The delay keeps a fleet that has just moved from making all its handshakes at once.
+            await asyncio.sleep(self._rng.uniform(0.5, 3.0))
+            if others := [address for address in self._controllers if address != active]:
+                self._standby = await self._dial(self._rng.choice(others))
+            if self._standby:
+                await _closing(self._standby.channel)
+
+    async def _dial_any(self) -> _Connection:
+        """A controller that hangs delays the next by NEXT_DIAL_S, not by a whole timeout."""
+        dials: dict[asyncio.Task[_Connection | None], str] = {}
+        rounds = 0
+        try:
+            while True:
+                addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
+                addresses.sort(key=lambda address: (address == self._left, self._rng.random()))
+                for address in addresses:
+                    if address not in dials.values():
+                        dials[asyncio.create_task(self._dial(address))] = address
+                    done, _ = await asyncio.wait(dials, timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED")
+                    for dial in done:
+                        del dials[dial]
+                        if connection := dial.result():
+                            return connection
+                rounds += 1
+                await asyncio.sleep(self._backoff(rounds))
+        finally:
+            for dial in dials:
+                if not dial.cancel() and (spare := dial.result()):
+                    spare.channel.close()
+
+    async def _dial(self, address: str) -> _Connection | None:
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                channel = await connect(
+                    address, self._context, lambda: Channel(_decoder, self._gate, Role.CONTROLLER)
+                )
+        except OSError as error:
+            if self._active is None and not self._complaint:
+                self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
+                log.warning("%s; still trying", self._complaint)
+            return None
+        return _Connection(address, channel)
+
+    async def _converse(self, active: _Connection) -> None:
+        self._rejection, self._unanswered = None, 0
+        self._failures += 1
+        active.channel.on_message = self._hear
+        self._say_hello()
+        standing_by = asyncio.create_task(self._stand_by(active.address))
+        try:
+            await _closing(active.channel)
+        finally:
+            standing_by.cancel()
+
+    def _say_hello(self) -> None:
+        if self._active:
+            self._active.channel.send(
+                Hello(self._process_id, self._incarnation, self._generation, self._spec)
+            )
+
+    def _hear(self, message: ToAgent) -> None:
+        match message:
+            case Heartbeat():
+                self._unanswered = 0 if self.welcomed else self._unanswered
+            case Rejection():
+                self._rejection = message.reason
+                self._hang_up()
+            case Welcome():
+                if not self.welcomed and self._active:
+                    log.info("connected to the controller at %s", self._active.address)
+                self._generation, self._incarnation = message.generation, message.incarnation
+                self._controllers = message.controllers or self._controllers
+                self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
+                self._on_message(message)
+            case _ if self.welcomed:
+                self._on_message(message)
+
+    async def _beat(self) -> None:
+        await asyncio.sleep(self._rng.uniform(0, HEARTBEAT_S))
+        while True:
+            patience = MISSED_BEATS if self.welcomed else min(MAX_WELCOME_BEATS, 2 * self._failures + 1)
+            if self._unanswered >= patience:
+                self._hang_up()
+            self._unanswered += 1
+            self.send(Heartbeat())
+            asyncio.get_running_loop().call_soon(self._on_beat)
+            await asyncio.sleep(HEARTBEAT_S)
+
+    def _hang_up(self) -> None:
+        if self._active:
+            self._active.channel.close()
+
+    def _judge_ending(self) -> float:
+        """Returns how long to wait before the next Hello."""
+        reason = self._rejection
+        if reason and reason.code is Code.NAME_IN_USE and not self._incarnation:
+            now = asyncio.get_running_loop().time()
+            self._name_refused_at = self._name_refused_at or now
+            if now - self._name_refused_at < NAME_WAIT_S:
+                return self._rng.uniform(0.1, 0.3)
+        if reason and reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED):
+            raise WeightlineError(reason.code, reason.message)
+        return self._backoff(self._failures) if self._failures else 0.0
+
+    def _backoff(self, failures: int) -> float:
+        return self._rng.uniform(0.5, 1.0) * min(MAX_BACKOFF_S, 0.05 * 2.0 ** min(failures, 10))
+
+
+async def _closing(channel: Channel[ToAgent]) -> None:
+    closed = asyncio.Event()
+    channel.on_close = closed.set
+    if not channel.closed:
+        await closed.wait()
