@@ -1,7 +1,7 @@
 """Carries the traffic between a local cluster's etcd members, which cannot read a gate themselves.
 
-It listens on the members' advertised peer addresses, works out which node is calling, and holds the bytes that
-either node's gate forbids.
+It listens on the members' advertised peer addresses, works out which node is calling, and holds the
+bytes that either node's gate forbids.
 """
 
 import asyncio
