@@ -158,6 +158,7 @@ class Controllers:
         errors: dict[Controller, WeightlineError] = {}
         finished: SimpleQueue[Attempt] = SimpleQueue()
         hedge_at = began
+        only_refused = True
         try:
             while (now := time.monotonic()) < deadline:
                 wake_at = deadline
@@ -177,11 +178,15 @@ class Controllers:
                 if attempt.error is None or attempt.retry_after_s is None:
                     return self._answered(attempt, call)
                 errors[attempt.controller] = attempt.error
+                only_refused = only_refused and attempt.error.reason.code is Code.OVERLOADED
                 hedge_at = time.monotonic()
                 free_at[attempt.controller] = hedge_at + attempt.retry_after_s
         finally:
             for attempt in running:
                 attempt.abandon()
+        if only_refused and errors and not running:
+            # No controller can have acted on it.
+            raise next(iter(errors.values()))
         raise _gave_up(order, errors, call.timeout_s)
 
     def _answered(self, attempt: Attempt, call: Call) -> Attempt:
@@ -196,9 +201,6 @@ class Controllers:
 def _gave_up(
     order: Sequence[Controller], errors: Mapping[Controller, WeightlineError], timeout_s: float
 ) -> WeightlineError:
-    for error in errors.values():
-        if error.reason.code is Code.OVERLOADED:
-            return error
     causes = dict.fromkeys(str(errors.get(each) or f"{each.url}: no answer") for each in order)
     return WeightlineError(
         Code.CATALOG_UNAVAILABLE, f"no controller could serve this in {timeout_s:g} s ({'; '.join(causes)})"

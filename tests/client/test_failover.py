@@ -1,0 +1,132 @@
+"""The client against stand-in controllers that fail in each way that a real one can."""
+
+import json
+import socket
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from weightline.client import Client, ClusterFile, Code, WeightlineError
+
+EMPTY = 200, {"items": [], "next": None}
+
+
+def refusal(status: int, code: Code) -> tuple[int, object]:
+    return status, {"reason": {"code": code, "message": f"because {code}"}}
+
+
+class Controllers:
+    """Whichever is asked, the nth request gets the nth reply: a status and body, "hang" or "drop"."""
+
+    def __init__(self) -> None:
+        self.replies: list[object] = []
+        self.requests: list[tuple[int, str | None, bytes]] = []
+        self.done = threading.Event()
+        outer = self
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                outer.requests.append((self.server.server_port, self.headers["Idempotency-Key"], body))
+                reply = outer.replies.pop(0) if outer.replies[1:] else outer.replies[0]
+                if reply == "hang":
+                    outer.done.wait()
+                if isinstance(reply, str):
+                    self.close_connection = True
+                    return
+                status, content = reply
+                encoded = content if isinstance(content, bytes) else json.dumps(content).encode()
+                self.send_response(status)
+                self.send_header("Content-Type", "text/html" if content is encoded else "application/json")
+                self.send_header("Content-Length", str(len(encoded)))
+                self.end_headers()
+                self.wfile.write(encoded)
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        self.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(3)]
+        self.urls = [f"http://127.0.0.1:{server.server_port}" for server in self.servers]
+        for server in self.servers:
+            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+
+
+@pytest.fixture
+def controllers() -> Iterator[Controllers]:
+    made = Controllers()
+    yield made
+    made.done.set()
+    for server in made.servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.mark.parametrize(
+    "failure",
+    ["hang", "drop", refusal(503, Code.CATALOG_UNAVAILABLE), refusal(429, Code.OVERLOADED), (502, b"<p>")],
+)
+def test_a_call_moves_on_with_the_same_key_and_stays_with_the_controller_that_answered(controllers, failure):
+    controllers.replies = [failure, failure, EMPTY]
+    with Client(controllers.urls, "token", timeout_s=60) as client:
+        assert client.start("m:1") == []
+        ports, keys, bodies = zip(*controllers.requests, strict=True)
+        assert (len(set(ports)), len(set(keys)), len(set(bodies))) == (3, 1, 1)
+        assert json.loads(bodies[0])["key"]
+
+        client.start("m:1")
+    port, key, body = controllers.requests[len(ports)]
+    assert port == ports[-1]
+    assert (key != keys[0], body != bodies[0]) == (True, True)
+
+
+def test_a_refusal_is_final(controllers):
+    controllers.replies = [refusal(404, Code.UNKNOWN_VERSION), "hang"]
+    with pytest.raises(WeightlineError, match="because unknown_version") as raised:
+        Client(controllers.urls, "token").start("m:1")
+    assert raised.value.reason.code is Code.UNKNOWN_VERSION
+
+
+def test_giving_up_names_each_cause_and_the_key(controllers):
+    controllers.replies = ["hang"]
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        urls = [controllers.urls[0], f"http://127.0.0.1:{unused.getsockname()[1]}"]
+        with pytest.raises(WeightlineError) as raised:
+            Client(urls, "token", timeout_s=2).start("m:1", key="mine")
+    assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE
+    for part in (*urls, "refused", "retry with the key mine"):
+        assert part in str(raised.value)
+
+
+def test_overload_after_a_lost_reply_still_means_that_the_outcome_is_unknown(controllers):
+    controllers.replies = ["drop", refusal(429, Code.OVERLOADED)]
+    with pytest.raises(WeightlineError) as raised:
+        Client(controllers.urls, "token", timeout_s=2).start("m:1")
+    assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE
+
+
+@pytest.mark.parametrize(
+    ("api", "cause"),
+    [("http://example.invalid:1", "use https"), ("localhost:1", "https://HOST:PORT"), ([], "no controller")],
+)
+def test_bad_addresses_are_refused_before_anything_is_sent(api, cause):
+    with pytest.raises(WeightlineError, match=cause):
+        Client(api, "token")
+
+
+def test_cluster_file_errors_name_the_cause_and_never_the_token(tmp_path, monkeypatch):
+    monkeypatch.delenv("WEIGHTLINE_CLUSTER", raising=False)
+    with pytest.raises(WeightlineError, match="--cluster FILE"):
+        ClusterFile.load()
+    with pytest.raises(WeightlineError, match="No such file"):
+        ClusterFile.load(tmp_path)
+    (tmp_path / "cluster.json").write_text('{"token": "secret"}')
+    with pytest.raises(WeightlineError, match="`api`"):
+        ClusterFile.load(tmp_path)
+    (tmp_path / "cluster.json").write_text('{"token": "secret", "api": [], "ca_file": "ca.pem"}')
+    assert ClusterFile.load(tmp_path).ca_file == str(tmp_path / "ca.pem")
+    assert "secret" not in repr(ClusterFile.load(tmp_path))
