@@ -4,8 +4,10 @@ import ssl
 import pytest
 
 from tests.support.clusters import weightline
-from weightline.install.initialise import initialise
+from weightline.install.addresses import Site
+from weightline.install.initialise import initialise, member_at
 from weightline.install.renewal import renew_controller
+from weightline.install.replacement import add_replacement, update_cluster_file
 from weightline.protocol import config
 from weightline.protocol.authority import Authority
 from weightline.protocol.config import ControllerConfig
@@ -107,3 +109,16 @@ def test_init_never_replaces_a_clusters_keys(setup):
     assert result.returncode == 1
     assert "not an empty folder" in result.stderr
     assert before == {path: path.read_bytes() for path in setup.rglob("*") if path.is_file()}
+
+
+def test_a_replacement_is_trusted_but_gets_no_old_token_and_may_not_found_a_catalog(setup, tmp_path):
+    site = Site("ctl9.example.com", 7401)
+    members = [*config.load(setup / "c0/config.toml", ControllerConfig).members[:2], member_at("c3", site)]
+    home = add_replacement(setup, members, "c3", site).rename(tmp_path / "moved")
+    update_cluster_file(setup, members)
+    controller = config.load(home / "config.toml", ControllerConfig)
+    assert (controller.members, controller.origin.url) == (tuple(members), "s3://weights/live")
+    assert json.loads((setup / "cluster.json").read_text())["api"][2] == "https://ctl9.example.com:7401"
+    peer = Credentials(setup / "c0/etcd-credentials")
+    assert handshake(peer.client_context(), Credentials(controller.etcd_credentials).server_context())
+    assert not {"tokens.toml", "bootstrap"} & {path.name for path in home.rglob("*")}

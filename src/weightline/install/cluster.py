@@ -61,18 +61,7 @@ class Installation:
     def add_controller(self, name: str, dir: Path | str, **settings: Any) -> Path:
         home = self._make_folder(name)
         member = next(member for member in self.members if member.name == name)
-        etcd_hosts = {split_address(address)[0] for address in (member.etcd_client, member.etcd_peer)}
-        # `weightline controller` replaces it at once with a shorter one; a local cluster never does.
-        self._nodes.issue(home / "credentials", Role.CONTROLLER, name, api_hosts(member), AUTHORITY_DAYS)
-        # Its authority's key stays off the controllers, so nothing there could renew it.
-        self._etcd.issue(
-            home / "etcd-credentials",
-            Role.CONTROLLER,
-            name,
-            sorted(etcd_hosts | {"127.0.0.1", "localhost"}),
-            AUTHORITY_DAYS,
-        )
-        self._nodes.copy_to(home / "authority")
+        certify_controller(home, member, self._nodes, self._etcd)
         config.save(home / "tokens.toml", self.tokens)
         controller = ControllerConfig(
             name=name,
@@ -153,6 +142,16 @@ class Installation:
         name = f"origin-{right}.token"
         write_secret(home / name, f"{self._origin_tokens[right]}\n".encode())
         return name
+
+
+def certify_controller(home: Path, member: MemberConfig, nodes: Authority, etcd: Authority) -> None:
+    etcd_hosts = {split_address(address)[0] for address in (member.etcd_client, member.etcd_peer)}
+    # `weightline controller` replaces it at once with a shorter one; a local cluster never does.
+    nodes.issue(home / "credentials", Role.CONTROLLER, member.name, api_hosts(member), AUTHORITY_DAYS)
+    nodes.copy_to(home / "authority")
+    # This authority's key stays off the controllers, so nothing there could renew it.
+    hosts = sorted(etcd_hosts | {"127.0.0.1", "localhost"})
+    etcd.issue(home / "etcd-credentials", Role.CONTROLLER, member.name, hosts, AUTHORITY_DAYS)
 
 
 def api_hosts(member: MemberConfig) -> list[str]:

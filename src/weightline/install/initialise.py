@@ -16,6 +16,7 @@ from weightline.protocol.files import write_secret
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 
+CONTROLLER_TEMPLATE = "authorities/controller.toml"
 _BUCKET_SCHEMES = ("s3", "gs", "az")
 _SECRET_WORDS = ("secret", "password", "token", "access_key", "account_key", "sas_key")
 
@@ -56,6 +57,7 @@ def initialise(
         for member, site in zip(members, sites, strict=True):
             path = installation.add_controller(member.name, "data", **listeners_at(site), **settings)
             allow_bootstrap(config.load(path, ControllerConfig))
+        shutil.copy(path, draft / CONTROLLER_TEMPLATE)
         if origin_site:
             installation.add_origin("data", origin_site.listen())
         installation.write_cluster_file(draft / "cluster.json")

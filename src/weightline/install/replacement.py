@@ -1,0 +1,45 @@
+"""The folder of a controller that takes another's place."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from weightline.install.addresses import Site
+from weightline.install.cluster import certify_controller
+from weightline.install.initialise import CONTROLLER_TEMPLATE, listeners_at
+from weightline.protocol import config
+from weightline.protocol.authority import Authority
+from weightline.protocol.config import CONFIG_NAME, ControllerConfig, MemberConfig
+from weightline.protocol.files import write_secret
+from weightline.records.reasons import Code, WeightlineError
+
+FILES_TO_COPY = "tokens.toml and any origin-*.token"
+"""From a running controller. Copies kept since `init` could bring a withdrawn token back."""
+
+
+def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, site: Site) -> Path:
+    """Makes `folder/name`, which may join the catalog but never found one, and returns it."""
+    home, template = folder / name, folder / CONTROLLER_TEMPLATE
+    if not template.exists():
+        raise WeightlineError(Code.BAD_CONFIG, f"{template} is missing; name the folder that `init` made")
+    if home.exists():
+        raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
+    # Not `config.load`, which would tie the relative paths to this machine.
+    table = tomllib.loads(template.read_text()) | listeners_at(site)
+    controller = msgspec.convert(
+        table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig
+    )
+    nodes, etcd = (Authority(template.parent / kind) for kind in ("nodes", "etcd"))
+    home.mkdir(mode=0o700)
+    certify_controller(home, controller.member, nodes, etcd)
+    config.save(home / CONFIG_NAME, controller)
+    return home
+
+
+def update_cluster_file(folder: Path, members: Sequence[MemberConfig]) -> None:
+    path = folder / "cluster.json"
+    if path.exists():
+        described = msgspec.json.decode(path.read_bytes()) | {"api": [member.api for member in members]}
+        write_secret(path, msgspec.json.format(msgspec.json.encode(described)) + b"\n", durable=True)

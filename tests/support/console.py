@@ -1,0 +1,65 @@
+"""A browser for the console, and made-up snapshots of fleets too large to run in a test."""
+
+import random
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import msgspec
+from playwright.sync_api import Page, sync_playwright
+
+from weightline.controller.api.snapshot import Burst, MachineRow, Snapshot, VersionRow, WorkRow
+from weightline.records.reports import Phase
+from weightline.records.views import ClusterView, ControllerView, MachineState
+
+CHROMIUM = shutil.which("chromium")
+
+
+@contextmanager
+def browser_page(width: int = 1440, height: int = 860) -> Iterator[Page]:
+    """Fails on leaving if the page had an error, broke its security policy or left loopback."""
+    problems: list[str] = []
+    with sync_playwright() as playwright:
+        no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
+        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=[no_outside])
+        page = browser.new_page(viewport={"width": width, "height": height})
+        page.on("pageerror", lambda error: problems.append(str(error)))
+        page.on("console", lambda line: "Policy" in line.text and problems.append(line.text))
+        page.on("request", lambda sent: sent.url.startswith("http://127.0.0.1") or problems.append(sent.url))
+        yield page
+        browser.close()
+    assert problems == []
+
+
+def answer_snapshots(page: Page, make: Callable[[], Snapshot]) -> None:
+    page.route("**/v1/console?*", lambda route: route.fulfill(body=msgspec.json.encode(make())))
+
+
+def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v2") -> Snapshot:
+    """Racks of 40, with 15% of the machines fetching `version`."""
+    rng, size, disk = random.Random(0), 140 * 10**9, 3_800 * 10**9
+    rows = []
+    for i in range(machines):
+        fetching, running = rng.random() < 0.15, rng.choice((0, 1, 1, 2, 4))
+        done = int(size * min(1, progress * rng.uniform(0.9, 1)))
+        sources = (f"gpu-{rng.randrange(machines)}",)
+        work = [WorkRow(version, Phase.FETCHING, done, size, 6 * 10**9, sources)] if fetching else []
+        state = MachineState.READY if rng.random() < 0.99 else MachineState.SILENT
+        used = int(disk * rng.uniform(0.6, 0.95))
+        free = 8 - 2 * running
+        rows.append(
+            MachineRow(f"gpu-{i}", f"r{i // 40}", state, 8, free, disk, used, 50, running, fetching, work)
+        )
+    waiting = sum(row.waiting for row in rows)
+    return Snapshot(
+        cluster=ClusterView("c1", tuple(ControllerView(f"c{i}", "voting", "") for i in range(5)), ()),
+        machine_fields=MachineRow.__struct_fields__,
+        work_fields=WorkRow.__struct_fields__,
+        machines=rows,
+        bursts=[Burst(version, waiting, 0, waiting * progress, 12, None)],
+        deployments=[],
+        versions=[VersionRow(f"{version}.{i}", size, 300 - i, 100 - i, None) for i in range(100)],
+        matching_versions=400,
+        focus=None,
+        detail=None,
+    )
