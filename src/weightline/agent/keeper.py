@@ -128,7 +128,7 @@ class _Keeper:
 
 
 def _fork_server(charter: Charter, stdout: int, stderr: int) -> tuple[int, bool]:
-    """Returns the child's id, once it has got as far as its program or failed to, and which of those it was."""
+    """Returns the child's id, and whether it got as far as running its program."""
     outcome, failed = os.pipe()
     if child := os.fork():
         os.close(failed)

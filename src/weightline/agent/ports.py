@@ -13,7 +13,7 @@ PROBE_TIMEOUT_S = 5.0
 
 
 class Port:
-    """Holds a name for the port, which other agents on this machine respect, and leaves the port itself free."""
+    """Claims a name for the port, which other agents on this machine respect. The port itself stays free."""
 
     def __init__(self, number: int) -> None:
         self.number = number

@@ -3,15 +3,11 @@
 import asyncio
 import gc
 import logging
-import resource
-import signal
 import time
 from collections import deque
 from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
-
-import uvloop
 
 from weightline.agent import directory, metrics
 from weightline.agent.disk import Disk
@@ -24,6 +20,7 @@ from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials
 from weightline.protocol.link import Link
+from weightline.protocol.node import run_until_stopped
 from weightline.records.guidance import Guidance
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
@@ -35,36 +32,18 @@ log = logging.getLogger(__name__)
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    run_until_stopped(config.name, lambda: _serve(config, config_file))
+
+
+async def _serve(config: AgentConfig, config_file: Path | None) -> None:
     watcher = RuntimesWatcher(config.runtimes_file)
     if config.default_runtime and config.default_runtime not in watcher.runtimes:
-        known = ", ".join(watcher.runtimes)
-        raise WeightlineError(
-            Code.BAD_CONFIG, f"the default runtime {config.default_runtime} is none of {known}"
-        )
+        message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
+        raise WeightlineError(Code.BAD_CONFIG, message)
     root = directory.claim(config.dir)
     gc.freeze()
-    try:
-        uvloop.run(_serve(config, root, config_file, watcher))
-    except* _Stopped:
-        log.info("stopped")
-    except* WeightlineError as errors:
-        raise errors.exceptions[0] from None
-
-
-class _Stopped(Exception):
-    pass
-
-
-async def _serve(config: AgentConfig, root: Path, config_file: Path | None, watcher: RuntimesWatcher) -> None:
-    stopping = asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stopping.set)
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         await Agent(config, root, config_file, watcher, tasks).start(cleanup)
-        await stopping.wait()
-        raise _Stopped
 
 
 class Agent:
