@@ -1,7 +1,13 @@
-"""Records as etcd keys and values. A record's key is `TAG/NAME`, and its value is MessagePack."""
+"""Records as etcd keys and values.
+
+A record's key is `TAG/NAME`. Its value is MessagePack and a CRC-32C of key and value, since etcd checks its
+log but not its database.
+"""
 
 from typing import Any, get_args
 
+from google_crc32c import extend
+from google_crc32c import value as crc32c
 from msgspec import msgpack
 
 from weightline.catalog.news import Membership
@@ -28,13 +34,16 @@ class _Format(Data):
     format: int
 
 
+class DamagedError(WeightlineError):
+    def __init__(self, key: bytes) -> None:
+        super().__init__(Code.CATALOG_UNAVAILABLE, f"this replica's copy of {key!r} is damaged")
+
+
 KINDS: tuple[type[Record], ...] = get_args(Record)
 PREFIXES = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
-
-encode = msgpack.Encoder().encode
-decode_fence = msgpack.Decoder(Fence).decode
+_encode = msgpack.Encoder().encode
 
 
 def key_of(kind: type[Any], name: str) -> bytes:
@@ -44,22 +53,39 @@ def key_of(kind: type[Any], name: str) -> bytes:
 def parse_key(key: bytes) -> tuple[type[Record] | None, str]:
     """The kind is None for keys that hold no record, or one that only a later release knows."""
     tag, _, name = key.partition(b"/")
-    return _KINDS_BY_TAG.get(tag), name.decode()
+    return _KINDS_BY_TAG.get(tag), name.decode(errors="replace")
 
 
-def decode(kind: type[Any], value: bytes) -> Any:
-    return _DECODERS[kind](value)
+def seal(key: bytes, content: object) -> bytes:
+    body = _encode(content)
+    return body + int.to_bytes(extend(crc32c(key), body), 4)
+
+
+def unseal(key: bytes, value: bytes) -> bytes:
+    body = value[:-4]
+    if extend(crc32c(key), body) != int.from_bytes(value[-4:]):
+        raise DamagedError(key)
+    return body
+
+
+def decode(kind: type[Any], key: bytes, value: bytes) -> Any:
+    return _DECODERS[kind](unseal(key, value))
+
+
+def decode_fence(value: bytes) -> Fence:
+    return msgpack.decode(unseal(FENCE_KEY, value), type=Fence)
 
 
 def decode_header(value: bytes) -> Header:
-    check_format("the catalog", value)
-    return msgpack.decode(value, type=Header)
+    body = unseal(HEADER_KEY, value)
+    check_format("the catalog", body)
+    return msgpack.decode(body, type=Header)
 
 
-def check_format(what: str, value: bytes) -> None:
-    if (stored := msgpack.decode(value, type=_Format).format) > CATALOG_FORMAT:
+def check_format(what: str, body: bytes, code: Code = Code.BAD_CONFIG) -> None:
+    if (stored := msgpack.decode(body, type=_Format).format) > CATALOG_FORMAT:
         raise WeightlineError(
-            Code.BAD_CONFIG,
+            code,
             f"{what} has format {stored}, and this release reads up to {CATALOG_FORMAT}; upgrade Weightline",
         )
 

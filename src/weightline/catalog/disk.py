@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from msgspec import DecodeError, msgpack
+from msgspec import msgpack
 
 from weightline.catalog import codec, wal
 from weightline.catalog.news import EMPTY, Membership, Position
@@ -18,6 +18,7 @@ from weightline.records.catalog import CATALOG_FORMAT
 from weightline.records.reasons import Code, WeightlineError
 
 _LOCK_WAIT_S = 5.0
+_LABEL_KEY = b"label"
 log = logging.getLogger(__name__)
 
 
@@ -51,13 +52,15 @@ class ReplicaDisk:
                         Code.NAME_IN_USE, f"another controller is using {self.folder}; stop it first"
                     ) from None
                 time.sleep(0.02)
+        for upload in self.folder.glob("upload-*"):
+            upload.unlink()
         try:
-            content = (self.folder / "label").read_bytes()
+            content = codec.unseal(_LABEL_KEY, (self.folder / "label").read_bytes())
             codec.check_format(f"the replica in {self.folder}", content)
             self.label = msgpack.decode(content, type=Label)
         except FileNotFoundError:
             pass
-        except DecodeError:
+        except codec.DamagedError:
             log.error("the replica's label is damaged, so its disk counts as empty")
 
     def close(self) -> None:
@@ -76,6 +79,7 @@ class ReplicaDisk:
         return Position(self.label.generation, tail.term, tail.index, tail.latest_term)
 
     def new_copy(self) -> Path:
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.tidy()
         return self.folder / f"copy-{secrets.token_hex(4)}"
 
@@ -84,7 +88,7 @@ class ReplicaDisk:
         old, label = self.label, Label(CATALOG_FORMAT, copy.name, header.generation, header.membership)
         if label == old:
             return
-        write_secret(self.folder / "label", msgpack.encode(label), durable=True)
+        write_secret(self.folder / "label", codec.seal(_LABEL_KEY, label), durable=True)
         self.label = label
         if old and old.copy != label.copy and old.generation != label.generation:
             # It may hold the only record of writes that the new generation lacks.

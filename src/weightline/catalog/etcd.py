@@ -16,6 +16,7 @@ MAX_TRANSACTION_BYTES = 256 * 1024 * 1024
 MAX_TRANSACTION_CHANGES = 1_000_000
 SLOW_CALL_S = 10.0
 _PAGE_KEYS = 5_000
+_SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
 _LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
@@ -50,6 +51,8 @@ class Etcd:
         self.cluster = rpc.ClusterStub(self._channel)
         self.maintenance = rpc.MaintenanceStub(self._channel)
         self.closed = False
+        self.damaged = False
+        """Set by whoever reads a value that fails its checksum."""
         self.revision = 0
         """The member's revision when it was last asked."""
         self._leader = (0, 0)
@@ -112,6 +115,12 @@ class Etcd:
             )
         return int(reply.header.revision)
 
+    async def read(self, method: Callable[..., Awaitable[Any]], request: Any, since: int) -> Any:
+        """From this member's own copy, at `since` or later. A watch can run slightly ahead of it."""
+        while (reply := await self.call(method, request, 2.0)).header.revision < since:
+            await asyncio.sleep(0.002)
+        return reply
+
     async def get(self, key: bytes, revision: int = 0) -> bytes | None:
         """From this member's own copy, which may be behind."""
         request = rpc.RangeRequest(key=key, revision=revision, serializable=True)
@@ -136,6 +145,19 @@ class Etcd:
             success=[rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=new))],
         )
         return bool((await self.call(self.kv.Txn, request, 2.0)).succeeded)
+
+
+def add_put(transaction: Any, key: bytes, value: bytes) -> None:
+    put = transaction.success.add().request_put
+    put.key, put.value = key, value
+
+
+async def slices(items: Sequence[Any]) -> AsyncIterator[Sequence[Any]]:
+    """Gives the event loop a turn between them."""
+    for start in range(0, len(items), _SLICE):
+        if start:
+            await asyncio.sleep(0)
+        yield items[start : start + _SLICE]
 
 
 def join_address(host: str, port: int) -> str:

@@ -18,12 +18,14 @@ from weightline.catalog.roster import Seat
 log = logging.getLogger(__name__)
 
 
+class WrongMemberError(Exception):
+    pass
+
+
 class Member:
     def __init__(self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None
-        self.has_leader = False
-        self.answered_at: float | None = None
         self.opened = False
         """Whether it has been a voter among enough voters. Their number never falls back below that."""
         self._rejoin = rejoin
@@ -37,14 +39,12 @@ class Member:
         try:
             status = await self.etcd.status()
         except UnavailableError:
-            self.has_leader = False
             rejoin.update(lead=None)
             raise
-        self.answered_at = monotonic()
-        self.has_leader = bool(status.leader)
         own_id = status.header.member_id
-        if rejoin.own.phase != Phase.LEARNING and own_id != rejoin.own.member_id and rejoin.own.member_id:
-            raise RuntimeError("another etcd member answers at this controller's address")
+        if rejoin.own.member_id not in (0, own_id):
+            # Two invitations crossed, and etcd took an id that another spell may have been given.
+            raise WrongMemberError
         if status.leader != own_id:
             rejoin.update(lead=None)
         if (stored := await self.etcd.get(codec.HEADER_KEY)) is None:
@@ -111,7 +111,7 @@ class Member:
         stored = await self.etcd.get(codec.HEADER_KEY)
         if stored is None or codec.decode_header(stored) != header:
             return False
-        return await self.etcd.swap(codec.HEADER_KEY, stored, codec.encode(settled))
+        return await self.etcd.swap(codec.HEADER_KEY, stored, codec.seal(codec.HEADER_KEY, settled))
 
 
 def _seats(reply: rpc.MemberListResponse) -> list[Seat]:

@@ -1,7 +1,7 @@
 """The catalog's live records in memory, fed by a watch that is checked for gaps."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from itertools import groupby
 from typing import Any
 
@@ -9,13 +9,11 @@ import grpc
 from aetcd import rpc
 
 from weightline.catalog import codec
-from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
+from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled, slices
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
-_SLICE = 1_000
-"""Records handled between two turns of the event loop."""
 _STUCK_S = 2.0
 
 
@@ -45,17 +43,17 @@ class Mirror:
 
     async def _decode(self, revision: int, events: Sequence[Any]) -> tuple[Fence | None, list[Change]]:
         fence, changes = None, list[Change]()
-        for start in range(0, len(events), _SLICE):
-            if start:
-                await asyncio.sleep(0)
+        async for part in slices(events):
             if revision <= self.revision:
                 # This controller's own commit, which is applied already.
                 break
-            for event in events[start : start + _SLICE]:
+            for event in part:
                 pair = event.kv
                 kind, name = codec.parse_key(pair.key)
                 if kind in self.state.tables or kind is EndedStart:
-                    changes.append(Deletion(kind, name) if event.type else codec.decode(kind, pair.value))
+                    changes.append(
+                        Deletion(kind, name) if event.type else codec.decode(kind, pair.key, pair.value)
+                    )
                 elif pair.key == codec.FENCE_KEY:
                     fence = codec.decode_fence(pair.value)
         return fence, changes
@@ -87,13 +85,13 @@ class Mirror:
         first: list[Transition] = []
         if not self.loads:
             # Nobody has seen the state yet, so it need not change all at once.
-            async for part in _slices(changes):
+            async for part in slices(changes):
                 first += map(self.state.apply, part)
             changes = []
         self.revision, self.generation = revision, header.generation
         self.fence = codec.decode_fence(fence) if fence else None
         self.loads += 1
-        async for transitions in _slices(first):
+        async for transitions in slices(first):
             self.on_change(list(transitions))
         self.loaded = True
         self._announce(changes)
@@ -104,27 +102,29 @@ class Mirror:
         for kind, table in self.state.tables.items():
             missing = dict(table)
             async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[kind]), revision):
-                async for part in _slices(page):
-                    records = (codec.decode(kind, pair.value) for pair in part)
+                async for part in slices(page):
+                    records = (codec.decode(kind, pair.key, pair.value) for pair in part)
                     changes += [record for record in records if missing.pop(record.name, None) != record]
             gone += [Deletion(kind, name) for name in missing]
         names = [deletion.name for deletion in gone if deletion.kind is Start]
-        ended = await read_records(etcd, EndedStart, names, revision)
+        ended = await read_records(etcd, EndedStart, names, revision, revision)
         # Starts go first, so that their GPUs are free before others take them.
         starts = [deletion for deletion in gone if deletion.kind is Start]
         return [*starts, *changes, *(d for d in gone if d.kind is not Start), *ended.values()]
 
 
-async def read_records(etcd: Etcd, kind: Any, names: Iterable[str], revision: int) -> dict[str, Any]:
+async def read_records(
+    etcd: Etcd, kind: Any, names: Iterable[str], revision: int, since: int
+) -> dict[str, Any]:
     found = {}
-    async for part in _slices(list(names)):
+    async for part in slices(list(names)):
         request = rpc.TxnRequest()
         for name in part:
             query = request.success.add().request_range
             query.key, query.revision, query.serializable = codec.key_of(kind, name), revision, True
-        for name, reply in zip(part, (await etcd.call(etcd.kv.Txn, request)).responses, strict=True):
+        for name, reply in zip(part, (await etcd.read(etcd.kv.Txn, request, since)).responses, strict=True):
             if pairs := reply.response_range.kvs:
-                found[name] = codec.decode(kind, pairs[0].value)
+                found[name] = codec.decode(kind, pairs[0].key, pairs[0].value)
     return found
 
 
@@ -165,10 +165,3 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
         stream.cancel()
         if reading:
             reading.cancel()
-
-
-async def _slices(items: Sequence[Any]) -> AsyncIterator[Sequence[Any]]:
-    for start in range(0, len(items), _SLICE):
-        if start:
-            await asyncio.sleep(0)
-        yield items[start : start + _SLICE]

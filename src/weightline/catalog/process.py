@@ -20,7 +20,6 @@ from weightline.records.reasons import Code, WeightlineError
 
 HEARTBEAT_MS = 50
 ELECTION_MS = 500
-QUOTA_BYTES = 8 * 1024**3
 _LOG_BYTES = 8 * 1024**2
 _GRACE_S = 1.0
 
@@ -59,6 +58,7 @@ class EtcdProcess:
         disk: ReplicaDisk,
         copy: Path,
         invitation: Invitation | None,
+        quota_bytes: int,
     ) -> None:
         files = Credentials(Path(config.etcd_credentials).absolute())
         own_url = peer_url(config.member.etcd_peer)
@@ -84,7 +84,7 @@ class EtcdProcess:
             "strict-reconfig-check": False,
             "max-request-bytes": MAX_TRANSACTION_BYTES,
             "max-txn-ops": MAX_TRANSACTION_CHANGES,
-            "quota-backend-bytes": QUOTA_BYTES,
+            "quota-backend-bytes": quota_bytes,
             # Entries stay in memory until a snapshot, and one entry can be megabytes.
             "snapshot-count": 2_000,
             "max-snapshots": 2,

@@ -42,6 +42,7 @@ class Found(Data):
     voters_needed: int
     term: int | None
     """To continue this disk's log under. None starts from nothing, or from a backup."""
+    after_loss: bool = False
     restore: bool = False
 
 
@@ -85,8 +86,12 @@ class Rejoin:
             self.update(membership=membership)
 
     def recent(self, now: float) -> dict[str, ReplicaNews]:
-        others = {name: news for name, (at, news) in self._heard.items() if now - at < NEWS_LASTS_S}
+        names = {member.name for member in self.own.membership.everyone}
+        others = {n: news for n, (at, news) in self._heard.items() if now - at < NEWS_LASTS_S and n in names}
         return others | {self.name: self.own}
+
+    def known_generation(self, now: float) -> int:
+        return max(news.generation for news in self.recent(now).values())
 
     def absent(self, now: float) -> tuple[str, ...]:
         heard = self.recent(now)
@@ -103,8 +108,8 @@ class Rejoin:
         self.update(position=position)
 
     def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
-        known = max(news.generation for news in self.recent(now).values())
-        override = Override(_next_generation(known, wall_s), absent, self.name if restore else None)
+        generation = _next_generation(self.known_generation(now), wall_s)
+        override = Override(generation, absent, self.name if restore else None)
         self.update(override=override)
         self._override_until = now + OVERRIDE_LASTS_S
         return override
@@ -114,7 +119,8 @@ class Rejoin:
         generation = max(news.generation for news in heard.values())
         # Someone who knows a later generation has seen this leader's cluster given up.
         leaders = [news for news in heard.values() if news.lead and news.generation == generation]
-        if (own := self.own.override) and (own.generation <= generation or now > self._override_until):
+        lapsed = now > self._override_until and self.own.phase != Phase.FOUNDING
+        if (own := self.own.override) and (own.generation <= generation or lapsed):
             self.update(override=None)
         orders = (news.override for news in self.recent(now).values() if news.override)
         override = max((o for o in orders if o.generation > generation), key=_rank, default=None)
@@ -203,15 +209,15 @@ class Rejoin:
         needed = min(voters_needed(controllers), len(heard))
         generation = override.generation if override else best.generation or _next_generation(0, wall_s)
         if override and override.restorer:
-            return Found(generation, needed, None, restore=True)
+            return Found(generation, needed, None, after_loss=True, restore=True)
         # The clock only tells apart two foundings of which the first was wiped before anyone joined it.
         term = max(int(wall_s * 1000), *(max(p.term, p.latest_term) + 1 for p in positions.values()))
-        return Found(generation, needed, None if best == EMPTY else term)
+        return Found(generation, needed, None if best == EMPTY else term, after_loss=override is not None)
 
 
 def _next_generation(known: int, wall_s: float) -> int:
     """Agents remember generations that no disk here may, so the clock helps."""
-    return max(known + 1, int(wall_s))
+    return max(known, int(wall_s)) + 1
 
 
 def _rank(override: Override) -> tuple[int, str, tuple[str, ...]]:

@@ -9,22 +9,25 @@ from pathlib import Path
 from time import monotonic, time
 from typing import Literal
 
-from aetcd import rpc
-
 from weightline.catalog import codec, wal
 from weightline.catalog.binary import end_of_life_notice, find_etcd
 from weightline.catalog.disk import ReplicaDisk
-from weightline.catalog.etcd import SLOW_CALL_S, Etcd, UnavailableError
-from weightline.catalog.member import Member
-from weightline.catalog.news import EMPTY, Membership, Phase, ReplicaNews
+from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
+from weightline.catalog.founding import found
+from weightline.catalog.member import Member, WrongMemberError
+from weightline.catalog.news import EMPTY, Membership, Phase, Position, ReplicaNews
 from weightline.catalog.process import EtcdProcess, listen_urls
-from weightline.catalog.rejoin import Found, Join, Rejoin, Stop, Survey
+from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Rejoin, Stop, Survey
+from weightline.catalog.upkeep import Limits, keep_small
 from weightline.protocol.config import ControllerConfig, MemberConfig
 from weightline.protocol.files import write_secret
-from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.reasons import WeightlineError
 
 _TICK_S = 0.1
 _BUSY_TICK_S = 0.02
+_SILENCE_S = 30.0
+"""An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
+_DISTRUST_S = 30.0
 log = logging.getLogger(__name__)
 
 
@@ -39,8 +42,10 @@ def _bootstrap_marker(config: ControllerConfig) -> Path:
 
 
 class Replica:
-    def __init__(self, config: ControllerConfig) -> None:
+    def __init__(self, config: ControllerConfig, limits: Limits | None = None) -> None:
         self.config = config
+        self.backup: Path | None = None
+        """What to start from, while this controller restores."""
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
         self.disk = ReplicaDisk(Path(config.dir) / "catalog")
@@ -55,7 +60,12 @@ class Replica:
         self._binary: Path | None = None
         self._told = self.rejoin.own
         self._wake = asyncio.Event()
+        self._limits = limits or Limits()
+        self._failures = 0
+        """Starts in a row that came to nothing."""
         self._failed_foundings = 0
+        self._distrusted_until = 0.0
+        self._content_at = monotonic()
 
     def describe(self) -> ReplicaNews:
         return self.rejoin.own
@@ -82,7 +92,13 @@ class Replica:
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
-        return self.rejoin.waiting_for
+        """Empty during the moments of an election or a start."""
+        return self.rejoin.waiting_for if monotonic() - self._content_at > NEWS_LASTS_S else ()
+
+    @property
+    def is_replaced(self) -> bool:
+        listed = any(member.name == self.config.name for member in self.rejoin.own.membership.members)
+        return not listed and self.rejoin.own.phase == Phase.STOPPED
 
     def states(self) -> dict[str, str]:
         heard = self.rejoin.recent(monotonic())
@@ -91,17 +107,18 @@ class Replica:
 
     def trouble(self) -> str | None:
         """Why the catalog needs an operator, if it does."""
-        if all(member.name != self.config.name for member in self.members):
+        if self.is_replaced:
             return f"{self.config.name} has been replaced and can be shut down"
-        if absent := ", ".join(self.waiting_for):
+        if absent := self.waiting_for:
             return (
-                f"the catalog is waiting for {absent}, whose disk may hold the only copy of a write; "
-                "bring it back, or run `weightline catalog accept-loss`"
+                f"the catalog is waiting for {', '.join(absent)}, whose disk may hold the only copy of a write; "
+                f"bring that back, or else run `weightline catalog accept-loss {' '.join(absent)}`"
             )
-        if lost := ", ".join(self.rejoin.lost_disks):
+        if lost := self.rejoin.lost_disks:
             return (
-                f"the catalog's disks on {lost} are empty or damaged, so writes may be gone; "
-                "put a disk back, or run `weightline catalog restore` or `weightline catalog accept-loss`"
+                f"the disks of {', '.join(lost)} are empty or damaged, so the catalog may lack writes; "
+                "put a disk back, or run `weightline catalog restore FILE` "
+                f"or `weightline catalog accept-loss {' '.join(lost)}`"
             )
         return None
 
@@ -116,80 +133,135 @@ class Replica:
             if label := self.disk.label:
                 rejoin.learn(label.membership)
                 rejoin.update(generation=label.generation)
+            await asyncio.to_thread(listen_urls, self.config)
             self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary)
             while True:
-                match action := rejoin.step(monotonic(), time()):
+                match action := self._step():
                     case Survey():
-                        usable = self._failed_foundings < 2
-                        rejoin.surveyed(await asyncio.to_thread(self.disk.position) if usable else EMPTY)
+                        rejoin.surveyed(await asyncio.to_thread(self._survey))
                     case Join() | Found():
-                        self._tell()
                         await self._run_member(binary, action)
-                        rejoin.stopped()
                     case _:
                         await self._pause(_TICK_S)
         finally:
             self.disk.close()
 
+    def _step(self) -> Action | None:
+        now = monotonic()
+        if self._distrusted_until and now > self._distrusted_until and self.rejoin.lost_disks:
+            # Nobody else could found either, so the cause may not have been this disk.
+            self._distrusted_until = 0.0
+            self.rejoin.stopped()
+        action = self.rejoin.step(now, time())
+        if not self.rejoin.waiting_for:
+            self._content_at = now
+        self._tell()
+        return action
+
+    def _survey(self) -> Position:
+        try:
+            return EMPTY if self._distrusted_until else self.disk.position()
+        except OSError as error:
+            log.error("cannot read the replica's log, so its disk counts as empty: %s", error)
+            return EMPTY
+
     async def _run_member(self, binary: Path, action: Join | Found) -> None:
-        log.info("starting the catalog replica: %s", action)
-        listen = await asyncio.to_thread(listen_urls, self.config)
+        log.info("starting the catalog replica: %s", action if isinstance(action, Found) else "as a learner")
+        self._failures += 1
+        try:
+            listen = await asyncio.to_thread(listen_urls, self.config)
+        except WeightlineError as error:
+            why, blames_disk = str(error), False
+        else:
+            try:
+                why, blames_disk = await self._start_and_supervise(binary, listen, action)
+            except (OSError, codec.DamagedError) as error:
+                why, blames_disk = str(error), True
+        log.warning("the catalog replica stopped: %s", why)
+        if blames_disk and self.rejoin.own.phase == Phase.FOUNDING:
+            self._failed_foundings += 1
+            if self._failed_foundings >= 2:
+                self._distrusted_until = monotonic() + _DISTRUST_S
+        self.rejoin.stopped()
+        self._tell()
+        await asyncio.sleep(min(_TICK_S * (2 ** min(self._failures, 6) - 1), 5.0))
+
+    async def _start_and_supervise(
+        self, binary: Path, listen: tuple[str, str], action: Join | Found
+    ) -> tuple[str, bool]:
+        """Returns why the member stopped, and whether its disk may be the cause."""
         copy = await asyncio.to_thread(self._prepare_copy, action)
         invitation = action.invitation if isinstance(action, Join) else None
         etcd = Etcd(self.config)
-        process = self.process = EtcdProcess(binary, self.config, listen, self.disk, copy, invitation)
-        member = self.member = Member(etcd, self.rejoin, self.disk, copy)
-        why = None
+        process = EtcdProcess(
+            binary, self.config, listen, self.disk, copy, invitation, self._limits.quota_bytes
+        )
+        member = Member(etcd, self.rejoin, self.disk, copy)
+        self.process, self.member = process, member
+        upkeep = asyncio.create_task(keep_small(etcd, self._limits, self._place))
         try:
             why = await self._supervise(process, member, action if isinstance(action, Found) else None)
-            log.warning("the catalog replica stopped: %s", why)
+            return why, (process.exit_status or 0) > 0
         finally:
             self.member = self.process = None
-            await process.stop(politely=why is None)
+            self.rejoin.update(lead=None)
+            upkeep.cancel()
+            await process.stop(politely=being_cancelled())
             await etcd.close()
-        if self.rejoin.own.phase == Phase.FOUNDING:
-            self._failed_foundings += 1
-        if member.answered_at is None:
-            await asyncio.sleep(_TICK_S)
 
     def _prepare_copy(self, action: Join | Found) -> Path:
         if isinstance(action, Join) or action.term is None or self.disk.current is None:
             return self.disk.new_copy()
         if (tail := wal.read_tail(self.disk.current)) is None:
-            raise RuntimeError(f"the log in {self.disk.current} vanished while the controller ran")
+            raise FileNotFoundError(f"the log in {self.disk.current} vanished while the controller ran")
         wal.commit_tail(tail, action.term)
         return self.disk.current
 
     async def _supervise(self, process: EtcdProcess, member: Member, founding: Found | None) -> str:
-        """Returns why the member must stop."""
+        backup = self.backup if founding and founding.restore else None
+        if founding and founding.restore and backup is None:
+            return "the restore was given up"
+        # Counted in ticks, since time that this process spent paused says nothing about etcd.
+        silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
         while process.exit_status is None:
-            changed = False
-            with suppress(UnavailableError):
+            began, changed = monotonic(), False
+            try:
                 if founding:
-                    await self._write_header(member.etcd, founding)
+                    await found(member.etcd, self.rejoin, founding, backup)
                     founding = None
                 await member.look()
-                self._tell()
+                silent_s = 0.0
                 changed = await member.lead()
+            except UnavailableError:
+                pass
+            except WrongMemberError:
+                return "etcd took another member's id"
             if member.opened:
-                self._failed_foundings = 0
-                if self.rejoin.own.may_bootstrap:
-                    _bootstrap_marker(self.config).unlink(missing_ok=True)
-                    self.rejoin.update(may_bootstrap=False)
-            if isinstance(action := self.rejoin.step(monotonic(), time()), Stop):
+                self._note_success()
+                patience_s = _SILENCE_S
+            if member.etcd.damaged:
+                return "its copy is damaged"
+            if silent_s > patience_s:
+                return f"etcd has not answered for {patience_s:g} s"
+            if isinstance(action := self._step(), Stop):
                 return action.why
             if not changed:
+                process.rotate_log()
                 await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
+            silent_s += min(monotonic() - began, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
 
-    async def _write_header(self, etcd: Etcd, founding: Found) -> None:
-        await etcd.status()
-        if stored := await etcd.get(codec.HEADER_KEY):
-            self.rejoin.learn(codec.decode_header(stored).membership)
-        membership = self.rejoin.own.membership
-        header = codec.Header(CATALOG_FORMAT, founding.generation, membership, founding.voters_needed)
-        request = rpc.PutRequest(key=codec.HEADER_KEY, value=codec.encode(header))
-        await etcd.call(etcd.kv.Put, request, SLOW_CALL_S)
+    def _note_success(self) -> None:
+        self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
+        if self.rejoin.own.may_bootstrap:
+            _bootstrap_marker(self.config).unlink(missing_ok=True)
+            self.rejoin.update(may_bootstrap=False)
+
+    def _place(self) -> tuple[int, int] | None:
+        states = self.states()
+        if self.config.name in states and set(states.values()) == {"voting"}:
+            return sorted(states).index(self.config.name), len(states)
+        return None
 
     def _tell(self) -> None:
         if self.rejoin.own != self._told:

@@ -3,14 +3,14 @@
 import asyncio
 import logging
 import os
-from collections.abc import Iterable, Sequence
-from contextlib import aclosing
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import aclosing, contextmanager
 from typing import Any, TypeVar
 
 from aetcd import rpc
 
 from weightline.catalog import codec
-from weightline.catalog.etcd import Etcd, UnavailableError
+from weightline.catalog.etcd import Etcd, UnavailableError, add_put, slices
 from weightline.catalog.mirror import Mirror, read_records, watch_revisions
 from weightline.catalog.replica import Replica
 from weightline.protocol.config import MemberConfig
@@ -47,6 +47,9 @@ class Catalog(Mirror):
                 loads = self.loads
                 try:
                     await self._follow(etcd)
+                except codec.DamagedError as error:
+                    log.error("%s", error)
+                    etcd.damaged = True
                 except UnavailableError as error:
                     if self.loads > loads:
                         log.warning("reloading the mirror: %s", error)
@@ -83,8 +86,8 @@ class Catalog(Mirror):
     ) -> int | None:
         """The revision, or None if the fence is not `expected`. If it raises, the outcome is unknown."""
         etcd, loads = self.connection(), self.loads
-        receipt = os.urandom(8)
-        request = _guarded(expected, new, receipt, changes)
+        receipt = codec.seal(codec.RECEIPT_KEY, os.urandom(8))
+        request = await _guarded(expected, new, receipt, changes)
         reply = await etcd.propose(etcd.kv.Txn, request, timeout_s)
         revision = int(reply.header.revision)
         if not reply.succeeded:
@@ -99,7 +102,8 @@ class Catalog(Mirror):
 
     async def read(self, kind: type[R], names: Iterable[str], *, revision: int = 0) -> dict[str, R]:
         """At `revision`, or else no older than the mirror. Call `barrier` first for the latest."""
-        return await read_records(self.connection(), kind, names, revision)
+        with self._reading() as etcd:
+            return await read_records(etcd, kind, names, revision, self.revision)
 
     async def scan(
         self,
@@ -124,8 +128,9 @@ class Catalog(Mirror):
         )
         if reverse:
             request.sort_order = rpc.RangeRequest.DESCEND
-        etcd = self.connection()
-        return [codec.decode(kind, pair.value) for pair in (await etcd.call(etcd.kv.Range, request, 5.0)).kvs]
+        with self._reading() as etcd:
+            reply = await etcd.read(etcd.kv.Range, request, self.revision)
+            return [codec.decode(kind, pair.key, pair.value) for pair in reply.kvs]
 
     async def replay(self, after: int, upto: int) -> list[tuple[int, list[Record]]] | None:
         """The records put by each revision in (after, upto]. None if they are compacted or too many."""
@@ -138,8 +143,10 @@ class Catalog(Mirror):
                 async for revision, events in revisions:
                     if (events_left := events_left - len(events)) < 0:
                         break
-                    puts = ((codec.parse_key(e.kv.key)[0], e.kv.value) for e in events if not e.type)
-                    replayed.append((revision, [codec.decode(kind, value) for kind, value in puts if kind]))
+                    puts = ((codec.parse_key(e.kv.key)[0], e.kv) for e in events if not e.type)
+                    replayed.append(
+                        (revision, [codec.decode(kind, kv.key, kv.value) for kind, kv in puts if kind])
+                    )
                     if revision == upto:
                         return replayed
         except (UnavailableError, TimeoutError):
@@ -151,6 +158,15 @@ class Catalog(Mirror):
             raise UnavailableError(self.replica.trouble() or "this controller's replica is catching up")
         return self._etcd
 
+    @contextmanager
+    def _reading(self) -> Iterator[Etcd]:
+        etcd = self.connection()
+        try:
+            yield etcd
+        except codec.DamagedError:
+            etcd.damaged = True
+            raise
+
     async def _round(self) -> int | UnavailableError:
         async with self._one_round:
             self._next_round = None
@@ -160,21 +176,22 @@ class Catalog(Mirror):
                 return error
 
 
-def _guarded(expected: Fence | None, new: Fence, receipt: bytes, changes: Sequence[Change]) -> Any:
+async def _guarded(expected: Fence | None, new: Fence, receipt: bytes, changes: Sequence[Change]) -> Any:
     if expected is None:
         guard = rpc.Compare(key=codec.FENCE_KEY, target=rpc.Compare.VERSION, version=0)
     else:
-        guard = rpc.Compare(key=codec.FENCE_KEY, target=rpc.Compare.VALUE, value=codec.encode(expected))
+        guard = rpc.Compare(
+            key=codec.FENCE_KEY, target=rpc.Compare.VALUE, value=codec.seal(codec.FENCE_KEY, expected)
+        )
     request = rpc.TxnRequest(compare=[guard])
     request.failure.add().request_range.key = codec.RECEIPT_KEY
-    add = request.success.add
-    for change in changes:
-        if isinstance(change, Deletion):
-            add().request_delete_range.key = codec.key_of(change.kind, change.name)
-        else:
-            put = add().request_put
-            put.key, put.value = codec.key_of(type(change), change.name), codec.encode(change)
-    for key, value in ((codec.FENCE_KEY, codec.encode(new)), (codec.RECEIPT_KEY, receipt)):
-        put = add().request_put
-        put.key, put.value = key, value
+    async for part in slices(changes):
+        for change in part:
+            if isinstance(change, Deletion):
+                request.success.add().request_delete_range.key = codec.key_of(change.kind, change.name)
+            else:
+                key = codec.key_of(type(change), change.name)
+                add_put(request, key, codec.seal(key, change))
+    add_put(request, codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, new))
+    add_put(request, codec.RECEIPT_KEY, receipt)
     return request

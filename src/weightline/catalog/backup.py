@@ -1,0 +1,71 @@
+"""A backup file: a title line, frames of MessagePack with their lengths, an empty frame, and a BLAKE3 hash.
+
+The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
+"""
+
+from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from pathlib import Path
+
+from blake3 import blake3
+from msgspec import msgpack
+
+from weightline.catalog import codec
+from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+
+Pairs = list[tuple[bytes, bytes]]
+
+_TITLE = b"weightline catalog backup\n"
+_HASH_BYTES = 32
+
+
+class BackupInfo(Data):
+    format: int
+    generation: int
+    revision: int
+    taken_at: float
+
+
+async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
+    opening = _TITLE + _frame(msgpack.encode(info))
+    hasher = blake3(opening)
+    yield opening
+    async for pairs in pages:
+        frame = _frame(msgpack.encode(pairs))
+        hasher.update(frame)
+        yield frame
+    yield _frame(b"") + hasher.update(_frame(b"")).digest()
+
+
+def check_backup(path: Path) -> BackupInfo:
+    with open(path, "rb") as file:
+        if file.read(len(_TITLE)) != _TITLE:
+            raise WeightlineError(Code.BAD_REQUEST, "this is not a file made by `weightline catalog backup`")
+        hasher = blake3(_TITLE)
+        left = path.stat().st_size - len(_TITLE) - _HASH_BYTES
+        while left > 0 and (block := file.read(min(left, 1 << 20))):
+            hasher.update(block)
+            left -= len(block)
+        if file.read() != hasher.digest():
+            raise WeightlineError(Code.BAD_REQUEST, "the backup is cut short or damaged; use another")
+    first = next(_frames(path))
+    codec.check_format("the backup", first, Code.BAD_REQUEST)
+    return msgpack.decode(first, type=BackupInfo)
+
+
+def read_backup(path: Path) -> Iterator[Pairs]:
+    """The file must have passed `check_backup`."""
+    frames = _frames(path)
+    next(frames)
+    return (msgpack.decode(frame, type=Pairs) for frame in frames)
+
+
+def _frame(body: bytes) -> bytes:
+    return len(body).to_bytes(4) + body
+
+
+def _frames(path: Path) -> Iterator[bytes]:
+    with open(path, "rb") as file:
+        file.seek(len(_TITLE))
+        while length := int.from_bytes(file.read(4)):
+            yield file.read(length)

@@ -1,0 +1,50 @@
+"""What a founder does to its one-member cluster before anyone may join it."""
+
+from pathlib import Path
+
+from aetcd import rpc
+from msgspec.structs import replace
+
+from weightline.catalog import codec
+from weightline.catalog.backup import read_backup
+from weightline.catalog.etcd import SLOW_CALL_S, Etcd, add_put, slices
+from weightline.catalog.rejoin import Found, Rejoin
+from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.starts import Start, State
+
+
+async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None) -> None:
+    """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
+    await etcd.status()
+    if stored := await etcd.get(codec.HEADER_KEY):
+        rejoin.learn(codec.decode_header(stored).membership)
+    elif founding.term is not None:
+        raise codec.DamagedError(codec.HEADER_KEY)
+    for pairs in read_backup(backup) if backup else ():
+        request = rpc.TxnRequest()
+        for key, value in pairs:
+            add_put(request, key, value)
+        await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
+    async for page in etcd.pages(codec.ALL_KEYS, 0):
+        async for part in slices(page):
+            for pair in part:
+                codec.unseal(pair.key, pair.value)
+
+    request = rpc.TxnRequest()
+    if founding.after_loss:
+        await _forget_what_may_have_moved_on(etcd, request)
+    header = codec.Header(CATALOG_FORMAT, founding.generation, rejoin.own.membership, founding.voters_needed)
+    add_put(request, codec.HEADER_KEY, codec.seal(codec.HEADER_KEY, header))
+    await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
+
+
+async def _forget_what_may_have_moved_on(etcd: Etcd, request: rpc.TxnRequest) -> None:
+    # A queued start may have been placed by a lost write. If its server runs, the scheduler adopts it.
+    async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[Start]), 0):
+        for pair in page:
+            if codec.decode(Start, pair.key, pair.value).state == State.QUEUED:
+                request.success.add().request_delete_range.key = pair.key
+    # No scheduler holds this fence, so none goes on from what it remembers.
+    if stored := await etcd.get(codec.FENCE_KEY):
+        fence = replace(codec.decode_fence(stored), sequence=-1)
+        add_put(request, codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, fence))

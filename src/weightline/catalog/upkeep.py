@@ -1,0 +1,68 @@
+"""Keeping etcd's file small, so that its quota never fills."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from time import monotonic, time
+
+from aetcd import rpc
+
+from weightline.catalog.etcd import SLOW_CALL_S, Etcd, UnavailableError
+
+_DEFRAGMENT_TIMEOUT_S = 600.0
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Limits:
+    quota_bytes: int = 8 * 1024**3
+    history_s: float = 120.0
+    """How long a backup, a load or a cut-off watch may take before its revision is compacted."""
+    every_s: float = 10.0
+    turn_s: float = 120.0
+    """Members take turns to defragment, since one that does so answers nothing."""
+
+
+async def keep_small(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int] | None]) -> None:
+    """`place` gives this member's rank and the number of members, while all of them vote."""
+    revisions: deque[tuple[float, int]] = deque()
+    while True:
+        await asyncio.sleep(limits.every_s)
+        with suppress(UnavailableError):
+            status = await etcd.status()
+            own_id, now = status.header.member_id, monotonic()
+            full = any("NOSPACE" in error for error in status.errors)
+            pressed = full or status.dbSizeInUse > limits.quota_bytes / 2
+            revisions.append((now, status.header.revision))
+            oldest = 0
+            while revisions and (pressed or now - revisions[0][0] >= limits.history_s):
+                oldest = revisions.popleft()[1]
+            if oldest and status.leader == own_id:
+                # Fails harmlessly if nothing was written since the last time.
+                with suppress(UnavailableError):
+                    await etcd.call(etcd.kv.Compact, rpc.CompactionRequest(revision=oldest), SLOW_CALL_S)
+
+            # Freed pages are reused, so the file needs rewriting only after a surge.
+            turn = place()
+            its_turn = turn is not None and int(time() / limits.turn_s) % turn[1] == turn[0]
+            urgent = status.dbSize > limits.quota_bytes * 3 / 4
+            bloated = status.dbSize > max(2 * status.dbSizeInUse, limits.quota_bytes / 8)
+            if bloated and (its_turn or urgent):
+                log.info("defragmenting %d bytes into %d", status.dbSize, status.dbSizeInUse)
+                await etcd.call(etcd.maintenance.Defragment, rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
+            elif full and not urgent:
+                await _lift_alarms(etcd)
+
+
+async def _lift_alarms(etcd: Etcd) -> None:
+    """All, since a member that has left cannot lift its own. One that is still full raises it again."""
+    raised = await etcd.call(etcd.maintenance.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
+    for alarm in raised.alarms:
+        if alarm.alarm == rpc.NOSPACE:
+            lift = rpc.AlarmRequest(
+                action=rpc.AlarmRequest.DEACTIVATE, memberID=alarm.memberID, alarm=alarm.alarm
+            )
+            await etcd.call(etcd.maintenance.Alarm, lift)

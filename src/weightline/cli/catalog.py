@@ -1,0 +1,184 @@
+"""Looking after the catalog's replicas."""
+
+import re
+import shutil
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+from cyclopts import App, Parameter
+
+from weightline.cli.options import ClusterOption, JsonOption
+from weightline.cli.output import print_json, print_table, printable
+from weightline.records.reasons import Code, WeightlineError
+
+if TYPE_CHECKING:
+    from weightline.client.catalog import CatalogClient
+    from weightline.records.replicas import NewGeneration
+
+catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")
+
+
+@catalog.command
+def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Show the replicas, and whom they are waiting for. Works without a majority."""
+    view = _connect(cluster).catalog()
+    if json:
+        return print_json(view)
+    state = f"open at revision {view.revision}" if view.open else "closed"
+    print(f"As {view.controller} sees it, the catalog is {state} (generation {view.generation}).")
+    rows = ((r.name, r.state + (", leaving" if r.leaving else ""), r.api) for r in view.replicas)
+    print_table(["CONTROLLER", "STATE", "API"], rows)
+    return _print_notices(view.notices)
+
+
+@catalog.command
+def backup(file: Path, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Save the whole catalog to FILE, while the cluster goes on working."""
+    file = file.expanduser()
+    if file.is_dir() or not file.parent.is_dir():
+        raise WeightlineError(Code.BAD_REQUEST, f"cannot write {file}; name a file in a folder that exists")
+    info = _connect(cluster).back_up(file)
+    size = file.stat().st_size
+    if json:
+        print_json(
+            {"file": str(file), "bytes": size, "generation": info.generation, "revision": info.revision}
+        )
+    else:
+        print(f"Saved revision {info.revision} to {file} ({size:,} bytes).")
+
+
+@catalog.command
+def restore(
+    file: Path,
+    /,
+    *,
+    discard: int | None = None,
+    without: Annotated[list[str] | None, Parameter(consume_multiple=True)] = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Begin a new generation from a backup. Servers keep running, and later versions are saved again.
+
+    Parameters
+    ----------
+    file
+        Made by `weightline catalog backup`.
+    discard
+        The generation that the replicas hold now. Not needed if their disks are empty.
+    without
+        Controllers that are gone for good.
+    """
+    _print_generation(
+        _connect(cluster).restore(file.expanduser(), discard=discard, without=_names(without)), json
+    )
+
+
+@catalog.command
+def accept_loss(
+    controllers: list[str], /, *, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Go on without controllers that the catalog is waiting for. Writes that only they held are lost.
+
+    Parameters
+    ----------
+    controllers
+        Exactly those that `weightline catalog status` names. Make sure first that they are not running.
+    """
+    _print_generation(_connect(cluster).accept_loss(_names(controllers)), json)
+
+
+@catalog.command
+def recover_versions(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Save again the versions that only the origin remembers, if it was away during a restore."""
+    _print_generation(_connect(cluster).recover_versions(), json)
+
+
+@catalog.command
+def replace(
+    old: str,
+    host: str,
+    /,
+    *,
+    dir: Path,
+    name: str | None = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Give a controller's place to a new one on another host.
+
+    Parameters
+    ----------
+    old
+        The controller to replace, running or not.
+    host
+        HOST[:PORT] of the new one.
+    dir
+        The folder that `init` made. It gets a folder for the new controller, and an updated cluster.json.
+    name
+        Default: the next free one of c0, c1, ...
+    """
+    from msgspec.structs import asdict
+
+    from weightline.install.addresses import CONTROLLER_PORT, Site
+    from weightline.install.initialise import member_at
+    from weightline.install.replacement import add_replacement, update_cluster_file
+    from weightline.protocol.config import MemberConfig
+    from weightline.records.names import check_name
+    from weightline.records.replicas import ReplacementBody
+
+    dir, site = dir.expanduser(), Site.parse("HOST", host, CONTROLLER_PORT)
+    client = _connect(cluster or str(dir))
+    replicas = client.catalog().replicas
+    taken = [replica.name for replica in replicas] + [entry.name for entry in dir.iterdir()]
+    numbers = [int(found[1]) for each in taken if (found := re.fullmatch(r"c(\d+)", each))]
+    new = member_at(name or f"c{max(numbers, default=-1) + 1}", site)
+    check_name("controller", new.name)
+    fields = MemberConfig.__struct_fields__
+    staying = [MemberConfig(**{f: getattr(r, f) for f in fields}) for r in replicas if not r.leaving]
+    members = [new if member.name == old else member for member in staying]
+    if new not in members:
+        names = ", ".join(member.name for member in staying)
+        raise WeightlineError(Code.NOT_FOUND, f"no controller is called {old!r}; there are {names}")
+    if new.name in taken:
+        raise WeightlineError(Code.CONFLICT, f"the name {new.name} is in use; choose another --name")
+
+    add_replacement(dir, members, new.name, site)
+    home = dir / new.name
+    try:
+        client.replace_controller(old, ReplacementBody(**asdict(new)))
+    except WeightlineError as error:
+        # If the outcome is unknown, the cluster may be waiting for this folder's owner.
+        if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+            shutil.rmtree(home)
+        raise
+    update_cluster_file(dir, members)
+    if json:
+        return print_json({"name": new.name, "host": site.host, "folder": str(home)})
+    print(f"Move {home} to {site.host} and run there: weightline controller --dir FOLDER")
+    print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
+    print(f"Give clients the updated {dir / 'cluster.json'}.")
+    return None
+
+
+def _connect(cluster: str | None) -> "CatalogClient":
+    from weightline.client.catalog import CatalogClient
+
+    return CatalogClient.from_file(cluster)
+
+
+def _names(words: list[str] | None) -> list[str]:
+    return [name for word in words or () for name in word.split(",") if name]
+
+
+def _print_generation(result: "NewGeneration", json: bool) -> None:
+    if json:
+        return print_json(result)
+    print(f"The catalog is open, in generation {result.generation}.")
+    for version in result.recovered_versions:
+        print(f"Saved {version} again, from the origin.")
+    return _print_notices(result.notices)
+
+
+def _print_notices(notices: tuple[str, ...]) -> None:
+    for notice in notices:
+        print(f"Notice: {printable(notice)}")

@@ -1,0 +1,69 @@
+"""The calls that look after the catalog's replicas."""
+
+import os
+import shutil
+from collections.abc import Sequence
+from http.client import HTTPException
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+from urllib.parse import urlencode
+
+import msgspec
+
+from weightline.catalog.backup import BackupInfo, check_backup
+from weightline.client.calls import LONG_CALL_S, Client, _segment
+from weightline.client.controllers import Call
+from weightline.records import replicas as views
+from weightline.records.reasons import Code, WeightlineError
+
+
+class CatalogClient(Client):
+    def catalog(self) -> views.CatalogView:
+        return self.call("GET", "/v1/catalog", views.CatalogView)
+
+    def back_up(self, path: Path) -> BackupInfo:
+        """The file appears only once it is whole, checked and on disk."""
+        with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
+            answer = self._controllers.ask(Call("GET", "/v1/catalog/backup", None, self._headers, 30.0, True))
+            try:
+                shutil.copyfileobj(answer.response, draft)
+            except (ConnectionError, TimeoutError, HTTPException):
+                raise WeightlineError(
+                    Code.CATALOG_UNAVAILABLE, f"{answer.controller.url} broke off the backup; try again"
+                ) from None
+            finally:
+                answer.connection.close()
+            draft.flush()
+            os.fsync(draft.fileno())
+            info = check_backup(Path(draft.name))
+            os.link(draft.name, finished := f"{draft.name}.whole")
+            os.replace(finished, path)
+        folder = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+        return info
+
+    def restore(
+        self, path: Path, *, discard: int | None = None, without: Sequence[str] = ()
+    ) -> views.NewGeneration:
+        check_backup(path)
+        query = urlencode({"discard": discard or "", "without": ",".join(without)})
+        headers = self._headers | {"Content-Type": "application/octet-stream"}
+        call = Call("POST", f"/v1/catalog/restore?{query}", path.read_bytes(), headers, LONG_CALL_S)
+        self.catalog()  # Finds a controller that answers, since this call must not go to two.
+        return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
+
+    def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
+        return self._call_one("/v1/catalog/accept-loss", views.AcceptLossBody(tuple(without)))
+
+    def recover_versions(self) -> views.NewGeneration:
+        return self._call_one("/v1/catalog/recover-versions", None)
+
+    def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
+        return self.call("PUT", f"/v1/catalog/replicas/{_segment(old)}", views.CatalogView, new)
+
+    def _call_one(self, path: str, body: object) -> views.NewGeneration:
+        self.catalog()
+        return self.call("POST", path, views.NewGeneration, body, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)

@@ -1,0 +1,57 @@
+"""The catalog's replicas, as the API shows and changes them."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from weightline.records.views import Body, Name, View
+
+
+class ReplicaView(View):
+    name: str
+    state: str
+    """voting, catching_up or down."""
+    leaving: bool
+    """Replaced, but holding a vote until its successor has caught up."""
+    api: str
+    address: str
+    etcd_client: str
+    etcd_peer: str
+
+
+class CatalogView(View):
+    """One controller's knowledge, given even without a majority."""
+
+    controller: str
+    open: bool
+    generation: int
+    revision: int
+    replicas: tuple[ReplicaView, ...]
+    waiting_for: tuple[str, ...]
+    notices: tuple[str, ...]
+
+
+class NewGeneration(View):
+    generation: int
+    recovered_versions: tuple[str, ...]
+    """Saved again from the origin's records."""
+    notices: tuple[str, ...]
+
+
+class RestoreQuery(Body):
+    discard: int | None = None
+    """The generation that the replicas hold now, if any."""
+    without: str = ""
+    """Controllers that are gone, separated by commas."""
+
+
+class AcceptLossBody(Body):
+    without: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=100)]
+
+
+class ReplacementBody(Body):
+    name: Name
+    api: Name
+    address: Name
+    etcd_client: Name
+    etcd_peer: Name
