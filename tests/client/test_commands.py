@@ -11,15 +11,15 @@ import pytest
 
 from tests.support.clusters import eventually, publish, weightline, weightline_json
 
-RUNTIMES = f"""
+RUNTIMES = """
 [runtimes.talker]
-command = ["{sys.executable}", "-uc", "import sys, time; print(sys.argv[1], 'ready'); time.sleep(600)", "{{word}}"]
-params = {{ word = "hello" }}
-ready = {{ stdout = "ready" }}
+command = ["sh", "-c", "echo $0 ready; exec sleep 600", "{word}"]
+params = { word = "hello" }
+ready = { stdout = "ready" }
 
 [runtimes.broken]
 command = ["false"]
-ready = {{ stdout = "ready" }}
+ready = { stdout = "ready" }
 """
 
 
