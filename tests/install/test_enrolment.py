@@ -76,7 +76,7 @@ def test_wrong_tokens_are_explained_and_never_shown(real, tmp_path):
         assert said in real.failure("stranger")
         assert token not in real.log("stranger")
     real.join("stranger", token_file=right)
-    assert "cannot read the --token-file" in real.failure("stranger")
+    assert "cannot read the token file" in real.failure("stranger")
     assert right not in real.log("stranger")
 
 

@@ -71,6 +71,7 @@ def no_server_stops(real):
 
 def test_a_first_start_leaks_no_secret(real):
     cold_start(real, "first:v1")
+    assert list(real.root.glob("gpu*/join.token")) == []
     tokens = [ClusterFile.load(real.setup).token, (real.setup / "join.token").read_text().strip()]
     tokens += [path.read_text().strip() for path in (real.root / "c0").glob("origin-*.token")]
     processes = [

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -51,9 +52,10 @@ class RealCluster:
         self.await_voters()
 
     def join(self, folder: str, *options: object, **replaced: object) -> subprocess.Popen[bytes]:
+        (self.root / folder).mkdir(exist_ok=True)
+        shutil.copy(self.setup / "join.token", self.root / folder)
         flags = {
             "join": self.host("c0"),
-            "token_file": self.setup / "join.token",
             "name": folder,
             "host": self.host(folder),
             "gpus": 2,
@@ -105,7 +107,7 @@ class RealCluster:
             eventually(lambda: {machine.name for machine in client.machines(state="ready")} >= set(machines))
 
     def close(self) -> None:
-        # Servers leave their agent's process tree, but they all run in this cluster's folder.
+        # Servers leave their agent's process tree, but each is told its folder, which is in ours.
         doomed = [*self._orphans, *(child for name in self.processes for child in self.children(name))]
         for process in self.processes.values():
             process.kill()

@@ -105,7 +105,7 @@ def agent(
     join
         A controller's HOST[:PORT]. Repeats.
     token_file
-        A file with the join token. Read only until the machine is enrolled.
+        A file with the join token. Default: DIR/join.token, which is deleted once it has been used.
     gpus
         How many GPUs servers may use.
     disk

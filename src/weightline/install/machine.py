@@ -31,7 +31,7 @@ def prepare(
     token_file: Path | None = None,
 ) -> AgentConfig:
     """Lays `settings` over the saved configuration, and enrols the machine unless it is enrolled already."""
-    path = home / CONFIG_NAME
+    path, own_token = home / CONFIG_NAME, home / "join.token"
     saved = config.load(path, AgentConfig) if path.exists() else None
     table = (msgspec.to_builtins(saved) if saved else _first_settings(settings)) | settings
     if host or port:
@@ -52,16 +52,19 @@ def prepare(
             )
     else:
         urls = [Site.parse("--join", url, CONTROLLER_PORT).url for url in join] or agent.api
-        if not urls or token_file is None:
+        if not urls or not (token_file or own_token.exists()):
             raise WeightlineError(
-                Code.BAD_CONFIG, f"{home} is not enrolled yet; add --join CONTROLLER and --token-file FILE"
+                Code.BAD_CONFIG,
+                f"this machine is not enrolled; add --join CONTROLLER, and put the join token in {own_token}",
             )
-        admission, address = joining.join(agent.name, credentials, urls, _read_token(token_file))
+        admission, address = joining.join(agent.name, credentials, urls, _read_token(token_file or own_token))
         if not saved and not host:
             agent = msgspec.structs.replace(agent, **_addresses(address, port or AGENT_PORT, False))
         agent = _accept(agent, admission)
     if agent != saved:
         config.save(path, agent, durable=True)
+    # Servers run as the agent's user, and must not find a way to enrol.
+    own_token.unlink(missing_ok=True)
     return agent
 
 
@@ -104,7 +107,7 @@ def _read_token(path: Path) -> str:
         return path.read_text(errors="replace").strip()
     except OSError as error:
         # The path is not shown: it may be the token itself, given by mistake.
-        raise WeightlineError(Code.BAD_CONFIG, f"cannot read the --token-file: {error.strerror}") from None
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot read the token file: {error.strerror}") from None
 
 
 def _accept(agent: AgentConfig, admission: Admission) -> AgentConfig:
