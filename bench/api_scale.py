@@ -97,14 +97,14 @@ def run_controller(*arguments) -> None:
 
 
 def install(folder: Path) -> Path:
-    probes = [socket.create_server(("127.0.0.1", 0)) for _ in range(4)]
-    web, mesh, client, peer = (f"127.0.0.1:{probe.getsockname()[1]}" for probe in probes)
+    probes = [socket.create_server(("127.0.0.1", 0)) for _ in range(5)]
+    web, mesh, client, peer, unused = (f"127.0.0.1:{probe.getsockname()[1]}" for probe in probes)
     for probe in probes:
         probe.close()
     member = config.MemberConfig(
         name="c0", api=f"http://{web}", address=mesh, etcd_client=client, etcd_peer=peer
     )
-    installation = Installation(folder / "config", [member], f"file://{folder}", own_origin=False)
+    installation = Installation(folder / "config", [member], f"http://{unused}")
     installation.write_cluster_file(folder / "cluster.json")
     return installation.add_controller("c0", folder / "disk")
 
@@ -114,7 +114,7 @@ def measure(cluster_file: Path, machines: int, longest_stall_s) -> None:
     began = time.monotonic()
     next(client.starts(state="ended", page_size=1))
     print(
-        f"history indexed after {time.monotonic() - began:.1f} s, longest stall {longest_stall_s.value * 1000:.0f} ms"
+        f"history indexed in {time.monotonic() - began:.1f} s; stall {longest_stall_s.value * 1000:.0f} ms"
     )
     live, ended = f"s-{25 * machines:019x}", f"s-{0:019x}"
 
@@ -172,8 +172,7 @@ def main() -> None:
             measure(Path(folder) / "cluster.json", machines, longest_stall_s)
             print(f"controller memory: {psutil.Process(controller.pid).memory_info().rss / 1e6:.0f} MB")
         finally:
-            for process in [*psutil.Process(controller.pid).children(recursive=True), controller]:
-                process.kill()
+            controller.kill()
             controller.join()
 
 

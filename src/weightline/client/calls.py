@@ -2,8 +2,9 @@
 
 import os
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Literal, Self, TypeVar
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import cached_property
+from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -14,10 +15,13 @@ from weightline.client.events import EventStream
 from weightline.client.tracker import SETTLED, OnChange, Tracker
 from weightline.records import views
 from weightline.records.limits import MAX_PAGE_ITEMS
-from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.views import Page, StartView
+
+if TYPE_CHECKING:
+    from weightline.publish.publisher import Publisher
+    from weightline.publish.upload import Progress
 
 Reply = TypeVar("Reply")
 Params = Mapping[str, str | int | float]
@@ -43,12 +47,15 @@ class Client:
         self._controllers = Controllers([api] if isinstance(api, str) else api, ca_file)
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
+        self._described: ClusterFile | None = None
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
         """With no path, uses the file that WEIGHTLINE_CLUSTER names."""
         cluster = ClusterFile.load(path)
-        return cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
+        client = cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
+        client._described = cluster
+        return client
 
     def __enter__(self) -> Self:
         return self
@@ -148,16 +155,42 @@ class Client:
     def get_version(self, version: str) -> views.VersionView:
         return self.call("GET", f"/v1/versions/{_segment(version)}", views.VersionView)
 
+    def publish(
+        self,
+        version: str,
+        source: str | os.PathLike[str],
+        *,
+        gpus: int | None = None,
+        warm: int | None = None,
+        include: Iterable[str] = (),
+        exclude: Iterable[str] = (),
+        in_place: bool = False,
+        repair: bool = False,
+        on_progress: "Callable[[Progress], None] | None" = None,
+    ) -> views.VersionView:
+        """Uploads a folder or URL to the origin, and returns once the version is saved."""
+        return self._publisher.publish(
+            version,
+            source,
+            saved=self._saved_files,
+            commit=lambda files: self.save_version(version, files, gpus=1 if gpus is None else gpus, warm=warm),
+            include=include,
+            exclude=exclude,
+            in_place=in_place,
+            repair=repair,
+            on_progress=on_progress,
+        )
+
     def save_version(
         self,
         version: str,
-        files: Iterable[FileEntry | views.FileView],
+        files: Iterable[tuple[str, int, str]],
         *,
         gpus: int = 1,
         warm: int | None = None,
     ) -> views.VersionView:
-        """Commits the manifest of files that are already at the origin."""
-        listed = tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files)
+        """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin."""
+        listed = tuple(views.FileView(*file) for file in files)
         body = views.VersionBody(listed, version, gpus=gpus, warm=warm)
         path = f"/v1/versions/{_segment(version)}"
         # The controller checks every file at the origin first.
@@ -270,6 +303,26 @@ class Client:
         except msgspec.DecodeError as error:
             message = f"cannot read the reply of {answer.controller.url}: {error}"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
+
+    @cached_property
+    def _publisher(self) -> "Publisher":
+        # Imported late, because its storage libraries would slow every other command.
+        from weightline.publish.publisher import Publisher
+
+        cluster = self._described
+        if cluster is None or cluster.origin is None:
+            raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
+        # A bucket's certificate comes from a public authority, not from the cluster's.
+        ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
+        return Publisher(cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options)
+
+    def _saved_files(self, version: str) -> list[tuple[str, int, str]] | None:
+        try:
+            return [(file.path, file.bytes, file.sha256) for file in self.get_version(version).files]
+        except WeightlineError as error:
+            if error.reason.code is Code.UNKNOWN_VERSION:
+                return None
+            raise
 
     def _long_call(self, path: str, reply: type[Reply], body: object) -> Reply:
         """Too costly to do twice at once, so a quick call finds a working controller first."""
