@@ -113,9 +113,7 @@ def measure(cluster_file: Path, machines: int, longest_stall_s) -> None:
     client = Client.from_file(cluster_file, timeout_s=60)
     began = time.monotonic()
     next(client.starts(state="ended", page_size=1))
-    print(
-        f"history indexed in {time.monotonic() - began:.1f} s; stall {longest_stall_s.value * 1000:.0f} ms"
-    )
+    print(f"history indexed in {time.monotonic() - began:.1f} s; stall {longest_stall_s.value * 1000:.0f} ms")
     live, ended = f"s-{25 * machines:019x}", f"s-{0:019x}"
 
     def report(label: str, action) -> None:

@@ -173,7 +173,9 @@ class Client:
             version,
             source,
             saved=self._saved_files,
-            commit=lambda files: self.save_version(version, files, gpus=1 if gpus is None else gpus, warm=warm),
+            commit=lambda files: self.save_version(
+                version, files, gpus=1 if gpus is None else gpus, warm=warm
+            ),
             include=include,
             exclude=exclude,
             in_place=in_place,
@@ -314,7 +316,9 @@ class Client:
             raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
         # A bucket's certificate comes from a public authority, not from the cluster's.
         ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
-        return Publisher(cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options)
+        return Publisher(
+            cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options
+        )
 
     def _saved_files(self, version: str) -> list[tuple[str, int, str]] | None:
         try:
