@@ -3,7 +3,7 @@
 import asyncio
 import re
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
@@ -16,7 +16,7 @@ from weightline.protocol.gate import POLL_S, Gate
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, GetResult
+    from obstore import GetOptions, GetResult, ObjectMeta
     from obstore.store import ObjectStore
 
 BUCKET_SCHEMES = ("s3", "s3a", "gs", "az", "azure", "abfs", "abfss", "adl")
@@ -65,11 +65,10 @@ class Bucket:
         with self._errors():
             return bytes(await (await self._request(key, {})).bytes_async())
 
-    async def head(self, key: str, version: str | None = None) -> dict[str, Any]:
-        """The object's size, e_tag and version."""
+    async def head(self, key: str, version: str | None = None) -> "ObjectMeta":
         options: GetOptions = {"head": True, "version": version} if version else {"head": True}
         with self._errors():
-            return dict((await self._request(key, options)).meta)
+            return (await self._request(key, options)).meta
 
     async def stream(
         self, key: str, offset: int, length: int, size: int, version: str | None = None
@@ -97,28 +96,57 @@ class Bucket:
         if length:
             raise WeightlineError(self._trouble, f"{self.access.url} sent another range than the one asked for")
 
-    async def get_range(self, key: str, start: int, end: int, options: "GetOptions") -> Buffer:
+    async def get_range(self, key: str, start: int, end: int, options: "GetOptions") -> tuple[Buffer, "ObjectMeta"]:
         with self._errors():
             reply = await self._request(key, {**options, "range": (start, end)})
-            return memoryview(await reply.bytes_async())
+            meta = reply.meta
+            return memoryview(await reply.bytes_async()), meta
 
-    async def list(self, folder: str, after: str | None = None) -> AsyncIterator[list[dict[str, Any]]]:
+    async def is_object(self, key: str) -> bool:
+        """Not a folder, which some servers let answer to its name."""
+        try:
+            with self._errors():
+                reply = await self._request(key, {"head": True})
+        except Gone:
+            return False
+        return "directory" not in reply.attributes.get("Content-Type", "")
+
+    async def pages(self, folder: str, after: str | None = None) -> AsyncIterator[Sequence["ObjectMeta"]]:
         """Pages of objects in key order. A page is fetched only when it is asked for."""
         with self._errors():
             async for page in (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS):
-                yield [dict(meta) for meta in page]
+                yield page
 
-    async def keys(self, folder: str) -> "Keys":
-        return [meta["path"] async for page in self.list(folder) for meta in page]
+    async def sizes(self, folder: str) -> dict[str, int]:
+        return {meta["path"]: meta["size"] async for page in self.pages(folder) for meta in page}
 
     async def put(self, key: str, data: Buffer) -> None:
         with self._errors():
             await (await self._open()).put_async(key, data, use_multipart=False)
 
     async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
+        """Leaves no parts behind if `parts` raises or the caller is cancelled."""
+        cancelled = False
+
+        async def until_cancelled() -> AsyncIterator[Buffer]:
+            async for part in parts:
+                if cancelled:
+                    raise InterruptedError
+                yield part
+
         with self._errors():
             store = await self._open()
-            await store.put_async(key, parts, chunk_size=part_bytes, max_concurrency=width)
+            upload = asyncio.ensure_future(
+                store.put_async(key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width)
+            )
+            try:
+                await asyncio.shield(upload)
+            except asyncio.CancelledError:
+                # obstore aborts an upload whose input fails, but not one that is merely dropped.
+                cancelled = True
+                with suppress(Exception):
+                    await asyncio.wait_for(upload, _NODE_SILENCE_S)
+                raise
 
     async def create(self, key: str, data: Buffer) -> bool:
         """False if the key is taken."""
@@ -213,9 +241,6 @@ class Bucket:
                 if self._read_token() != self._token:
                     self._store = None
             raise WeightlineError(self._trouble, f"cannot use {self.access.url}: {_cause(error)}") from None
-
-
-Keys = list[str]
 
 
 def _cause(error: Exception) -> str:

@@ -31,34 +31,34 @@ class Copies:
         """Every copy of each SHA-256, the best first."""
         wanted = sorted(set(hashes))
         if len(wanted) <= _FEW_FILES:
-            listings = await in_parallel(lambda sha256: self._bucket.keys(f"{FILES}/{sha256}"), wanted)
+            listings = await in_parallel(lambda sha256: self._bucket.sizes(f"{FILES}/{sha256}"), wanted)
         else:
             lanes = [list(lane) for _, lane in groupby(wanted, key=lambda sha256: int(sha256[0], 16) // 4)]
             listings = await in_parallel(self._skim, lanes)
-        found = copies_in(sorted({key for keys in listings for key in keys}))
+        found = copies_in({key: size for sizes in listings for key, size in sizes.items()})
         return {sha256: found.get(sha256, []) for sha256 in wanted}
 
-    async def _skim(self, wanted: list[str]) -> list[str]:
+    async def _skim(self, wanted: list[str]) -> dict[str, int]:
         """Lists pages, jumping over stretches with none of these hashes: at most a request for each."""
         folders = [f"{FILES}/{sha256}" for sha256 in wanted]
         members = set(folders)
-        keys: list[str] = []
+        sizes: dict[str, int] = {}
         after = folders[0]
         while True:
-            page = [meta["path"] for meta in await anext(self._bucket.list(FILES, after), [])]
-            keys += [key for key in page if key.rpartition("/")[0] in members]
+            page = await anext(self._bucket.pages(FILES, after), [])
+            sizes |= {one["path"]: one["size"] for one in page if one["path"].rpartition("/")[0] in members}
             if len(page) < PAGE_KEYS:
-                return keys
-            after = page[-1]
+                return sizes
+            after = page[-1]["path"]
             if after.rpartition("/")[0] not in members:
                 if (following := bisect_right(folders, after)) == len(folders):
-                    return keys
+                    return sizes
                 after = folders[following]
 
     async def dependable(self, copies: list[Copy]) -> Copy | None:
         """The first that a new version can count on."""
         for copy in copies:
-            if not copy.doomed and await self._is_whole(copy):
+            if not copy.unfit and await self._is_whole(copy):
                 return copy
         return None
 
@@ -67,7 +67,7 @@ class Copies:
             return True
         try:
             place = await self.place(copy)
-            return bool((await place.bucket.head(place.key, place.version))["size"] == copy.bytes)
+            return (await place.bucket.head(place.key, place.version))["size"] == copy.bytes
         except Gone:
             return False
 

@@ -12,7 +12,7 @@ streamed in before their hash is known, with no rename: the key under files/ is 
 
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Mapping
 from enum import StrEnum
 
 from blake3 import blake3
@@ -60,8 +60,8 @@ class Copy(Data):
     chunk_bytes: int
     hash: str
     """The file's digest. For an inline copy, its whole chunk list."""
-    doomed: bool = False
-    """A purge may delete it at any time, so no new version may count on it."""
+    unfit: bool = False
+    """It is cut short, or a purge may delete it at any time, so no new version may count on it."""
 
     @property
     def key(self) -> str:
@@ -79,17 +79,18 @@ class Copy(Data):
         return FileEntry(path, self.bytes, self.sha256, self.chunk_bytes, self.digest)
 
 
-def copies_in(keys: Iterable[str]) -> dict[str, list[Copy]]:
-    """By SHA-256, from sorted keys under files/. The origin's own copies come first, and then the newest."""
+def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
+    """By SHA-256, from a listing of files/. The origin's own copies come first, and then the newest."""
     doomed: set[str] = set()
     copies: dict[str, list[Copy]] = {}
-    for key in keys:
+    for key in sorted(sizes):
         sha256, _, name = key.removeprefix(f"{FILES}/").partition("/")
         match name.split("."):
             case [kind, copy_id] if kind == _MARK:
                 doomed.add(copy_id)
             case [Kind.INLINE | Kind.LINKED | Kind.STORED as kind, copy_id, size, chunk_bytes, hashed]:
-                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, copy_id in doomed)
+                unfit = copy_id in doomed or (kind == Kind.INLINE and sizes[key] != int(size))
+                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit)
                 copies.setdefault(sha256, []).append(copy)
     for found in copies.values():
         found.sort(key=lambda copy: (copy.kind is not Kind.LINKED, copy.id), reverse=True)

@@ -128,13 +128,13 @@ class Origin:
         unshared = {file.sha256 for file in manifest.files}
         for other in live:
             unshared.difference_update(file.sha256 for file in other.files)
-        await in_parallel(self.bucket.delete, await self.bucket.keys(layout.holds_folder(manifest.version)))
+        await in_parallel(self.bucket.delete, await self.bucket.sizes(layout.holds_folder(manifest.version)))
         doomed = [copy for copies in (await self.copies.find(unshared)).values() for copy in copies]
         if not doomed:
             return 0
         await in_parallel(lambda copy: self.bucket.put(copy.mark_key, b""), doomed)
         known = {layout.holds_folder(other.version) for other in live}
-        holds = [key for key in await self.bucket.keys(layout.HOLDS) if key.rpartition("/")[0] not in known]
+        holds = [key for key in await self.bucket.sizes(layout.HOLDS) if key.rpartition("/")[0] not in known]
         held = set[str]().union(*await in_parallel(self._held_by, holds))
         return sum(await in_parallel(self._delete, [copy for copy in doomed if copy.sha256 not in held]))
 

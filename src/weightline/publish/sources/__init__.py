@@ -1,0 +1,37 @@
+"""Where a version's files can come from. Each kind's libraries are imported only when it is used."""
+
+import re
+from urllib.parse import unquote, urlsplit
+
+from weightline.origin.bucket import BUCKET_SCHEMES
+from weightline.protocol.config import OriginAccess
+from weightline.publish.selection import Selection
+from weightline.publish.sources.base import Source
+from weightline.publish.sources.folder import Folder
+from weightline.publish.sources.objects import Objects
+from weightline.records.reasons import Code, WeightlineError
+
+_HUB_PAGE = re.compile(r"https://(?:huggingface|hf)\.co/([\w.-]+/[\w.-]+)(?:/(?:tree|blob)/([^?#]+))?/?")
+
+
+def open_source(text: str, selection: Selection, origin: OriginAccess) -> Source:
+    if page := _HUB_PAGE.fullmatch(text):
+        text = f"hf://{page[1]}@{page[2] or 'main'}"
+    scheme = text.partition("://")[0].lower() if "://" in text else None
+    if scheme is None:
+        return Folder(text, selection)
+    if scheme == "file":
+        return Folder(unquote(urlsplit(text).path), selection)
+    if scheme in BUCKET_SCHEMES:
+        return Objects(text, origin)
+    if scheme in ("http", "https"):
+        from weightline.publish.sources.web import OneUrl
+
+        return OneUrl(text)
+    if scheme == "hf":
+        from weightline.publish.sources.hub import Hub
+
+        return Hub(text)
+    raise WeightlineError(
+        Code.BAD_SOURCE, f"cannot read {scheme}://; give a folder, or an hf, s3, gs, az, http or https URL"
+    )

@@ -1,0 +1,77 @@
+"""What every source of files offers."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import AsyncGenerator, Sequence
+
+from weightline.chunks import Buffer
+from weightline.origin.layout import Link
+from weightline.origin.tasks import in_parallel
+from weightline.records.base import Data
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+
+
+class SourceFile(Data):
+    path: str
+    bytes: int
+    token: str = ""
+    """Changes when the file does. It says nothing of the bytes."""
+    sha256: str | None = None
+    """As the source states it. Bytes that are read must match."""
+    problem: str | None = None
+    """Why it cannot be published, which matters only if it is selected."""
+
+
+class Source(ABC):
+    local = False
+    """Reading a file twice costs less than uploading it needlessly."""
+
+    @abstractmethod
+    async def files(self) -> list[SourceFile]:
+        """What is there now."""
+
+    @abstractmethod
+    async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        """Exactly that range, which is not empty, of the file as it was listed."""
+
+    async def read_whole(self, files: Sequence[SourceFile]) -> list[Buffer]:
+        async def whole(file: SourceFile) -> Buffer:
+            return await self.read(file, 0, file.bytes) if file.bytes else b""
+
+        return await in_parallel(whole, files)
+
+    async def parts(self, file: SourceFile, part_bytes: int, ahead: int) -> AsyncGenerator[Buffer]:
+        """The file in order, every part but the last of `part_bytes`, with `ahead` reads under way."""
+        reads: deque[asyncio.Task[Buffer]] = deque()
+        try:
+            for start in range(0, file.bytes, part_bytes):
+                reads.append(asyncio.create_task(self.read(file, start, min(start + part_bytes, file.bytes))))
+                if len(reads) >= ahead:
+                    yield await reads.popleft()
+            while reads:
+                yield await reads.popleft()
+        finally:
+            for read in reads:
+                read.cancel()
+            await asyncio.gather(*reads, return_exceptions=True)
+
+    async def fingerprint(self, file: SourceFile) -> str | None:
+        """Recognises a file that was published before: probably if the source is local, else surely."""
+        return None
+
+    async def link(self, file: SourceFile) -> Link:
+        """Where agents can read these very bytes for as long as their owner keeps them."""
+        raise WeightlineError(Code.BAD_SOURCE, "--in-place needs an s3://, gs:// or az:// source")
+
+    async def close(self) -> None:  # noqa: B027
+        pass
+
+
+def bad_file(path: str, problem: str) -> WeightlineError:
+    return WeightlineError(Code.BAD_SOURCE, f"{shown(path)} {problem}")
+
+
+def changed(path: str) -> WeightlineError:
+    return bad_file(path, "changed while it was being published; publish again once it is complete")

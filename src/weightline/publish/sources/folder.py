@@ -1,0 +1,85 @@
+"""A folder, or one file, on this machine."""
+
+import asyncio
+import os
+import stat
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from blake3 import blake3
+
+from weightline.chunks import Buffer
+from weightline.publish.selection import Selection
+from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.records.reasons import Code, WeightlineError
+
+_BOOKKEEPING = ("/.git", "/.cache/huggingface")
+"""Never part of a model. A clone's .git holds every weight again, and may hold a token."""
+_SAMPLES = 4
+_SAMPLE_BYTES = 4096
+
+
+class Folder(Source):
+    local = True
+
+    def __init__(self, path: str, selection: Selection) -> None:
+        given = Path(os.path.expanduser(path))
+        if not path or not os.path.exists(given):
+            raise bad_file(path, "is not a folder or file that exists; for a hub's model write hf://ORG/REPO")
+        if given.name.startswith("models--") and os.path.isdir(given / "snapshots"):
+            raise bad_file(path, "is a whole Hugging Face cache; give one of the folders under its snapshots/")
+        self._only = None if given.is_dir() else given.name
+        self._root = str(given.parent if self._only else given)
+        self._selection = selection
+
+    async def files(self) -> list[SourceFile]:
+        if self._only:
+            return list(self._visit(self._only, ()))
+        return await asyncio.to_thread(lambda: list(self._visit("", ())))
+
+    def _visit(self, path: str, ancestors: tuple[tuple[int, int], ...]) -> Iterator[SourceFile]:
+        """Follows links: a Hugging Face snapshot is nothing else."""
+        full = f"{self._root}/{path}"
+        try:
+            status = os.stat(full)
+            if stat.S_ISREG(status.st_mode):
+                yield SourceFile(path, status.st_size, f"{status.st_ino}-{status.st_mtime_ns}")
+            elif not stat.S_ISDIR(status.st_mode):
+                yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
+            elif (identity := (status.st_dev, status.st_ino)) in ancestors:
+                yield SourceFile(path, 0, problem="is a link to a folder that holds it; remove or exclude it")
+            else:
+                for name in os.listdir(full):
+                    inner = f"{path}/{name}" if path else name
+                    if not f"/{inner}".endswith(_BOOKKEEPING):
+                        yield from self._visit(inner, (*ancestors, identity))
+        except OSError as error:
+            if os.path.isdir(full) and not (path and self._selection.excludes(path)):
+                # It may hold files that are wanted, whatever its own name.
+                raise WeightlineError(Code.BAD_SOURCE, f"cannot list {full!r}: {error.strerror}") from None
+            if os.path.islink(full):
+                yield SourceFile(path, 0, problem=f"is a broken link to {os.readlink(full)!r}")
+            else:
+                yield SourceFile(path, 0, problem=f"cannot be read: {error.strerror}")
+
+    async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        return await asyncio.to_thread(self._read, file, start, end)
+
+    async def read_whole(self, files: Sequence[SourceFile]) -> list[Buffer]:
+        return await asyncio.to_thread(lambda: [self._read(file, 0, file.bytes) for file in files])
+
+    async def fingerprint(self, file: SourceFile) -> str:
+        """Samples from deep inside: fine-tunes of one model have the same size and the same header."""
+        ends = [file.bytes * (n + 1) // _SAMPLES for n in range(_SAMPLES)]
+        samples = await asyncio.to_thread(lambda: [self._read(file, e - _SAMPLE_BYTES, e) for e in ends])
+        return f"samples {file.bytes} {blake3(b''.join(samples)).hexdigest()}"
+
+    def _read(self, file: SourceFile, start: int, end: int) -> bytes:
+        try:
+            with open(f"{self._root}/{file.path}", "rb", buffering=0) as opened:
+                data = os.pread(opened.fileno(), end - start, start)
+        except OSError as error:
+            raise bad_file(file.path, f"cannot be read: {error.strerror}") from None
+        if len(data) != end - start:
+            raise changed(file.path)
+        return data

@@ -1,0 +1,189 @@
+"""Getting files into the origin, unless they are there."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import aclosing, suppress
+from typing import TypeVar
+
+import msgspec
+
+from weightline.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
+from weightline.origin import layout
+from weightline.origin.bucket import Gone
+from weightline.origin.layout import Copy, Kind, Link, Record
+from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel, together
+from weightline.publish.hashing import Hasher, Hashes, hash_whole
+from weightline.publish.sources.base import Source, SourceFile, bad_file
+from weightline.records.manifests import FileEntry
+from weightline.records.reasons import Code, WeightlineError
+
+T = TypeVar("T")
+
+SMALL_BYTES = 1024 * 1024
+"""Files up to this size are hashed first and looked up together. Larger ones are hashed as they are sent."""
+PART_BYTES = 8 * 1024 * 1024
+_MAX_PARTS = 9_000
+_BATCH_BYTES = 32 * 1024 * 1024
+_LARGE_AT_ONCE = 8
+_PARTS_AT_ONCE = 12
+_ATTEMPTS = 3
+
+
+class Storing:
+    """One attempt at one version's files."""
+
+    def __init__(
+        self,
+        source: Source,
+        origin: Origin,
+        on_bytes: Callable[[str, int], None],
+        *,
+        in_place: bool,
+        repair: bool,
+    ) -> None:
+        self._source = source
+        self._bucket = origin.bucket
+        self._copies = origin.copies
+        self._on_bytes = on_bytes
+        self._in_place = in_place
+        self._repair = repair
+        self._width = _PARTS_AT_ONCE
+        self._copy_of: dict[str, Copy] = {}
+
+    async def store(self, files: Sequence[SourceFile]) -> list[FileEntry]:
+        large = sorted((file for file in files if file.bytes > SMALL_BYTES), key=lambda file: -file.bytes)
+        small = [file for file in files if file.bytes <= SMALL_BYTES]
+        self._width = max(2, _PARTS_AT_ONCE // max(1, len(large)))
+        await together(
+            in_parallel(lambda file: _again_if_lost(self._store_large, file), large, _LARGE_AT_ONCE),
+            in_parallel(lambda batch: _again_if_lost(self._store_small, batch), _batches(small), 2),
+        )
+        return [self._copy_of[file.path].entry(file.path) for file in files]
+
+    async def hash(self, file: SourceFile) -> Hashes:
+        hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
+        async for _ in hasher.tap(self._source.parts(file, PART_BYTES, self._width)):
+            pass
+        return _as_stated(file, await hasher.result())
+
+    async def _store_small(self, files: list[SourceFile]) -> None:
+        contents = await self._source.read_whole(files)
+        hashed = await asyncio.to_thread(lambda: [hash_whole(data) for data in contents])
+        alike: dict[str, list[int]] = {}
+        for index, (file, hashes) in enumerate(zip(files, hashed, strict=True)):
+            alike.setdefault(_as_stated(file, hashes).sha256, []).append(index)
+        found = await self._copies.find(alike)
+
+        async def store_one(sha256: str) -> None:
+            first = alike[sha256][0]
+            copy = await self._reusable(found[sha256]) or await self._put_whole(contents[first], hashed[first])
+            for index in alike[sha256]:
+                self._finish(files[index], copy)
+
+        await in_parallel(store_one, alike)
+
+    async def _put_whole(self, data: Buffer, hashes: Hashes) -> Copy:
+        size = len(data)
+        if size <= chunk_bytes_for(size):
+            copy = Copy(hashes.sha256, Kind.INLINE, layout.new_id(), size, chunk_bytes_for(size), hashes.chunk_list.hex())
+            await self._bucket.put(copy.key, data)
+            return copy
+        copy_id = layout.new_id()
+        await self._bucket.put(layout.data_key(copy_id), data)
+        return await self._put_record(copy_id, size, hashes)
+
+    async def _store_large(self, file: SourceFile) -> None:
+        fingerprint = await self._source.fingerprint(file)
+        hint = layout.hint_key(fingerprint) if fingerprint else None
+        copy = await self._recognise(file, hint)
+        if copy is None and self._in_place:
+            link = await self._source.link(file)
+            copy = await self._put_record(layout.new_id(), file.bytes, await self.hash(file), hint, link)
+        self._finish(file, copy or await self._stream(file, hint))
+
+    async def _recognise(self, file: SourceFile, hint: str | None) -> Copy | None:
+        """The copy that an earlier or interrupted publish left, found without uploading."""
+        sha256 = file.sha256
+        if sha256 is None and hint is not None and not self._repair:
+            with suppress(Gone):
+                sha256 = (await self._bucket.get(hint)).hex()
+                if self._source.local:
+                    sha256 = (await self.hash(file)).sha256
+        copy = await self._look_up(sha256) if sha256 else None
+        return copy if copy and copy.bytes == file.bytes else None
+
+    async def _stream(self, file: SourceFile, hint: str | None) -> Copy:
+        copy_id = layout.new_id()
+        key = layout.data_key(copy_id)
+        part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
+        hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
+        ahead = 2 if self._source.local else self._width
+        async with aclosing(hasher.tap(self._source.parts(file, part_bytes, ahead))) as parts:
+            if file.bytes <= part_bytes:
+                await self._bucket.put(key, await anext(parts))
+            else:
+                await self._bucket.put_parts(key, parts, part_bytes, self._width)
+        try:
+            hashes = _as_stated(file, await hasher.result())
+            twin = await self._look_up(hashes.sha256)
+        except BaseException:
+            await self._bucket.delete(key)
+            raise
+        if twin is None:
+            return await self._put_record(copy_id, file.bytes, hashes, hint)
+        await together(self._bucket.delete(key), self._leave_hint(hint, hashes))
+        return twin
+
+    async def _put_record(
+        self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: Link | None = None
+    ) -> Copy:
+        kind = Kind.LINKED if link else Kind.STORED
+        copy = Copy(hashes.sha256, kind, copy_id, size, chunk_bytes_for(size), digest_of(hashes.chunk_list))
+        record = msgspec.msgpack.encode(Record(hashes.chunk_list, link, (hint,) if hint else ()))
+        await together(self._bucket.put(copy.key, record), self._leave_hint(hint, hashes))
+        return copy
+
+    async def _leave_hint(self, hint: str | None, hashes: Hashes) -> None:
+        if hint is not None:
+            await self._bucket.create(hint, bytes.fromhex(hashes.sha256))
+
+    async def _look_up(self, sha256: str) -> Copy | None:
+        return await self._reusable((await self._copies.find([sha256]))[sha256])
+
+    async def _reusable(self, copies: list[Copy]) -> Copy | None:
+        """An ordinary publish never leans on a bucket that someone else published in place."""
+        if self._repair:
+            return None
+        return await self._copies.dependable([c for c in copies if self._in_place or c.kind is not Kind.LINKED])
+
+    def _finish(self, file: SourceFile, copy: Copy) -> None:
+        self._copy_of[file.path] = copy
+        self._on_bytes(file.path, file.bytes)
+
+
+def _as_stated(file: SourceFile, hashes: Hashes) -> Hashes:
+    if file.sha256 not in (None, hashes.sha256):
+        raise bad_file(file.path, f"should have the SHA-256 {file.sha256}, but came with {hashes.sha256}")
+    return hashes
+
+
+def _batches(files: Sequence[SourceFile]) -> Iterator[list[SourceFile]]:
+    batch: list[SourceFile] = []
+    size = 0
+    for file in files:
+        if size + file.bytes > _BATCH_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(file)
+        size += file.bytes
+    if batch:
+        yield batch
+
+
+async def _again_if_lost(store: Callable[[T], Awaitable[None]], item: T) -> None:
+    """Requests are retried one by one further down. This is for an upload that the origin has forgotten."""
+    for _ in range(_ATTEMPTS):
+        with suppress(Gone):
+            return await store(item)
+    raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "the origin keeps answering 404; check its URL and bucket")

@@ -1,0 +1,109 @@
+"""From a source to the origin: list, select, inspect, store, and check that nothing changed meanwhile."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from weightline.origin.store import Origin, name_taken
+from weightline.origin.tasks import in_parallel
+from weightline.publish.inspection import inspect
+from weightline.publish.selection import Selection
+from weightline.publish.sources import open_source
+from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.storing import Storing
+from weightline.records.base import Data
+from weightline.records.manifests import FileEntry, check_paths
+
+Listing = Sequence[tuple[str, int, str]]
+"""Each file's path, bytes and SHA-256."""
+
+
+class Progress(Data):
+    done_bytes: int
+    total_bytes: int
+    path: str
+    """The file that moved last."""
+
+
+class Saved(Data):
+    """What the name already stands for."""
+
+    version: str
+    files: Listing
+
+
+async def upload(
+    source: str,
+    origin: Origin,
+    include: Iterable[str] = (),
+    exclude: Iterable[str] = (),
+    on_progress: Callable[[Progress], None] | None = None,
+    *,
+    in_place: bool = False,
+    repair: bool = False,
+    saved: Saved | None = None,
+) -> list[FileEntry]:
+    """The files, sorted by path, once the origin has every one of them durably."""
+    selection = Selection(include, exclude)
+    opened = open_source(source, selection, origin.bucket.access)
+    try:
+        listed = await opened.files()
+        files = _select(listed, selection, source)
+        if in_place:
+            await opened.link(max(files, key=lambda file: file.bytes))  # Fails early on a source that has no links.
+        await inspect(opened, files, {file.path for file in listed} - {file.path for file in files})
+        storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
+        entries = await storing.store(await _match(files, saved, storing) if saved else files)
+        await _check_unchanged(opened, selection, files)
+        return entries
+    finally:
+        await opened.close()
+
+
+def _select(listed: list[SourceFile], selection: Selection, source: str) -> list[SourceFile]:
+    files = sorted((file for file in listed if selection.wants(file.path)), key=lambda file: file.path)
+    if not files:
+        name = source.partition("?")[0]
+        raise bad_file(name, f"has {len(listed)} files, but the patterns select none" if listed else "has no files")
+    for file in files:
+        if file.problem:
+            raise bad_file(file.path, file.problem)
+    check_paths([file.path for file in files])
+    return files
+
+
+async def _match(files: list[SourceFile], saved: Saved, storing: Storing) -> list[SourceFile]:
+    """Hashes first, so that a name which is taken is refused with nothing uploaded."""
+    if [(file.path, file.bytes) for file in files] != sorted((path, size) for path, size, _ in saved.files):
+        raise name_taken(saved.version)
+    expected = {path: sha256 for path, _, sha256 in saved.files}
+
+    async def match_one(file: SourceFile) -> SourceFile:
+        sha256 = file.sha256 or (await storing.hash(file)).sha256
+        if sha256 != expected[file.path]:
+            raise name_taken(saved.version)
+        return replace(file, sha256=sha256)
+
+    return await in_parallel(match_one, files, 8)
+
+
+async def _check_unchanged(source: Source, selection: Selection, files: list[SourceFile]) -> None:
+    """Otherwise a version could hold some files of one checkpoint and some of the next."""
+    now = {file for file in await source.files() if selection.wants(file.path)}
+    if different := now.symmetric_difference(files):
+        raise changed(min(file.path for file in different))
+
+
+def _counter(files: list[SourceFile], on_progress: Callable[[Progress], None] | None) -> Callable[[str, int], None]:
+    total = sum(file.bytes for file in files)
+    done_of: dict[str, int] = {}
+    done = 0
+
+    def count(path: str, file_done: int) -> None:
+        nonlocal done
+        done += file_done - done_of.get(path, 0)
+        done_of[path] = file_done
+        if on_progress is not None:
+            on_progress(Progress(done, total, path))
+
+    return count
