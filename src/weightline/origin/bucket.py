@@ -94,9 +94,13 @@ class Bucket:
                     break
                 yield piece
         if length:
-            raise WeightlineError(self._trouble, f"{self.access.url} sent another range than the one asked for")
+            raise WeightlineError(
+                self._trouble, f"{self.access.url} sent another range than the one asked for"
+            )
 
-    async def get_range(self, key: str, start: int, end: int, options: "GetOptions") -> tuple[Buffer, "ObjectMeta"]:
+    async def get_range(
+        self, key: str, start: int, end: int, options: "GetOptions"
+    ) -> tuple[Buffer, "ObjectMeta"]:
         with self._errors():
             reply = await self._request(key, {**options, "range": (start, end)})
             meta = reply.meta

@@ -45,7 +45,7 @@ class Copies:
         sizes: dict[str, int] = {}
         after = folders[0]
         while True:
-            page = await anext(self._bucket.pages(FILES, after), [])
+            page = await anext(self._bucket.pages(FILES, after), None) or []
             sizes |= {one["path"]: one["size"] for one in page if one["path"].rpartition("/")[0] in members}
             if len(page) < PAGE_KEYS:
                 return sizes

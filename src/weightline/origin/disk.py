@@ -63,7 +63,9 @@ class Disk:
         return self._keys[at : at + 1] == [key]
 
     def list(self, prefix: str, after: str) -> Iterator[tuple[str, os.stat_result]]:
-        for at in range(max(bisect_left(self._keys, prefix), bisect_right(self._keys, after)), len(self._keys)):
+        for at in range(
+            max(bisect_left(self._keys, prefix), bisect_right(self._keys, after)), len(self._keys)
+        ):
             key = self._keys[at]
             if not key.startswith(prefix):
                 return
@@ -75,7 +77,9 @@ class Disk:
     def draft(self) -> Draft:
         return Draft(self._drafts / os.urandom(12).hex())
 
-    async def keep(self, key: str, draft: Draft | None, tail: Sequence[bytes] = (), at: int = 0) -> bool | None:
+    async def keep(
+        self, key: str, draft: Draft | None, tail: Sequence[bytes] = (), at: int = 0
+    ) -> bool | None:
         """True if the object is new, None if it was there with the same bytes, False if with others."""
         outcome = await asyncio.to_thread(self._link, key, draft, tail, at)
         await self._sync()

@@ -50,7 +50,9 @@ async def serve(config: OriginConfig) -> AsyncIterator[str]:
         await runner.setup()
         await web.TCPSite(runner, address.hostname, address.port, ssl_context=tls, backlog=2048).start()
     except OSError as error:
-        raise WeightlineError(Code.BAD_CONFIG, f"cannot serve {config.dir} on {config.listen}: {error}") from None
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"cannot serve {config.dir} on {config.listen}: {error}"
+        ) from None
     try:
         yield f"{'https' if tls else 'http'}://{config.listen.rpartition(':')[0]}:{runner.addresses[0][1]}"
     finally:

@@ -1,4 +1,4 @@
-"""The stand-in for object storage: as much of S3 as Weightline uses, with bearer tokens and throttled reads."""
+"""The stand-in for object storage: the part of S3 that we use, with bearer tokens and throttled reads."""
 
 import asyncio
 import os
@@ -79,7 +79,9 @@ class StandIn:
 
     async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
         if request.path == "/metrics":
-            return web.Response(body=generate_latest(self._metrics), headers={"content-type": CONTENT_TYPE_LATEST})
+            return web.Response(
+                body=generate_latest(self._metrics), headers={"content-type": CONTENT_TYPE_LATEST}
+            )
         bucket, _, key = request.path[1:].partition("/")
         if bucket == STAND_IN_BUCKET and not key and request.method == "GET":
             return self._list(request)
@@ -93,7 +95,9 @@ class StandIn:
             case "DELETE", None:
                 await self._disk.delete(key)
             case "POST", None if "uploads" in request.query:
-                return _xml("InitiateMultipartUploadResult", f"<UploadId>{self._uploads.begin(key)}</UploadId>")
+                return _xml(
+                    "InitiateMultipartUploadResult", f"<UploadId>{self._uploads.begin(key)}</UploadId>"
+                )
             case "PUT", str(upload_id):
                 return await self._put_part(request, key, upload_id)
             case "POST", str(upload_id):
@@ -114,7 +118,9 @@ class StandIn:
             for key, status in page
         )
         if len(page) == PAGE_KEYS:
-            body += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page[-1][0]}</NextContinuationToken>"
+            body += (
+                f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page[-1][0]}</NextContinuationToken>"
+            )
         return _xml("ListBucketResult", body)
 
     async def _get(self, request: web.BaseRequest, key: str) -> web.StreamResponse:

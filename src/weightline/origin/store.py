@@ -88,7 +88,9 @@ class Origin:
         try:
             await self.bucket.put(hold, msgspec.json.encode(hashes))
         except Gone:
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{self.bucket.access.url} does not exist") from None
+            raise WeightlineError(
+                Code.ORIGIN_UNAVAILABLE, f"{self.bucket.access.url} does not exist"
+            ) from None
         try:
             found = await self.copies.find(hashes)
             chosen = dict(zip(found, await in_parallel(self.copies.dependable, found.values()), strict=True))

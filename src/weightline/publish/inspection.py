@@ -75,12 +75,15 @@ async def _inspect_file(source: Source, file: SourceFile) -> set[str] | None:
     if expected != file.bytes:
         fault = "is cut short" if file.bytes < expected else "is too long"
         raise bad_file(
-            file.path, f"{fault}: it has {file.bytes} bytes, and its header says {expected}; download it again"
+            file.path,
+            f"{fault}: it has {file.bytes} bytes, and its header says {expected}; download it again",
         )
     return set(header)
 
 
-def _check_index(path: str, text: bytes, tensors: dict[str, set[str] | None], left_out: Collection[str]) -> None:
+def _check_index(
+    path: str, text: bytes, tensors: dict[str, set[str] | None], left_out: Collection[str]
+) -> None:
     try:
         index = msgspec.json.decode(text.removeprefix(b"\xef\xbb\xbf"), type=_Index)
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -88,7 +91,9 @@ def _check_index(path: str, text: bytes, tensors: dict[str, set[str] | None], le
             raise bad_file(path, "is a damaged shard index; download it again") from None
         return
     folder = posixpath.dirname(path)
-    shards = {name: posixpath.normpath(posixpath.join(folder, name)) for name in set(index.weight_map.values())}
+    shards = {
+        name: posixpath.normpath(posixpath.join(folder, name)) for name in set(index.weight_map.values())
+    }
     if all(shard in left_out for shard in shards.values()):
         return  # The index of a second format, which the patterns leave out.
     for shard in sorted(shards.values()):

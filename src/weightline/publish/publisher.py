@@ -23,7 +23,11 @@ class Publisher:
     """Keeps its connections to the origin between calls. Several threads may use one."""
 
     def __init__(
-        self, origin_url: str, token: str, ca_file: str | None = None, options: Mapping[str, str] | None = None
+        self,
+        origin_url: str,
+        token: str,
+        ca_file: str | None = None,
+        options: Mapping[str, str] | None = None,
     ) -> None:
         try:
             access = OriginAccess(url=origin_url, ca_file=ca_file, options=dict(options or {}))

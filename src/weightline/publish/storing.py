@@ -77,7 +77,9 @@ class Storing:
 
         async def store_one(sha256: str) -> None:
             first = alike[sha256][0]
-            copy = await self._reusable(found[sha256]) or await self._put_whole(contents[first], hashed[first])
+            copy = await self._reusable(found[sha256]) or await self._put_whole(
+                contents[first], hashed[first]
+            )
             for index in alike[sha256]:
                 self._finish(files[index], copy)
 
@@ -86,7 +88,14 @@ class Storing:
     async def _put_whole(self, data: Buffer, hashes: Hashes) -> Copy:
         size = len(data)
         if size <= chunk_bytes_for(size):
-            copy = Copy(hashes.sha256, Kind.INLINE, layout.new_id(), size, chunk_bytes_for(size), hashes.chunk_list.hex())
+            copy = Copy(
+                hashes.sha256,
+                Kind.INLINE,
+                layout.new_id(),
+                size,
+                chunk_bytes_for(size),
+                hashes.chunk_list.hex(),
+            )
             await self._bucket.put(copy.key, data)
             return copy
         copy_id = layout.new_id()
@@ -155,7 +164,9 @@ class Storing:
         """An ordinary publish never leans on a bucket that someone else published in place."""
         if self._repair:
             return None
-        return await self._copies.dependable([c for c in copies if self._in_place or c.kind is not Kind.LINKED])
+        return await self._copies.dependable(
+            [c for c in copies if self._in_place or c.kind is not Kind.LINKED]
+        )
 
     def _finish(self, file: SourceFile, copy: Copy) -> None:
         self._copy_of[file.path] = copy

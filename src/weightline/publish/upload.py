@@ -13,6 +13,7 @@ from weightline.publish.sources.base import Source, SourceFile, bad_file, change
 from weightline.publish.storing import Storing
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_paths
+from weightline.records.reasons import Code, WeightlineError
 
 Listing = Sequence[tuple[str, int, str]]
 """Each file's path, bytes and SHA-256."""
@@ -48,9 +49,11 @@ async def upload(
     opened = open_source(source, selection, origin.bucket.access)
     try:
         listed = await opened.files()
-        files = _select(listed, selection, source)
+        files = _select(listed, selection)
         if in_place:
-            await opened.link(max(files, key=lambda file: file.bytes))  # Fails early on a source that has no links.
+            await opened.link(
+                max(files, key=lambda file: file.bytes)
+            )  # Fails early on a source that has no links.
         await inspect(opened, files, {file.path for file in listed} - {file.path for file in files})
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
         entries = await storing.store(await _match(files, saved, storing) if saved else files)
@@ -60,11 +63,15 @@ async def upload(
         await opened.close()
 
 
-def _select(listed: list[SourceFile], selection: Selection, source: str) -> list[SourceFile]:
+def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
     files = sorted((file for file in listed if selection.wants(file.path)), key=lambda file: file.path)
     if not files:
-        name = source.partition("?")[0]
-        raise bad_file(name, f"has {len(listed)} files, but the patterns select none" if listed else "has no files")
+        problem = (
+            f"the patterns select none of the source's {len(listed)} files"
+            if listed
+            else "the source has no files"
+        )
+        raise WeightlineError(Code.BAD_SOURCE, problem)
     for file in files:
         if file.problem:
             raise bad_file(file.path, file.problem)
@@ -94,7 +101,9 @@ async def _check_unchanged(source: Source, selection: Selection, files: list[Sou
         raise changed(min(file.path for file in different))
 
 
-def _counter(files: list[SourceFile], on_progress: Callable[[Progress], None] | None) -> Callable[[str, int], None]:
+def _counter(
+    files: list[SourceFile], on_progress: Callable[[Progress], None] | None
+) -> Callable[[str, int], None]:
     total = sum(file.bytes for file in files)
     done_of: dict[str, int] = {}
     done = 0

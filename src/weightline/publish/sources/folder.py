@@ -27,7 +27,9 @@ class Folder(Source):
         if not path or not os.path.exists(given):
             raise bad_file(path, "is not a folder or file that exists; for a hub's model write hf://ORG/REPO")
         if given.name.startswith("models--") and os.path.isdir(given / "snapshots"):
-            raise bad_file(path, "is a whole Hugging Face cache; give one of the folders under its snapshots/")
+            raise bad_file(
+                path, "is a whole Hugging Face cache; give one of the folders under its snapshots/"
+            )
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
         self._selection = selection

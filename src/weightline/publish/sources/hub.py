@@ -27,18 +27,24 @@ class Hub(Web):
     def _list(self) -> list[RepoFile]:
         api = HfApi()
         try:
-            self._revision = api.model_info(self._repo, revision=self._revision, timeout=30).sha or self._revision
+            self._revision = (
+                api.model_info(self._repo, revision=self._revision, timeout=30).sha or self._revision
+            )
             entries = list(api.list_repo_tree(self._repo, revision=self._revision, recursive=True))
         except errors.GatedRepoError:
             raise bad_file(self._url, "is gated; accept its terms on the hub, and set HF_TOKEN") from None
         except errors.RevisionNotFoundError:
             raise bad_file(self._url, f"has no revision {self._revision!r}") from None
         except errors.RepositoryNotFoundError:
-            raise bad_file(self._url, "was not found; check the name, and if it is private set HF_TOKEN") from None
+            raise bad_file(
+                self._url, "was not found; check the name, and if it is private set HF_TOKEN"
+            ) from None
         except Exception as error:  # The hub's client lets its HTTP library's errors through.
             raise bad_file(self._url, f"cannot be listed: {' '.join(str(error).split())[:200]}") from None
         inside = f"{self._within}/" if self._within else ""
-        return [entry for entry in entries if isinstance(entry, RepoFile) and f"{entry.path}/".startswith(inside)]
+        return [
+            entry for entry in entries if isinstance(entry, RepoFile) and f"{entry.path}/".startswith(inside)
+        ]
 
     def _describe(self, entry: RepoFile) -> SourceFile:
         path = entry.path.removeprefix(self._within).lstrip("/") or entry.path.rpartition("/")[2]

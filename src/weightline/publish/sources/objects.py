@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 class Objects(Source):
     def __init__(self, url: str, origin: OriginAccess) -> None:
-        """The provider's usual environment variables apply, and in the origin's own bucket its options too."""
+        """The provider's environment variables apply, and in the origin's own bucket its options too."""
         self._url = url
         self._bucket_url, self._prefix = _split(url)
         options = origin.options if _split(origin.url)[0] == self._bucket_url else {}
@@ -29,11 +29,12 @@ class Objects(Source):
         objects: list[ObjectMeta] = []
         with suppress(Gone):
             objects = [meta async for page in self._bucket.pages(self._prefix) for meta in page]
-        # obstore drops the slash of a folder marker, so an empty object is a file only if it answers to its name.
+        # obstore drops the slash of a folder marker, so a file is what answers to its name.
         self._listed = {
             meta["path"].removeprefix(folder): meta
             for meta in objects
-            if meta["path"].startswith(folder) and (meta["size"] or await self._is_file(meta["path"], objects))
+            if meta["path"].startswith(folder)
+            and (meta["size"] or await self._is_file(meta["path"], objects))
         }
         if not self._listed and self._prefix and not self._url.endswith("/"):
             with suppress(Gone):
@@ -63,7 +64,9 @@ class Objects(Source):
 
     async def fingerprint(self, file: SourceFile) -> str | None:
         meta = self._listed[file.path]
-        return f"object {self._bucket_url}/{meta['path']} {file.bytes} {file.token}" if meta["e_tag"] else None
+        return (
+            f"object {self._bucket_url}/{meta['path']} {file.bytes} {file.token}" if meta["e_tag"] else None
+        )
 
     async def link(self, file: SourceFile) -> Link:
         listed = self._listed[file.path]
@@ -99,4 +102,6 @@ def _token(meta: "ObjectMeta") -> str:
 
 def _same(one: "ObjectMeta", other: "ObjectMeta") -> bool:
     """Azure quotes an ETag in a header but not in a listing."""
-    return one["size"] == other["size"] and (one["e_tag"] or "").strip('"') == (other["e_tag"] or "").strip('"')
+    return one["size"] == other["size"] and (one["e_tag"] or "").strip('"') == (other["e_tag"] or "").strip(
+        '"'
+    )

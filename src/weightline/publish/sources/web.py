@@ -83,7 +83,9 @@ class Web(Source):
         for failures in range(1, _ATTEMPTS + 1):
             asked = ""
             try:
-                reply = await self._session.get(URL(url.replace(" ", "%20"), encoded=url.isascii()), headers=headers)
+                reply = await self._session.get(
+                    URL(url.replace(" ", "%20"), encoded=url.isascii()), headers=headers
+                )
             except aiohttp.ClientSSLError as error:
                 raise bad_file(name, f"cannot be fetched: {error}") from None
             except _CONNECTION_ERRORS as error:
@@ -111,7 +113,9 @@ class OneUrl(Web):
         self._url = url
         self._name = unquote(urlsplit(url).path.rpartition("/")[2])
         if not self._name:
-            raise bad_file(url.partition("?")[0].rpartition("@")[2], "names no file, and HTTP has no listings")
+            raise bad_file(
+                url.partition("?")[0].rpartition("@")[2], "names no file, and HTTP has no listings"
+            )
         super().__init__({})
         self._file: SourceFile | None = None
 
@@ -133,7 +137,9 @@ class OneUrl(Web):
         if _validator(reply) != file.token:
             raise changed(file.path)
         if resumed and not file.token:
-            raise bad_file(file.path, "broke off, and with no ETag or date it cannot be resumed; publish again")
+            raise bad_file(
+                file.path, "broke off, and with no ETag or date it cannot be resumed; publish again"
+            )
 
 
 def extent_of(reply: aiohttp.ClientResponse) -> tuple[int, int | None]:
@@ -150,4 +156,6 @@ def _validator(reply: aiohttp.ClientResponse) -> str:
 
 
 async def _pause(failures: int, at_least_s: float = 0.0) -> None:
-    await asyncio.sleep(min(_LONGEST_PAUSE_S, at_least_s + random.uniform(0.5, 1) * _FIRST_PAUSE_S * 2**failures))
+    await asyncio.sleep(
+        min(_LONGEST_PAUSE_S, at_least_s + random.uniform(0.5, 1) * _FIRST_PAUSE_S * 2**failures)
+    )
