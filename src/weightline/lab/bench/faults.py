@@ -26,9 +26,10 @@ class Faults:
         self._active: Counter[tuple[Action, str]] = Counter()
         self._lock = threading.RLock()
 
-    def do(self, event: FaultEvent, over: threading.Event) -> None:
+    def do(self, alike: list[FaultEvent], over: threading.Event) -> None:
         """Returns when the fault has been undone, which is early if the run is `over`."""
-        names = self._targets(event.target, over)
+        event = alike[0]
+        names = sorted({name for each in alike for name in self._targets(each.target, over)})
         if not names:
             return
         if event.kind == "corrupt":
@@ -77,9 +78,9 @@ class Faults:
                 return []
 
     def _corrupt(self, names: list[str]) -> None:
-        if names == ["origin"]:
+        if "origin" in names:
             self._corrupt_origin()
-        elif machines := [node.name for node in self._cluster.nodes(Kind.AGENT) if node.name in names]:
+        if machines := [node.name for node in self._cluster.nodes(Kind.AGENT) if node.name in names]:
             # Frozen, so that no copy is pinned between our look and our write.
             self._begin("pause", machines)
             try:

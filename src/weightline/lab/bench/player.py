@@ -20,7 +20,7 @@ from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import StartView
 
 T = TypeVar("T")
-DoFault = Callable[[FaultEvent, threading.Event], None]
+DoFault = Callable[[list[FaultEvent], threading.Event], None]
 
 _MOST_IN_FLIGHT = 1024
 _RETRY_FOR_S = 330.0
@@ -83,6 +83,11 @@ class Player:
     def _send_events(self) -> list[Future[None]]:
         """Returns the calls that the run must wait for."""
         calls = []
+        # Faults that differ only in their target are done as one, or they would not be simultaneous.
+        alike: dict[object, list[FaultEvent]] = {}
+        for event in self._workload.events:
+            if isinstance(event, FaultEvent):
+                alike.setdefault((event.at_s, event.kind, event.for_s), []).append(event)
         for event in self._workload.schedule():
             if self._over.wait(max(0.0, event.at_s - self.now_s())):
                 break
@@ -94,7 +99,8 @@ class Player:
                 case RetireEvent():
                     calls.append(self._submit(partial(self._retire, event)))
                 case FaultEvent():
-                    self._submit(partial(self._do_fault, event, self._over))
+                    if faults := alike.pop((event.at_s, event.kind, event.for_s), None):
+                        self._submit(partial(self._do_fault, faults, self._over))
         return calls
 
     def _wait_for(self, calls: list[Future[None]]) -> None:

@@ -106,9 +106,9 @@ class _Run:
         )
         return describe(workload, summary, player.replicas, player.lateness_s, checks.violations)
 
-    def _do_fault(self, event: FaultEvent, over: threading.Event) -> None:
+    def _do_fault(self, events: list[FaultEvent], over: threading.Event) -> None:
         if self._faults:
-            self._faults.do(event, over)
+            self._faults.do(events, over)
 
     def _before_kill(self, names: list[str]) -> None:
         if "origin" in names:
