@@ -226,7 +226,7 @@ class StandIn:
         """The body in the pieces that it came in, gathered so that a thread has enough to do."""
         pieces: list[bytes] = []
         count = 0
-        async for piece, _ in request.content.iter_chunks():
+        while piece := (await request.content.readchunk())[0]:
             pieces.append(piece)
             count += len(piece)
             self._received.inc(len(piece))
