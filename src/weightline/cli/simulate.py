@@ -2,12 +2,16 @@
 
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from cyclopts import Parameter, validators
 
-from weightline.cli.options import JsonOption
+from weightline.cli.options import Flag, JsonOption
 from weightline.cli.output import print_json, print_table
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import parse_bytes
+
+_PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 
 
 def workload(
@@ -48,3 +52,82 @@ def workload(
     else:
         out.write_bytes(msgspec.json.encode(generate(name, seed, machines, days)))
         print(f"wrote {out}", file=sys.stderr)
+
+
+def simulate(
+    workload: Path,
+    /,
+    *,
+    policy: Literal["weightline", "kubernetes"] = "weightline",
+    compare: Flag = False,
+    plot: Path | None = None,
+    disk: str | None = None,
+    warming_writes: Annotated[float | None, Parameter(validator=validators.Number(gte=0))] = None,
+    without: list[Literal["seconds", "value", "spares", "ahead", "release", "standing", "reread"]]
+    | None = None,
+    seed: int = 0,
+    json: JsonOption = False,
+) -> int:
+    """Play a workload in virtual time, on the real placement, eviction and warming code.
+
+    Parameters
+    ----------
+    workload
+        A workload file; `weightline workload` writes some.
+    policy
+        `kubernetes` is the baseline: ImageLocality, MostAllocated, LRU and peer fan-out.
+    compare
+        Run both policies. With --json, prints one object a line.
+    plot
+        Draw waits and bytes into this .png, .svg or .pdf file.
+    disk
+        Try another size of disk, such as 2TB.
+    warming_writes
+        Try another budget for warming, in drive writes a day.
+    without
+        Turn off one lever of the policy, to see its effect. Repeats.
+    seed
+        For the policy's random choices.
+    """
+    from concurrent.futures import ProcessPoolExecutor
+    from functools import partial
+
+    from msgspec.structs import asdict, replace
+
+    from weightline.lab import simulator
+    from weightline.lab.workloads.model import load
+    from weightline.policy.planner import Lever, PlannerSettings
+
+    if plot and (plot.suffix.lower() not in _PLOT_SUFFIXES or not plot.parent.is_dir()):
+        raise WeightlineError(
+            Code.BAD_REQUEST,
+            f"--plot takes a {', '.join(_PLOT_SUFFIXES)} file in a folder that exists, not {plot}",
+        )
+    loaded = load(workload)
+    if disk is not None:
+        loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=max(1, parse_bytes(disk))))
+    settings = PlannerSettings(policy, without=frozenset(map(Lever, without or ())))
+    if warming_writes is not None:
+        settings = replace(settings, warming_writes_per_day=warming_writes)
+    run = partial(simulator.simulate, loaded, seed=seed)
+    if compare:
+        with ProcessPoolExecutor(2) as pool:
+            results = list(pool.map(run, [replace(settings, policy=p) for p in ("weightline", "kubernetes")]))
+    else:
+        results = [run(settings)]
+    if json:
+        for result in results:
+            extras = {
+                "drive_writes_per_day": result.drive_writes_per_day,
+                "unused_copies": result.unused_copies,
+            }
+            print_json(asdict(result.summary) | extras)
+    else:
+        columns = [result.rows() for result in results]
+        headings = ("SIMULATED", *(result.summary.policy for result in results))
+        print_table(headings, ((row, *(column[row] for column in columns)) for row in columns[0]))
+    if plot:
+        from weightline.lab.simulator.plot import draw
+
+        draw(results, plot)
+    return int(any(result.summary.violations for result in results))

@@ -51,7 +51,7 @@ class MixedTraffic:
     releases_per_day: float = 10.0
     release_uptake: float = 0.9
     preloaded: bool = True
-    """Whether disks begin with a plausible history. Otherwise warm-up starts fill them with other versions."""
+    """Whether disks begin with a plausible history. If not, warm-up starts fill them with others."""
 
     def generate(self, name: str, rng: Random) -> Workload:
         fleet = Fleet(
@@ -177,7 +177,7 @@ class _Generator:
 
     def _burst_size(self) -> int:
         least, most = self.traffic.burst_sizes
-        return round(least * (most / least) ** self.rng.random())
+        return round(least * math.pow(most / least, self.rng.random()))
 
     def _burst(self, model: Model, at_s: float, replicas: int, spread_s: float) -> None:
         hold = self._hold() / 2
@@ -187,7 +187,7 @@ class _Generator:
             )
 
     def _release(self, family: _Family, at_s: float) -> None:
-        """Traffic moves over some time later, half the time with a burst. One release in ten keeps the weights."""
+        """Traffic moves over later, half the time with a burst. One release in ten keeps the weights."""
         traffic, rng, old = self.traffic, self.rng, family.current
         if at_s < family.handover[1]:
             return

@@ -23,9 +23,9 @@ def fill_disks(fleet: Fleet, rng: Random) -> tuple[list[Model], list[StartEvent]
     models = [make_model(name, int(share * fleet.disk_bytes), gpus, rng, 0) for name, gpus, share in _FILLERS]
     fill_s = 0.9 * fleet.disk_bytes / min(fleet.link_bytes_per_s, fleet.origin_bytes_per_s)
     slowest_s = max([fill_s, *(0.9 * fleet.disk_bytes / slow.link_bytes_per_s for slow in fleet.slow)])
-    # A replica keeps its GPUs until the last machine has that version, or a queued start would move onto them.
+    # A replica keeps its GPUs until the last machine is filled, or a queued start would move onto them.
     events = [
-        StartEvent(0.5 * index, model.version, fleet.machines, round(slowest_s - 0.2 * fill_s, 1))
+        StartEvent(float(index), model.version, fleet.machines, round(slowest_s - 0.2 * fill_s + 2, 1))
         for index, model in enumerate(models)
     ]
-    return models, events, round(slowest_s * 2.1 + 6)
+    return models, events, round(slowest_s * 2.1 + 8)

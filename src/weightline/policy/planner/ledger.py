@@ -214,8 +214,8 @@ class Ledger:
             if stock not in host.fetches and stock not in host.held and name not in host.called_off:
                 self.begin_fetch(host, stock, Purpose.ADOPTED, 0.0, now)
                 self.stirred[stock] = None
-            if fetch := host.fetches.get(stock):
-                self._note_progress(fetch, work, now)
+            if stock in host.fetches:
+                self._note_progress(host.fetches[stock], work, now)
 
     def _note_progress(self, fetch: Fetch, work: CopyWork, now: float) -> None:
         if fetch.first_done_bytes is None:

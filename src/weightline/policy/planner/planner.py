@@ -142,7 +142,7 @@ class Planner:
         self._ledger.stirred[stock] = None
 
     def place(self, spec: StartSpec, now: float, avoid: Collection[str] = ()) -> Spot | Reason:
-        """Books nothing: the caller applies the start, and so calls `changed`, before it places the next."""
+        """Books nothing: the caller applies the start, and so calls `changed`, before the next."""
         stock = self._ledger.stocks.get(spec.version)
         if stock is None or stock.version is None:
             return Reason(Code.UNKNOWN_VERSION, f"{spec.version} is not a saved version")
@@ -249,14 +249,14 @@ class Planner:
         return self._sweep_at if due else math.inf
 
     def next_call_at(self) -> float:
-        """When `moves` and `wants` next have work, if nothing happens meanwhile. The simulator skips to it."""
+        """When `moves` and `wants` next have work, if nothing happens meanwhile. For the simulator."""
         ledger = self._ledger
         if ledger.stirred or ledger.redirected or ledger.outdated or self._movable:
             return -math.inf
         return min(self.next_sweep_at(), self._reviews[0][0] if self._reviews else math.inf)
 
     def lead(self, now: float) -> None:
-        """Fetches that reports show were adopted as they were heard; all wants will now be sent again."""
+        """Fetches in reports were adopted as they were heard. All wants will now be sent again."""
         self._ledger.leading = True
         self._ledger.stirred |= self._ledger.in_flight
         for stock in self._ledger.in_flight:

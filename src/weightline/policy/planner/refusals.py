@@ -1,6 +1,6 @@
 """Why a start fits nowhere, and what each machine has against it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from weightline.policy.planner.entities import Stock
 from weightline.policy.planner.fleet import Fleet
@@ -56,11 +56,17 @@ def refusal(fleet: Fleet, stock: Stock, spec: StartSpec, gpus: int, cramped: boo
     )
 
 
-def explain(state: CatalogState, usable: Callable[[str], bool], spec: StartSpec) -> dict[str, str]:
-    """For each machine, why it is ruled out or what it lacks. This looks at the whole fleet."""
+def explain(
+    state: CatalogState,
+    usable: Callable[[str], bool],
+    spec: StartSpec,
+    machines: Iterable[Machine] | None = None,
+) -> dict[str, str]:
+    """For each machine, why it is ruled out or what it lacks. The default is the whole fleet."""
+    machines = state.machines.values() if machines is None else machines
     version = state.versions.get(spec.version)
     if version is None:
-        return dict.fromkeys(state.machines, f"{spec.version} is not a saved version")
+        return {machine.name: f"{spec.version} is not a saved version" for machine in machines}
     gpus = version.gpus if spec.gpus is None else spec.gpus
     files = {file.digest: file.bytes for file in version.manifest.files}
     size = sum(files.values())
@@ -91,7 +97,7 @@ def explain(state: CatalogState, usable: Callable[[str], bool], spec: StartSpec)
         pinned = {start.spec.version for start in starts} & state.versions.keys()
         fixed = {f.digest: f.bytes for name in pinned for f in state.versions[name].manifest.files}
         if sum((fixed | files).values()) > own.disk_bytes:
-            return f"has {format_bytes(sum(fixed.values()))} pinned, which leaves no room"
+            return "has no disk room beside its pinned copies"
         return "has free GPUs, but would have to fetch"
 
-    return {name: verdict(machine) for name, machine in state.machines.items()}
+    return {machine.name: verdict(machine) for machine in machines}

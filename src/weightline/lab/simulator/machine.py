@@ -1,0 +1,184 @@
+"""One simulated machine. What it reserves and evicts is decided by the agent's own store."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+
+from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.memory import Memory
+from weightline.lab.simulator.network import Flow, Network
+from weightline.lab.workloads.model import Fleet
+from weightline.policy.agent.actions import Agenda, BeginFetch, DiskJob, EndFetch
+from weightline.policy.agent.events import DiskDone, Fetched
+from weightline.policy.agent.inspector import FRESH_S
+from weightline.policy.agent.layout import Budget
+from weightline.policy.agent.ledger import Copy, Stage
+from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.records.guidance import Wants
+from weightline.records.manifests import Manifest
+from weightline.records.reports import CopyWork, Phase, Report
+
+_REPORTS_PER_FETCH = 5
+_LEAST_REPORT_S = 0.5
+
+
+@dataclass(frozen=True)
+class World:
+    """What all machines share."""
+
+    fleet: Fleet
+    clock: Clock
+    network: Network
+    manifests: Mapping[str, Manifest]
+    sizes: Mapping[str, int]
+    on_copies: Callable[["SimulatedMachine"], None]
+    """Its copies have changed, or it has given up on some."""
+    on_report: Callable[[Report], None]
+
+
+class SimulatedMachine:
+    def __init__(self, index: int, world: World) -> None:
+        self.index = index
+        self.name = f"m{index}"
+        self._world = world
+        self._clock = world.clock
+        self.awaited: Counter[str] = Counter()
+        self.pinned: Counter[str] = Counter()
+        self.wants = Wants()
+        self._agenda = Agenda()
+        self._flows: dict[int, Flow] = {}
+        self.memory = Memory(world.fleet)
+        self.store = self._empty_store()
+
+    def _empty_store(self) -> Store:
+        store = Store(Budget.of_cap(self._world.fleet.disk_bytes).store_bytes, self._agenda)
+        store.condition = Condition.SOUND
+        return store
+
+    def versions(self) -> tuple[str, ...]:
+        return tuple([v for v, copy in self.store.ledger.copies.items() if copy.stage is Stage.LISTED])
+
+    def preload(self, manifest: Manifest, used_at: float) -> bool:
+        ledger = self.store.ledger
+        if ledger.used_bytes + self._world.sizes[manifest.version] > 0.98 * ledger.capacity_bytes:
+            return False
+        copy = Copy(manifest, used_at, Stage.LISTED)
+        ledger.add(copy)
+        for digest in copy.files:
+            ledger.blobs[digest].whole = True
+        return True
+
+    def reboot(self, wipe: bool) -> None:
+        self.memory = Memory(self._world.fleet)
+        if wipe:
+            for flow in self._flows.values():
+                self._world.network.end(flow)
+            self._flows.clear()
+            self.store = self._empty_store()
+
+    def guide(self, wants: Wants) -> None:
+        before, self.wants = self.wants, wants
+        if self._world.fleet.disk_bytes_per_s and wants.reread != before.reread:
+            self._renew(before)
+            for version in wants.reread:
+                if version not in before.reread and self.store.listed(version):
+                    self._expect_fresh(
+                        self.memory.verify(version, self._world.sizes[version], self._clock.now)
+                    )
+            self._expect_fresh(self._clock.now)
+        if wants.fetch != before.fetch or self.store.failures:
+            self.advance()
+
+    def pin(self, version: str, verify: bool) -> float:
+        """Returns when a server launched on this pin has read its files."""
+        now, size = self._clock.now, self._world.sizes[version]
+        self.pinned[version] += 1
+        self.store.ledger.copies[version].used_at = now
+        if not self._world.fleet.disk_bytes_per_s:
+            return now
+        if verify:
+            self._renew(self.wants)
+            now = self.memory.verify(version, size, now)
+            self._expect_fresh(now)
+        return self.memory.read(version, size, now)
+
+    def unpin(self, version: str) -> None:
+        self.pinned -= Counter((version,))
+        if copy := self.store.listed(version):
+            copy.used_at = self._clock.now
+
+    def advance(self) -> None:
+        manifests = self._world.manifests
+        awaited = {version: manifests[version] for version in self.awaited}
+        needs = Needs(awaited, self.pinned, {v: manifests[v] for v in self.wants.fetch}, self.wants, {})
+        self.store.advance(needs, self._clock.now)
+        for action in self._agenda.take():
+            if isinstance(action, BeginFetch):
+                self._begin(action)
+            elif isinstance(action, EndFetch):
+                self._world.network.end(self._flows.pop(action.job))
+            elif isinstance(action, DiskJob):
+                self.store.disk_done(DiskDone(action.job))
+        self._world.on_copies(self)
+        self.report()
+
+    def _begin(self, order: BeginFetch) -> None:
+        files = order.manifest.distinct_files()
+        size = sum(files[digest].bytes for digest in order.digests)
+        flow = self._flows[order.job] = Flow(
+            self.index, order.manifest.version, size, partial(self._done, order)
+        )
+        self._world.network.begin(flow)
+        self._report_while(flow, first=True)
+
+    def _done(self, order: BeginFetch, flow: Flow) -> None:
+        now, size = self._clock.now, self._world.sizes[flow.version]
+        self.store.fetched(Fetched(order.job, dict.fromkeys(order.digests, b""), {}), now)
+        if self._world.fleet.disk_bytes_per_s:
+            self.memory.forget(flow.version)
+            # Files that another version brought earlier still have to be read.
+            if flow.size > size / 2:
+                self.memory.fetched(flow.version, size, now)
+                self._expect_fresh(now)
+        self.advance()
+
+    def _report_while(self, flow: Flow, first: bool = False) -> None:
+        if flow.turn >= 0:
+            if not first:
+                self.report()
+            nominal_s = flow.size / self._world.fleet.link_bytes_per_s
+            self._clock.after(max(_LEAST_REPORT_S, nominal_s / _REPORTS_PER_FETCH), self._report_while, flow)
+
+    def _renew(self, wants: Wants) -> None:
+        for version in wants.reread:
+            self.memory.renew(version, self._world.sizes[version], self._clock.now)
+
+    def _expect_fresh(self, at: float) -> None:
+        self._clock.at(at, self.report)
+        self._clock.at(at + FRESH_S + 0.001, self.report)
+
+    def report(self) -> None:
+        world = self._world
+        work = []
+        for flow in self._flows.values():
+            world.network.settle(flow)
+            total = world.sizes[flow.version]
+            work.append(
+                CopyWork(flow.version, Phase.FETCHING, int(total - flow.size + flow.done), total, flow.rate)
+            )
+        if len(work) < len(self.wants.fetch):
+            work += [each for each in self.store.work() if each.reason]
+        self._renew(self.wants)
+        report = Report(
+            self.name,
+            1,
+            0,
+            0,
+            0,
+            work=tuple(work),
+            fresh=self.memory.fresh(self._clock.now),
+            used_bytes=self.store.ledger.used_bytes,
+            read_bytes_per_s=world.fleet.disk_bytes_per_s or 0.0,
+        )
+        world.on_report(report)

@@ -1,0 +1,138 @@
+"""Fetches as flows. Fan-out is taken to work: every receiver runs near its own link's speed."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from weightline.lab.simulator.clock import Clock
+from weightline.lab.workloads.model import Fleet
+
+EFFICIENCY = 0.95
+"""The share of a link that a pipelined fan-out delivers."""
+
+
+@dataclass(slots=True, eq=False)
+class Flow:
+    machine: int
+    version: str
+    size: int
+    on_done: Callable[["Flow"], None]
+    began_at: float = 0.0
+    rate: float = 0.0
+    done: float = 0.0
+    settled_at: float = 0.0
+    turn: int = 0
+    """Rises whenever the time of its end changes; negative once it has ended."""
+
+
+class Network:
+    def __init__(self, fleet: Fleet, clock: Clock, has_source: Callable[[str], bool]) -> None:
+        self._fleet = fleet
+        self._clock = clock
+        self._has_source = has_source
+        self.links = [fleet.link_of(index) for index in range(fleet.machines)]
+        self._on_machine: list[list[Flow]] = [[] for _ in self.links]
+        self.of_version: dict[str, dict[Flow, None]] = {}
+        self._entering_rack: defaultdict[int, dict[str, int]] = defaultdict(dict)
+        self._from_origin: dict[str, float] = {}
+        """Versions that no machine can supply, with the bytes that the origin has sent so far."""
+        self._offline: set[int] = set()
+        self._origin_up = True
+        self.fetched_bytes = 0.0
+        self.origin_bytes = 0.0
+
+    def begin(self, flow: Flow) -> None:
+        flow.began_at = flow.settled_at = self._clock.now
+        self._on_machine[flow.machine].append(flow)
+        self.of_version.setdefault(flow.version, {})[flow] = None
+        self._changed(flow, 1)
+
+    def end(self, flow: Flow) -> None:
+        if flow.turn < 0:
+            return
+        self.settle(flow)
+        flow.turn = -1
+        self._on_machine[flow.machine].remove(flow)
+        del self.of_version[flow.version][flow]
+        if not self.of_version[flow.version]:
+            del self.of_version[flow.version]
+        self._changed(flow, -1)
+
+    def set_online(self, machine: int, online: bool) -> None:
+        (self._offline.discard if online else self._offline.add)(machine)
+        self._rerate(self._on_machine[machine])
+        for version in list(self.of_version):
+            self.review_source(version)
+
+    def set_origin_up(self, up: bool) -> None:
+        self._origin_up = up
+        self._rerate_origin()
+
+    def review_source(self, version: str) -> None:
+        needs_origin = version in self.of_version and not self._has_source(version)
+        if needs_origin == (version in self._from_origin):
+            return
+        flows = self.of_version.get(version, ())
+        for flow in flows:
+            self.settle(flow)
+        if needs_origin:
+            self._from_origin[version] = max(flow.done for flow in flows)
+        else:
+            del self._from_origin[version]
+            self._rerate(flows)
+        self._rerate_origin()
+
+    def settle(self, flow: Flow) -> None:
+        moved = min(flow.size - flow.done, flow.rate * (self._clock.now - flow.settled_at))
+        flow.done += moved
+        flow.settled_at = self._clock.now
+        self.fetched_bytes += moved
+        if flow.done > self._from_origin.get(flow.version, flow.size):
+            self.origin_bytes += flow.done - self._from_origin[flow.version]
+            self._from_origin[flow.version] = flow.done
+
+    def settle_all(self) -> None:
+        for flows in self.of_version.values():
+            for flow in flows:
+                self.settle(flow)
+
+    def _changed(self, flow: Flow, change: int) -> None:
+        self.review_source(flow.version)
+        if self._fleet.rack_bytes_per_s:
+            rack = flow.machine % self._fleet.racks
+            entering = self._entering_rack[rack]
+            before = len(entering)
+            if flows := entering.pop(flow.version, 0) + change:
+                entering[flow.version] = flows
+            if len(entering) != before:
+                self._rerate(f for flows in self._on_machine[rack :: self._fleet.racks] for f in flows)
+        self._rerate(self._on_machine[flow.machine])
+
+    def _rerate_origin(self) -> None:
+        self._rerate(flow for version in self._from_origin for flow in self.of_version[version])
+
+    def _rerate(self, flows: Iterable[Flow]) -> None:
+        for flow in flows:
+            rate = EFFICIENCY * self._share(flow)
+            if rate != flow.rate:
+                self.settle(flow)
+                flow.rate = rate
+                flow.turn += 1
+                if rate:
+                    self._clock.after((flow.size - flow.done) / rate, self._finish, flow, flow.turn)
+
+    def _share(self, flow: Flow) -> float:
+        if flow.machine in self._offline:
+            return 0.0
+        # The link's sharers, one copy into each rack, and one copy from the origin.
+        rate = self.links[flow.machine] / len(self._on_machine[flow.machine])
+        if uplink := self._fleet.rack_bytes_per_s:
+            rate = min(rate, uplink / max(1, len(self._entering_rack[flow.machine % self._fleet.racks])))
+        if flow.version in self._from_origin:
+            rate = min(rate, self._origin_up * self._fleet.origin_bytes_per_s / len(self._from_origin))
+        return rate
+
+    def _finish(self, flow: Flow, turn: int) -> None:
+        if flow.turn == turn:
+            self.end(flow)
+            flow.on_done(flow)
