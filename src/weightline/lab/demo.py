@@ -67,7 +67,7 @@ def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
                 tracker.wait(client.stop(version=MODEL.version), until=(), timeout_s=_PATIENCE_S)
             say(f"\nWarm burst: the servers were stopped, and {MACHINES} more are asked for.")
             warm = _burst(client, meters, show_progress)
-            say(f"All ran after {warm.seconds:.1f} s. The origin sent {format_bytes(warm.origin_bytes)}.")
+            say(f"All ran after {warm.seconds:.2f} s. The origin sent {format_bytes(warm.origin_bytes)}.")
     say("\nCleaned up. For a cluster that stays, run: weightline up --dir DIR")
     return Outcome(floor_s, cold, warm)
 
