@@ -20,7 +20,9 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Start
 from weightline.records.versions import Version
 
-HISTORY_BATCH = 500
+READ_BATCH = 500
+SCAN_BATCH = 4_000
+"""etcd counts the whole remaining range for each page, so small pages make a scan quadratic."""
 RETRY_S = 0.2
 
 
@@ -82,8 +84,8 @@ class Api:
         """
         found = {id: self.state.starts.get(id) for id in ids}
         missing = [id for id, start in found.items() if start is None]
-        for first in range(0, len(missing), HISTORY_BATCH):
-            ended = await self.core.catalog.read(EndedStart, missing[first : first + HISTORY_BATCH])
+        for first in range(0, len(missing), READ_BATCH):
+            ended = await self.core.catalog.read(EndedStart, missing[first : first + READ_BATCH])
             found.update((id, record.start) for id, record in ended.items())
         return [start for start in found.values() if start]
 
@@ -133,18 +135,20 @@ class Api:
         after = None
         while True:
             try:
-                records = await self.core.catalog.scan(EndedStart, after, HISTORY_BATCH)
+                records = await self.core.catalog.scan(EndedStart, after, SCAN_BATCH)
             except WeightlineError:
                 await asyncio.sleep(RETRY_S)
                 continue
             if not records:
                 break
-            for record in records:
-                # If it is indexed already, the mirror is following it.
-                if record.name not in self.starts:
-                    self.starts.put(record.start)
+            await self.pacer.collect(map(self._index_ended, records))
             after = records[-1].name
         self.history_indexed.set()
+
+    def _index_ended(self, record: EndedStart) -> None:
+        # If it is indexed already, the mirror is following it.
+        if record.name not in self.starts:
+            self.starts.put(record.start)
 
     def _index_live(self, start_id: str) -> None:
         if start := self.state.starts.get(start_id):
