@@ -172,7 +172,7 @@ class Client:
         return self._publisher.publish(
             version,
             source,
-            saved=self._saved_files,
+            saved=self._saved_version,
             commit=lambda files: self.save_version(
                 version, files, gpus=1 if gpus is None else gpus, warm=warm
             ),
@@ -320,9 +320,9 @@ class Client:
             cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options
         )
 
-    def _saved_files(self, version: str) -> list[tuple[str, int, str]] | None:
+    def _saved_version(self, version: str) -> views.VersionView | None:
         try:
-            return [(file.path, file.bytes, file.sha256) for file in self.get_version(version).files]
+            return self.get_version(version)
         except WeightlineError as error:
             if error.reason.code is Code.UNKNOWN_VERSION:
                 return None

@@ -8,7 +8,7 @@ import msgspec
 
 from weightline.chunks import digest_of
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
-from weightline.origin.layout import FILES, Copy, Kind, Record, copies_in, data_key
+from weightline.origin.layout import FILES, Copy, Kind, Link, Record, copies_in, data_key
 from weightline.origin.tasks import in_parallel
 
 _FEW_FILES = 48
@@ -26,6 +26,7 @@ class Copies:
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self._linked_buckets: dict[str, Bucket] = {}
+        self._links: dict[str, Link | None] = {}
 
     async def find(self, hashes: Collection[str]) -> dict[str, list[Copy]]:
         """Every copy of each SHA-256, the best first."""
@@ -74,8 +75,9 @@ class Copies:
     async def place(self, copy: Copy) -> Place:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
-        link = (await self.record(copy)).link if copy.kind is Kind.LINKED else None
-        if link is None:
+        if copy.kind is Kind.LINKED and copy.id not in self._links:
+            self._links[copy.id] = (await self.record(copy)).link
+        if (link := self._links.get(copy.id)) is None:
             return Place(self._bucket, data_key(copy.id))
         if link.bucket_url not in self._linked_buckets:
             self._linked_buckets[link.bucket_url] = self._bucket.elsewhere(link.bucket_url)

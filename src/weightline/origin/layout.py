@@ -19,11 +19,12 @@ from blake3 import blake3
 
 from weightline.chunks import digest_of
 from weightline.records.base import Data
-from weightline.records.manifests import FileEntry
+from weightline.records.manifests import FileEntry, Manifest
 
 FORMAT = "v1"
 FILES = f"{FORMAT}/files"
 HOLDS = f"{FORMAT}/holds"
+VERSIONS = f"{FORMAT}/versions"
 
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
@@ -48,6 +49,11 @@ class Record(Data):
     chunk_list: bytes
     link: Link | None = None
     hints: tuple[str, ...] = ()
+
+
+class Claim(Data):
+    manifest: Manifest
+    gpus: int
 
 
 class Copy(Data):
@@ -110,7 +116,7 @@ def holds_folder(version: str) -> str:
 
 
 def version_key(version: str) -> str:
-    return f"{FORMAT}/versions/{_hashed(version)}.json"
+    return f"{VERSIONS}/{_hashed(version)}.json"
 
 
 def hint_key(fact: str) -> str:

@@ -2,19 +2,17 @@
 
 import asyncio
 import logging
-import signal
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from urllib.parse import urlsplit
 
-import uvloop
 from aiohttp import web
 
 from weightline.origin.server import BLOCK_BYTES, StandIn
-from weightline.protocol import logs
 from weightline.protocol.config import OriginConfig
 from weightline.protocol.identity import Credentials
+from weightline.protocol.node import run_until_stopped
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)
@@ -24,19 +22,14 @@ _DISK_THREADS = 48
 
 
 def run(config: OriginConfig) -> None:
-    logs.configure("origin")
-    uvloop.run(_run(config))
+    run_until_stopped("origin", lambda: _run(config))
 
 
 async def _run(config: OriginConfig) -> None:
-    loop = asyncio.get_running_loop()
-    loop.set_default_executor(ThreadPoolExecutor(_DISK_THREADS))
-    stopping = asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        loop.add_signal_handler(number, stopping.set)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREADS))
     async with serve(config) as url:
         log.info("serving", extra={"url": url})
-        await stopping.wait()
+        await asyncio.Event().wait()
 
 
 @asynccontextmanager

@@ -6,7 +6,7 @@ So at least one sees the other, and either the purge spares the copy or the publ
 """
 
 import time
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -15,7 +15,7 @@ from weightline.chunks import Buffer
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import Copy, Kind
+from weightline.origin.layout import Claim, Copy, Kind
 from weightline.origin.tasks import in_parallel
 from weightline.protocol.config import OriginAccess
 from weightline.protocol.gate import Gate
@@ -101,25 +101,31 @@ class Origin:
             raise
         return Manifest(MANIFEST_FORMAT, version, entries)
 
-    async def claim(self, manifest: Manifest) -> None:
+    async def claim(self, manifest: Manifest, gpus: int = 1) -> None:
         """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog."""
-        if await self.bucket.create(layout.version_key(manifest.version), msgspec.json.encode(manifest)):
+        key = layout.version_key(manifest.version)
+        if await self.bucket.create(key, msgspec.json.encode(Claim(manifest, gpus))):
             return
-        owner = await self.claimed(manifest.version)
+        owner = await self._read_claim(key)
         if owner is None:
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{manifest.version} is being written; try again")
-        if not owner.same_bytes(manifest):
+            raise WeightlineError(
+                Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {manifest.version}, at {key}"
+            )
+        if not owner.manifest.same_bytes(manifest):
             raise name_taken(manifest.version)
 
-    async def claimed(self, version: str) -> Manifest | None:
+    async def claims_beyond(self, known: Collection[str]) -> list[tuple[Manifest, int]]:
+        """The manifests and GPUs of other versions than `known` that have not been purged."""
+        keys = (await self.bucket.sizes(layout.VERSIONS)).keys() - set(map(layout.version_key, known))
+        held = {key.rpartition("/")[0] for key in await self.bucket.sizes(layout.HOLDS)}
+        claims = await in_parallel(self._read_claim, sorted(keys))
+        return [(c.manifest, c.gpus) for c in claims if c and layout.holds_folder(c.manifest.version) in held]
+
+    async def _read_claim(self, key: str) -> Claim | None:
         try:
-            return msgspec.json.decode(await self.bucket.get(layout.version_key(version)), type=Manifest)
-        except Gone:
+            return msgspec.json.decode(await self.bucket.get(key), type=Claim)
+        except (Gone, msgspec.DecodeError, UnicodeDecodeError):
             return None
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            raise WeightlineError(
-                Code.ORIGIN_CHANGED, f"the origin's record of {version} is damaged; publish under another tag"
-            ) from None
 
     async def purge(self, manifest: Manifest, others: Iterable[Manifest]) -> int:
         """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.

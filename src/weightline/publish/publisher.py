@@ -10,9 +10,10 @@ import uvloop
 
 from weightline.origin.store import Origin
 from weightline.protocol.config import OriginAccess
-from weightline.publish.upload import Listing, Progress, Saved, upload
+from weightline.publish.upload import Progress, upload
 from weightline.records.names import check_version
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import VersionView
 
 T = TypeVar("T")
 
@@ -40,7 +41,7 @@ class Publisher:
         version: str,
         source: str | os.PathLike[str],
         *,
-        saved: Callable[[str], Listing | None],
+        saved: Callable[[str], VersionView | None],
         commit: Callable[[list[tuple[str, int, str]]], T],
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
@@ -48,7 +49,7 @@ class Publisher:
         repair: bool = False,
         on_progress: Callable[[Progress], None] | None = None,
     ) -> T:
-        """`saved` reads a version's files from the catalog, and `commit` saves them there."""
+        """`saved` reads a version from the catalog, and `commit` saves its files there."""
         check_version(version)
         known = saved(version)
         include, exclude = (given if isinstance(given, str) else list(given) for given in (include, exclude))
@@ -63,11 +64,11 @@ class Publisher:
                     on_progress,
                     in_place=in_place,
                     repair=repair,
-                    saved=None if known is None else Saved(version, known),
+                    saved=known,
                 )
             )
             try:
-                return commit([(entry.path, entry.bytes, entry.sha256) for entry in entries])
+                return commit([(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)])
             except WeightlineError as error:
                 # CONFLICT: a purge took a copy that this upload had counted on.
                 attempts_left -= 1

@@ -1,6 +1,6 @@
 """From a source to the origin: list, select, inspect, store, and check that nothing changed meanwhile."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -14,9 +14,7 @@ from weightline.publish.storing import Storing
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_paths
 from weightline.records.reasons import Code, WeightlineError
-
-Listing = Sequence[tuple[str, int, str]]
-"""Each file's path, bytes and SHA-256."""
+from weightline.records.views import VersionView
 
 
 class Progress(Data):
@@ -24,13 +22,6 @@ class Progress(Data):
     total_bytes: int
     path: str
     """The file that moved last."""
-
-
-class Saved(Data):
-    """What the name already stands for."""
-
-    version: str
-    files: Listing
 
 
 async def upload(
@@ -42,9 +33,12 @@ async def upload(
     *,
     in_place: bool = False,
     repair: bool = False,
-    saved: Saved | None = None,
+    saved: VersionView | None = None,
 ) -> list[FileEntry]:
-    """The files, sorted by path, once the origin has every one of them durably."""
+    """The files, sorted by path, once the origin has every one of them durably.
+
+    `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
+    """
     selection = Selection(include, exclude)
     opened = open_source(source, selection, origin.bucket.access)
     try:
@@ -56,7 +50,8 @@ async def upload(
             )  # Fails early on a source that has no links.
         await inspect(opened, files, {file.path for file in listed} - {file.path for file in files})
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
-        entries = await storing.store(await _match(files, saved, storing) if saved else files)
+        matched = await _match(files, saved, storing) if saved else files
+        entries = [] if saved and saved.purged else await storing.store(matched)
         await _check_unchanged(opened, selection, files)
         return entries
     finally:
@@ -79,11 +74,11 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
     return files
 
 
-async def _match(files: list[SourceFile], saved: Saved, storing: Storing) -> list[SourceFile]:
+async def _match(files: list[SourceFile], saved: VersionView, storing: Storing) -> list[SourceFile]:
     """Hashes first, so that a name which is taken is refused with nothing uploaded."""
-    if [(file.path, file.bytes) for file in files] != sorted((path, size) for path, size, _ in saved.files):
+    if [(file.path, file.bytes) for file in files] != sorted((file.path, file.bytes) for file in saved.files):
         raise name_taken(saved.version)
-    expected = {path: sha256 for path, _, sha256 in saved.files}
+    expected = {file.path: file.sha256 for file in saved.files}
 
     async def match_one(file: SourceFile) -> SourceFile:
         sha256 = file.sha256 or (await storing.hash(file)).sha256

@@ -104,10 +104,10 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         raise name_taken(version)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
-    if saved and not (saved.purged or saved.origin_broken):
+    if saved and (saved.purged or not saved.origin_broken):
         return api.render.version(saved)
     manifest = await api.core.origin.complete_manifest(version, files)
-    await api.core.origin.claim(manifest)
+    await api.core.origin.claim(manifest, body.gpus)
     await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
     return api.render.version(api.version(version))
 
