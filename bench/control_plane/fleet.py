@@ -1,0 +1,161 @@
+"""Real controllers and etcd, with a full-size catalog and light agents."""
+
+import asyncio
+import itertools
+import multiprocessing
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import psutil
+
+from bench.control_plane.light_agent import LINK_BYTES_PER_S, Share, run_share
+from weightline.client import Client
+from weightline.controller.mesh import DECODER
+from weightline.controller.messages import Submit
+from weightline.lab.blueprint import Kind
+from weightline.lab.cluster import LocalCluster
+from weightline.protocol.authority import Authority
+from weightline.protocol.channel import Channel, connect
+from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND, Gate
+from weightline.protocol.identity import Role
+from weightline.records.commands import SaveVersion
+from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
+from weightline.records.reasons import WeightlineError
+from weightline.records.views import StatusView
+
+COPIES_A_MACHINE = 50
+LIVE_VERSIONS = 400
+FILES_A_VERSION = 20
+WORKERS = 16
+
+
+@dataclass
+class Fleet:
+    cluster: LocalCluster
+    client: Client
+    machines: int
+    sizes: dict[str, int]
+    rng: Random
+    up_s: float = 0.0
+
+    def __post_init__(self) -> None:
+        self._all = list(self.sizes)
+        self._live = self._all[-LIVE_VERSIONS:]
+        self.most_popular = self._live[0]
+        self._zipf = list(itertools.accumulate(1 / rank for rank in range(1, len(self._live) + 1)))
+
+    def popular_version(self) -> str:
+        return self.rng.choices(self._live, cum_weights=self._zipf)[0]
+
+    def initial_copies(self) -> list[str]:
+        """Mostly by popularity, with a few old versions left over."""
+        copies = dict.fromkeys(self.rng.sample(self._live, 2) + self.rng.sample(self._all, 3))
+        while len(copies) < COPIES_A_MACHINE:
+            copies[self.popular_version()] = None
+        return list(copies)
+
+    def gate_file(self, worker: int) -> Path:
+        return self.cluster.layout.run / f"light-{worker}.gate"
+
+    def cut_workers(self, workers: range, cut: bool) -> None:
+        for worker in workers:
+            with open(self.gate_file(worker), "r+b") as gate:
+                gate.write(bytes([CUT_INBOUND | CUT_OUTBOUND if cut else 0]))
+
+    def controllers(self) -> dict[str, psutil.Process]:
+        processes = self.cluster.processes()
+        return {node.name: processes.own(node.name) for node in self.cluster.nodes(Kind.CONTROLLER)}
+
+    def wait_until(self, holds: Callable[[StatusView], bool], timeout_s: float = 180) -> float:
+        """Returns the seconds that it took."""
+        began = time.monotonic()
+        while time.monotonic() - began < timeout_s:
+            with suppress(WeightlineError):
+                if holds(self.client.status()):
+                    return time.monotonic() - began
+            time.sleep(0.2)
+        raise TimeoutError(self.client.status())
+
+    def wait_until_ready(self) -> float:
+        return self.wait_until(lambda status: status.machines.get("ready") == self.machines)
+
+
+@contextmanager
+def light_fleet(
+    machines: int, versions: int, controllers: int, seed: int, keep_logs: Path | None
+) -> Iterator[Fleet]:
+    rng = Random(seed)
+    sizes = {f"model-{i // 10}:v{i % 10}": rng.randint(8, 140) * 10**9 for i in range(versions)}
+    cluster = LocalCluster(tempfile.mkdtemp(prefix="weightline-control-plane-"))
+    workers = []
+    cluster.up(machines=0, controllers=controllers, link_bytes_per_s=LINK_BYTES_PER_S)
+    try:
+        with cluster.client() as client:
+            fleet = Fleet(cluster, client, machines, sizes, rng)
+            asyncio.run(_save_versions(fleet))
+            began = time.monotonic()
+            addresses = [node.addresses["nodes"] for node in cluster.nodes(Kind.CONTROLLER)]
+            for worker in range(WORKERS):
+                indexes = range(machines * worker // WORKERS, machines * (worker + 1) // WORKERS)
+                fleet.gate_file(worker).write_bytes(b"\0")
+                copies = {index: fleet.initial_copies() for index in indexes}
+                share = Share(copies, sizes, addresses, cluster.layout.configs, str(fleet.gate_file(worker)))
+                workers.append(multiprocessing.get_context("spawn").Process(target=run_share, args=(share,)))
+                workers[-1].start()
+            fleet.wait_until_ready()
+            fleet.up_s = time.monotonic() - began
+            yield fleet
+    finally:
+        for process in workers:
+            process.kill()
+        cluster.down()
+        if keep_logs:
+            shutil.copytree(cluster.layout.logs, keep_logs, dirs_exist_ok=True)
+        shutil.rmtree(cluster.layout.root)
+
+
+async def _save_versions(fleet: Fleet) -> None:
+    """Over the controllers' own protocol, because the API accepts only versions whose bytes exist."""
+    configs = fleet.cluster.layout.configs
+    credentials = Authority(configs / "authorities" / "nodes").issue(
+        configs / "loader", Role.CONTROLLER, "loader"
+    )
+    unsaved = dict(fleet.sizes)
+    while unsaved:
+        leader = fleet.client.cluster().leader
+        address = next(
+            node.addresses["nodes"] for node in fleet.cluster.nodes(Kind.CONTROLLER) if node.name == leader
+        )
+        channel = await connect(address, credentials.client_context(), lambda: Channel(DECODER, Gate(), None))
+        batch = list(itertools.islice(unsaved, 2000))
+        for name in batch:
+            channel.send(
+                Submit(0, f"once/{name}", SaveVersion(_manifest(name, unsaved[name]), gpus=1, warm=0))
+            )
+        goal = len(fleet.sizes) - len(unsaved) + len(batch)
+        with suppress(TimeoutError):
+            await asyncio.to_thread(fleet.wait_until, lambda status, goal=goal: status.versions >= goal, 10)
+            for name in batch:
+                del unsaved[name]
+        channel.close()
+
+
+def _manifest(version: str, size: int) -> Manifest:
+    rng = Random(version)
+    files = tuple(
+        FileEntry(
+            f"model-{i:05}.safetensors",
+            size // FILES_A_VERSION,
+            rng.randbytes(32).hex(),
+            2**20,
+            rng.randbytes(32).hex(),
+        )
+        for i in range(FILES_A_VERSION)
+    )
+    return Manifest(MANIFEST_FORMAT, version, files)

@@ -1,0 +1,127 @@
+"""Agents that speak the real protocol over real TLS, but have no disk, transfers or servers."""
+
+import asyncio
+import gc
+import itertools
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import uvloop
+
+from weightline.protocol.authority import Authority
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Role
+from weightline.protocol.link import Link
+from weightline.protocol.messages import Manifests, ToAgent, Welcome
+from weightline.records.guidance import Guidance, Wants
+from weightline.records.machines import Inventory, MachineSpec
+from weightline.records.orders import Orders
+from weightline.records.reports import CopyWork, Holding, Phase, Report
+from weightline.records.starts import Start, State
+
+DISK_BYTES = 5 * 10**12
+LINK_BYTES_PER_S = 3 * 10**9
+MACHINES_A_RACK = 40
+
+
+@dataclass(frozen=True)
+class Share:
+    """The machines of one worker process."""
+
+    copies: dict[int, list[str]]
+    sizes: dict[str, int]
+    controllers: list[str]
+    configs: Path
+    gate_file: str
+
+
+class LightAgent:
+    def __init__(self, index: int, share: Share, authority: Authority, gate: Gate) -> None:
+        self._name = name = f"m{index}"
+        self._sizes = share.sizes
+        self._copies = dict.fromkeys(share.copies[index])
+        self._used_bytes = sum(map(self._sizes.__getitem__, self._copies))
+        self._fetching: dict[str, float] = {}
+        self._wants = Wants()
+        self._orders: Orders | None = None
+        self._incarnation = 0
+        self._sequence = itertools.count(1)
+        self._beat_at = time.monotonic()
+        rack = f"r{index // MACHINES_A_RACK}"
+        spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
+        context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
+        self.link = Link(share.controllers, context, gate, spec, self._hear, Random(), self._advance)
+
+    def _hear(self, message: ToAgent) -> None:
+        match message:
+            case Welcome():
+                self._incarnation = message.incarnation
+                self._send_inventory()
+            case Manifests():
+                pass
+            case Guidance():
+                self._wants = message.wants
+                wanted = (version for version in message.wants.fetch if version not in self._copies)
+                self._fetching = {version: self._fetching.get(version, 0.0) for version in wanted}
+            case Orders():
+                self._orders = message
+                self._report()
+
+    def _advance(self) -> None:
+        now = time.monotonic()
+        elapsed_s, self._beat_at = now - self._beat_at, now
+        if not self._fetching:
+            return
+        share = LINK_BYTES_PER_S * elapsed_s / len(self._fetching)
+        for version in list(self._fetching):
+            self._fetching[version] += share
+            if self._fetching[version] >= self._sizes[version]:
+                del self._fetching[version]
+                self._store(version)
+        self._report()
+
+    def _store(self, version: str) -> None:
+        pinned = {start.spec.version for start in self._orders.starts} if self._orders else set()
+        self._used_bytes += self._sizes[version]
+        for victim in (*self._wants.evict, *self._copies):
+            if self._used_bytes > DISK_BYTES and victim in self._copies and victim not in pinned:
+                del self._copies[victim]
+                self._used_bytes -= self._sizes[victim]
+        self._copies[version] = None
+        self._send_inventory()
+
+    def _send_inventory(self) -> None:
+        self.link.send(
+            Inventory(self._name, self._incarnation, next(self._sequence), tuple(self._copies), "/w")
+        )
+
+    def _report(self) -> None:
+        if orders := self._orders:
+            rate = LINK_BYTES_PER_S / max(len(self._fetching), 1)
+            work = tuple(
+                CopyWork(version, Phase.FETCHING, int(done), self._sizes[version], rate)
+                for version, done in self._fetching.items()
+            )
+            holdings = tuple(
+                Holding(start.name, start.attempt, start.spec, start.gpus, self._phase(start))
+                for start in orders.starts
+            )
+            position = self._incarnation, next(self._sequence), orders.generation, orders.revision
+            self.link.send(Report(self._name, *position, holdings, work, used_bytes=self._used_bytes))
+
+    def _phase(self, start: Start) -> Phase:
+        if start.state is State.QUEUED:
+            return Phase.PINNED if start.spec.version in self._copies else Phase.FETCHING
+        return Phase.EXITED if start.state is State.STOPPING else Phase.READY
+
+
+def run_share(share: Share) -> None:
+    async def run() -> None:
+        authority, gate = Authority(share.configs / "authorities" / "nodes"), Gate(share.gate_file)
+        agents = [LightAgent(index, share, authority, gate) for index in share.copies]
+        gc.freeze()
+        await asyncio.gather(*(agent.link.run() for agent in agents))
+
+    uvloop.run(run())
