@@ -3,9 +3,9 @@
     python bench/fanout.py standard-burst
     python bench/fanout.py killed-halfway --set machines=100 --trace
 
-Times run from the request to the last byte being verified and written. Every byte is checked again afterwards.
+Times run from the request to the last byte being verified and written. All are checked again afterwards.
 A burst that arrives at once also fetches on a tenth more machines, as the scheduler would, and its starts go
-to those that finish first. `healthy` figures leave out the slow and the killed, and count every other machine.
+to those that finish first. `healthy` figures leave out the slow and the killed, and count all the others.
 """
 
 import argparse

@@ -1,0 +1,129 @@
+"""Fetching when nothing goes wrong."""
+
+import asyncio
+import os
+import time
+from random import Random
+
+import pytest
+
+from tests.support.origin import noise
+from tests.support.transfer import Model, Rig, until, via
+from weightline.policy.fanout import Fanout, Receiver
+from weightline.records.plans import FetchPlan
+from weightline.records.reasons import WeightlineError
+from weightline.records.versions import Version
+
+ORIGIN = FetchPlan()
+
+
+async def test_from_the_origin(rig: Rig, model: Model) -> None:
+    machine = await rig.machine()
+    fetch = machine.fetch(model, ORIGIN)
+    await machine.finish(fetch, model)
+    assert fetch.work().done_bytes == fetch.work().total_bytes == model.manifest.bytes
+
+
+@pytest.mark.parametrize("encrypting", [(True, True), (True, False), (False, True), (False, False)])
+async def test_from_a_holder(rig: Rig, model: Model, encrypting: tuple[bool, bool]) -> None:
+    holder, machine = [await rig.machine(encrypt_transfers=each) for each in encrypting]
+    holder.hold(model)
+    before = await rig.origin_sent()
+    await machine.get(model, via(holder))
+    assert await rig.origin_sent() == before
+
+
+async def test_chunks_are_forwarded_before_the_relay_has_them_all(rig: Rig, model: Model) -> None:
+    relay, machine = await rig.machine(link_bytes_per_s=100_000), await rig.machine()
+    downstream = machine.fetch(model, via(relay))
+    upstream = relay.fetch(model, ORIGIN)
+    await until(lambda: downstream.work().done_bytes > 65536)
+    assert upstream.work().done_bytes < model.manifest.bytes
+    assert downstream.work().detail.sources == (relay.peer.name,)
+
+
+async def test_a_planned_burst_takes_one_copy_from_the_origin(rig: Rig, model: Model) -> None:
+    machines = [await rig.machine(rack=f"r{index % 3}") for index in range(10)]
+    receivers = {machine.peer.name: Receiver(machine.peer, True) for machine in machines}
+    plans = Fanout(Random(0)).plan(Version("model:1", model.manifest, 1, 0.0), receivers, {}, 0.0)
+    before = await rig.origin_sent()
+    await asyncio.gather(*(machine.get(model, plans[machine.peer.name]) for machine in machines))
+    assert await rig.origin_sent() - before < 1.2 * model.manifest.bytes
+
+
+async def test_only_the_targets_are_fetched(rig: Rig, model: Model) -> None:
+    machine, digest = await rig.machine(), model.digest("b.bin")
+    await machine.transfers.fetch(model.manifest, {digest: machine.path(digest)}, ORIGIN, True).wait()
+    assert os.listdir(machine.config.dir) == [digest]
+    assert machine.path(digest).read_bytes() == model.content[digest]
+    assert await machine.transfers.fetch(model.manifest, {}, None, True).wait() == {}
+
+
+async def test_many_small_files(rig: Rig) -> None:
+    model = await rig.publish({f"f{index}": noise(index) for index in range(400)})
+    relay, machine = await rig.machine(), await rig.machine()
+    await asyncio.gather(relay.get(model, ORIGIN), machine.get(model, via(relay)))
+
+
+async def test_with_no_plan_it_turns_to_the_origin_in_the_end(rig: Rig, model: Model) -> None:
+    await (await rig.machine()).get(model, None)
+
+
+async def test_a_new_plan_takes_over_midway(rig: Rig, model: Model) -> None:
+    slow, fast, machine = await rig.machine(link_bytes_per_s=60_000), await rig.machine(), await rig.machine()
+    slow.hold(model)
+    fast.hold(model)
+    fetch = machine.fetch(model, via(slow))
+    await until(lambda: fetch.work().done_bytes > 65536)
+    fetch.update(via(fast), True)
+    await machine.finish(fetch, model)
+    assert machine.transfers.fetched_bytes < 1.02 * model.manifest.bytes
+
+
+@pytest.mark.parametrize("capped", ["sender", "receiver", "rack"])
+async def test_no_copy_beats_a_cap(rig: Rig, model: Model, capped: str) -> None:
+    rate = 8_000_000
+    caps = {capped: {"link_bytes_per_s": rate}}
+    if capped == "rack":
+        caps["receiver"] = {"rack": "r1", "rack_bytes_per_s": rate, "rack_link_file": str(rig.folder / "r1")}
+    holder = await rig.machine(**caps.get("sender", {}))
+    machines = [await rig.machine(**caps.get("receiver", {})) for _ in range(1 + (capped != "receiver"))]
+    holder.hold(model)
+    began = time.monotonic()
+    await asyncio.gather(*(machine.get(model, via(holder)) for machine in machines))
+    assert time.monotonic() - began > len(machines) * model.manifest.bytes / rate - 0.021
+
+
+async def test_a_background_fetch_yields_to_an_urgent_one(rig: Rig, model: Model) -> None:
+    other = await rig.publish({"w": noise(4_000_000)}, "other:1")
+    machine = await rig.machine(link_bytes_per_s=4_000_000)
+    urgent = machine.fetch(model, ORIGIN)
+    background = machine.fetch(other, ORIGIN, urgent=False)
+    await machine.finish(urgent, model)
+    assert background.work().done_bytes < other.manifest.bytes / 2
+    await machine.finish(background, other)
+
+
+async def test_a_holder_serves_an_urgent_reader_first(rig: Rig, model: Model) -> None:
+    holder, urgent, idle = (
+        await rig.machine(link_bytes_per_s=4_000_000),
+        await rig.machine(),
+        await rig.machine(),
+    )
+    holder.hold(model)
+    first, second = urgent.fetch(model, via(holder)), idle.fetch(model, via(holder), urgent=False)
+    await urgent.finish(first, model)
+    assert second.work().done_bytes < model.manifest.bytes / 2
+    await idle.finish(second, model)
+
+
+async def test_nothing_is_written_after_close(rig: Rig, model: Model) -> None:
+    machine = await rig.machine(link_bytes_per_s=1_000_000)
+    fetch = machine.fetch(model, ORIGIN)
+    await until(lambda: fetch.work().done_bytes > 200_000)
+    await fetch.close()
+    before = {digest: machine.path(digest).read_bytes() for digest in model.content}
+    await asyncio.sleep(0.3)
+    assert {digest: machine.path(digest).read_bytes() for digest in model.content} == before
+    with pytest.raises(WeightlineError, match="cancelled"):
+        await fetch.wait()
