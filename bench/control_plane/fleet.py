@@ -70,7 +70,10 @@ class Fleet:
 
     def controllers(self) -> dict[str, psutil.Process]:
         processes = self.cluster.processes()
-        return {node.name: processes.own(node.name) for node in self.cluster.nodes(Kind.CONTROLLER)}
+        return {
+            node.name: psutil.Process(processes.own(node.name).pid)
+            for node in self.cluster.nodes(Kind.CONTROLLER)
+        }
 
     def wait_until(self, holds: Callable[[StatusView], bool], timeout_s: float = 180) -> float:
         """Returns the seconds that it took."""

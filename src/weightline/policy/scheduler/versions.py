@@ -17,9 +17,9 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
-    elif saved.origin_broken or saved.purged:
+    elif saved.origin_broken and not saved.purged:
         # The publisher has just put the same bytes back at the origin.
-        ledger.write(replace(saved, origin_broken=False, purged=False))
+        ledger.write(replace(saved, origin_broken=False))
 
 
 def warm(ledger: Ledger, command: WarmVersion) -> None:
