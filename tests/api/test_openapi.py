@@ -13,6 +13,8 @@ CHECKS = (
 
 # Real names some of the time, so that the calls get past their 404s.
 CONFIG = """
+[checks.negative_data_rejection]
+expected-statuses = [400, 401, 404, 405, 409, 413]
 [dictionaries.versions]
 values = ["m:1"]
 [dictionaries.starts]
@@ -41,4 +43,4 @@ def test_replies_match_the_document(up, tmp_path):
         capture_output=True,
         text=True,
     )
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == 0, "\n".join(line[:300] for line in (result.stdout + result.stderr).split("\n"))

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+from importlib import import_module
 from typing import NoReturn
 
 from cyclopts import App, CycloptsError, Group, Parameter
@@ -10,7 +11,7 @@ from cyclopts import App, CycloptsError, Group, Parameter
 from weightline.records.reasons import WeightlineError
 
 _COMMANDS = {
-    "Try it": {"lab": "demo up down fault bench", "simulate": "simulate"},
+    "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
     "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
     "Servers": {"starts": "start stop starts explain logs", "deployments": "scale deployments"},
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
@@ -19,27 +20,36 @@ _COMMANDS = {
 """Heading, module and commands. A command is the function, or App, of that name in the module."""
 
 
-def build_app() -> App:
+def build_app(load_all: bool) -> App:
     app = App(
         name="weightline",
         help="Keeps model weights on each machine's disk and starts servers only on a pinned, verified copy.",
         default_parameter=Parameter(negative_iterable=()),
         result_action="return_value",
-        version=_version,
+        # After a command, `--version` names a model version.
+        version_flags=(),
     )
     for position, (heading, modules) in enumerate(_COMMANDS.items()):
         group = Group(heading, sort_key=position)
         for module, commands in modules.items():
             for command in commands.split():
-                target = f"weightline.cli.{module}:{command.replace('-', '_')}"
-                # `--version` after a command names a model version.
-                app.command(target, name=command, group=group, version_flags=())
+                path, name = f"weightline.cli.{module}", command.replace("-", "_")
+                target = getattr(import_module(path), name) if load_all else f"{path}:{name}"
+                app.command(target, name=command, group=group)
     return app
 
 
 def main() -> None:
+    if sys.argv[1:] == ["--version"]:
+        from importlib.metadata import version
+
+        print(version("weightline"))
+        return
+    words = _command_first(sys.argv[1:])
     try:
-        status = build_app()(_command_first(sys.argv[1:]), exit_on_error=False, print_error=False)
+        # The overview shows each command's docstring.
+        app = build_app(load_all=words[:1] in ([], ["--help"], ["-h"]))
+        status = app(words, exit_on_error=False, print_error=False)
         sys.stdout.flush()
     except WeightlineError as error:
         _fail(f"{error} [{error.reason.code}]", 1)
@@ -67,9 +77,3 @@ def _command_first(words: list[str]) -> list[str]:
 def _fail(cause: str, status: int) -> NoReturn:
     print(f"weightline: {' '.join(cause.split())}", file=sys.stderr)
     sys.exit(status)
-
-
-def _version() -> str:
-    from importlib.metadata import version
-
-    return version("weightline")

@@ -23,6 +23,7 @@ from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.views import Page, StartView
 
 MAX_LOG_BYTES = 1024 * 1024
+EXPLAIN_BATCH = 250
 EXPLAINED_REASONS = 50
 EXPLAINED_MACHINES = 20
 
@@ -116,11 +117,13 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
 async def explain_start(api: Api, id: str) -> views.Explanation:
     """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
     [start] = await _known(api, [id])
-    await api.pacer.yield_turn()
+    fleet = [machine for machine in api.state.machines.values() if machine.name != start.machine]
     machines: defaultdict[str, list[str]] = defaultdict(list)
-    for machine, why in explain(api.state, api.core.usable, start.spec).items():
-        if machine != start.machine:
-            machines[why].append(machine)
+    for first in range(0, len(fleet), EXPLAIN_BATCH):
+        batch = fleet[first : first + EXPLAIN_BATCH]
+        for name, why in explain(api.state, api.core.usable, start.spec, batch).items():
+            machines[why].append(name)
+        await api.pacer.yield_turn()
     others = [
         views.RuledOut(why, len(names), tuple(sorted(names)[:EXPLAINED_MACHINES]))
         for why, names in sorted(machines.items(), key=lambda each: -len(each[1]))[:EXPLAINED_REASONS]

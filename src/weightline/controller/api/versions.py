@@ -25,6 +25,9 @@ from weightline.records.views import CopyView, Page, VersionView
 MAX_PAGE_FILES = 25_000
 VERIFY_AT_ONCE = 500
 
+_VERSION = "/v1/versions/{version:[^:]*:[^/]*|[^:]+}"
+"""A name may have slashes, but only before its tag."""
+
 routes = Routes()
 
 
@@ -58,21 +61,21 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
     return Page(items, cursor_after(items[-1].version) if more and items else None)
 
 
-@routes("POST /v1/versions/{version:.+}/warm", "start", Lane.WRITE)
+@routes(f"POST {_VERSION}/warm", "start", Lane.WRITE)
 async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | None) -> VersionView:
     """Fetch copies ahead of any start. With `keep`, that many stay on disk while idle."""
     await api.core.submit(WarmVersion(version, body.copies, body.keep), key)
     return api.render.version(api.version(version))
 
 
-@routes("POST /v1/versions/{version:.+}/retire", "admin", Lane.WRITE)
+@routes(f"POST {_VERSION}/retire", "admin", Lane.WRITE)
 async def retire_version(api: Api, version: str) -> VersionView:
     """Refuse new starts of a version. Running ones stay."""
     await api.core.submit(RetireVersion(version))
     return api.render.version(api.version(version))
 
 
-@routes("POST /v1/versions/{version:.+}/purge", "admin", Lane.LONG)
+@routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
 async def purge_version(api: Api, version: str, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses."""
     await api.core.submit(PurgeVersion(version), key)
@@ -82,14 +85,14 @@ async def purge_version(api: Api, version: str, key: str | None) -> views.Purged
     return views.Purged(version, await api.core.origin.purge(api.version(version).manifest, others=others))
 
 
-@routes("GET /v1/versions/{version:.+}", "read", Lane.READ)
+@routes(f"GET {_VERSION}", "read", Lane.READ)
 async def get_version(api: Api, version: str) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
     return api.render.version(api.version(version))
 
 
-@routes("PUT /v1/versions/{version:.+}", "admin", Lane.LONG)
+@routes(f"PUT {_VERSION}", "admin", Lane.LONG)
 async def save_version(api: Api, version: str, body: views.VersionBody, key: str | None) -> VersionView:
     """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
