@@ -43,4 +43,6 @@ def test_replies_match_the_document(up, tmp_path):
         capture_output=True,
         text=True,
     )
-    assert result.returncode == 0, "\n".join(line[:300] for line in (result.stdout + result.stderr).split("\n"))
+    assert result.returncode == 0, "\n".join(
+        line[:300] for line in (result.stdout + result.stderr).split("\n")
+    )

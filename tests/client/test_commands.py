@@ -92,6 +92,11 @@ def test_a_failure_is_one_line_with_the_cause(run, words, cause):
     assert "\x1b" not in result.stdout + result.stderr
 
 
+def test_the_overview_describes_the_commands(run):
+    assert "Stop or cancel starts." in run("--help").stdout
+    assert "accept-loss" in run("catalog", "--help").stdout
+
+
 def test_refused_starts_are_still_printed_as_json(run):
     result = run("start", "m:1", "--gpus", "9", "--json")
     assert result.returncode == 1

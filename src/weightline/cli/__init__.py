@@ -34,8 +34,13 @@ def build_app(load_all: bool) -> App:
         for module, commands in modules.items():
             for command in commands.split():
                 path, name = f"weightline.cli.{module}", command.replace("-", "_")
-                target = getattr(import_module(path), name) if load_all else f"{path}:{name}"
-                app.command(target, name=command, group=group)
+                if not load_all:
+                    app.command(f"{path}:{name}", name=command)
+                elif isinstance(target := getattr(import_module(path), name), App):
+                    target.group = group
+                    app.command(target, name=command)
+                else:
+                    app.command(target, name=command, group=group)
     return app
 
 

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from weightline.controller.api import deployments, events, fleet, metrics, snapshot, starts, versions
+from weightline.controller.api import catalog, deployments, events, fleet, metrics, snapshot, starts, versions
 from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
@@ -38,7 +38,7 @@ _RANK: dict[Role, int] = {"read": 0, "start": 1, "admin": 2}
 
 ROUTES = Routes(
     route
-    for part in (starts, versions, deployments, fleet, events, metrics, snapshot)
+    for part in (starts, versions, deployments, fleet, events, metrics, snapshot, catalog)
     for route in part.routes
 )
 
