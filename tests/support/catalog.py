@@ -13,6 +13,7 @@ from msgspec import msgpack
 from weightline.catalog.news import ReplicaNews
 from weightline.catalog.replica import Replica, allow_bootstrap
 from weightline.catalog.store import Catalog
+from weightline.catalog.upkeep import Limits
 from weightline.protocol.authority import Authority
 from weightline.protocol.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.protocol.identity import Role
@@ -34,7 +35,9 @@ def note(name: str) -> Demand:
 
 
 class Replicas:
-    def __init__(self, folder: Path, count: int) -> None:
+    def __init__(self, folder: Path, count: int, limits: Limits | None = None) -> None:
+        self.limits = limits
+        self.on_news: Callable[[str, ReplicaNews], object] = lambda *_: None
         self.folder = folder
         # An address of its own, so that no outgoing connection takes a port while its member is down.
         self.host = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(3))
@@ -74,7 +77,7 @@ class Replicas:
 
     def start(self, *names: str) -> None:
         for name in names:
-            replica = Replica(self.configs[name])
+            replica = Replica(self.configs[name], self.limits)
             replica.on_news = lambda name=name: self._broadcast(name)
             catalog = self.catalogs[name] = Catalog(replica)
             self.tasks[name] = [*map(asyncio.create_task, (replica.run(), catalog.run(), self._gossip(name)))]
@@ -145,6 +148,7 @@ class Replicas:
     def _broadcast(self, name: str) -> None:
         if name in self.catalogs and name not in self.muted:
             news = msgpack.decode(msgpack.encode(self.catalogs[name].replica.describe()), type=ReplicaNews)
+            self.on_news(name, news)
             for other, catalog in self.catalogs.items():
                 if other not in self.muted:
                     catalog.replica.hear(name, news)
@@ -159,8 +163,10 @@ class Replicas:
 
 
 @asynccontextmanager
-async def running_replicas(folder: Path, count: int = 3) -> AsyncIterator[Replicas]:
-    replicas = Replicas(folder, count)
+async def running_replicas(
+    folder: Path, count: int = 3, limits: Limits | None = None
+) -> AsyncIterator[Replicas]:
+    replicas = Replicas(folder, count, limits)
     try:
         replicas.start(*replicas.names)
         await replicas.settled()

@@ -57,8 +57,8 @@ class Member:
         if status.isLearner:
             return rejoin.update(phase=Phase.CAUGHT_UP, member_id=own_id, generation=header.generation)
         listed = await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest())
-        rejoin.seats, rejoin.term = _seats(listed), status.raftTerm
-        lead = Lead(status.raftTerm, tuple(seat.id for seat in rejoin.seats), self._invitation)
+        rejoin.seats = _seats(listed)
+        lead = Lead(tuple(seat.id for seat in rejoin.seats), self._invitation)
         rejoin.update(
             phase=Phase.VOTING,
             member_id=own_id,

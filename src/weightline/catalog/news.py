@@ -72,7 +72,6 @@ class Invitation(Data):
 class Lead(Data):
     """Sent by the supervisor of the Raft leader, which alone changes etcd's membership."""
 
-    term: int
     member_ids: tuple[int, ...]
     invitation: Invitation | None = None
 

@@ -63,7 +63,6 @@ class Rejoin:
         self.own = ReplicaNews(Phase.STOPPED, new_spell(), membership, may_bootstrap=may_bootstrap)
         self.seats: Sequence[Seat] = ()
         """etcd's membership, as the running member has it."""
-        self.term = 0
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
         """Set when so many are empty that a write may be gone, and only an operator can go on."""
@@ -71,6 +70,7 @@ class Rejoin:
         self._heard: dict[str, tuple[float, ReplicaNews]] = {}
         self._backed_another = False
         self._led_at = 0.0
+        self._listed_at = 0.0
         self._override_until = 0.0
 
     def update(self, **fields: Any) -> None:
@@ -102,7 +102,7 @@ class Rejoin:
         self.update(
             phase=Phase.STOPPED, spell=self._new_spell(), member_id=0, position=None, ballot=None, lead=None
         )
-        self.seats, self.term, self._backed_another = (), 0, False
+        self.seats, self._backed_another = (), False
 
     def surveyed(self, position: Position) -> None:
         self.update(position=position)
@@ -130,6 +130,8 @@ class Rejoin:
             self.update(override=None)
         if leaders or self.own.phase in (Phase.STOPPED, Phase.FOUNDING):
             self._led_at = now
+        if not leaders or self.own.phase == Phase.STOPPED or any(self._is_listed(news) for news in leaders):
+            self._listed_at = now
         excused = override.absent if override else ()
         self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
         self.lost_disks = ()
@@ -150,15 +152,17 @@ class Rejoin:
             return Survey()
         return self._vote({name: heard[name] for name in names}, override, wall_s)
 
+    def _is_listed(self, leader: ReplicaNews) -> bool:
+        return leader.lead is not None and self.own.member_id in leader.lead.member_ids
+
     def _reason_to_stop(
         self, heard: dict[str, ReplicaNews], leaders: list[ReplicaNews], override: Override | None, now: float
     ) -> str | None:
         if override:
             return "an operator began a new generation"
         if leaders:
-            lead = max((news.lead for news in leaders if news.lead), key=lambda lead: lead.term)
-            later = (leaders[0].generation, lead.term) > (self.own.generation, self.term)
-            left_out = self.seats and later and self.own.member_id not in lead.member_ids
+            # A deposed leader's news runs out first, so that it cannot stop a member that it never knew.
+            left_out = now - self._listed_at > NEWS_LASTS_S
             return "the cluster went on without this member" if left_out else None
         if self.waiting_for:
             # An absent member may yet complete a quorum, and without it there can be no founding.

@@ -111,12 +111,12 @@ class Replica:
             return f"{self.config.name} has been replaced and can be shut down"
         if absent := self.waiting_for:
             return (
-                f"the catalog is waiting for {', '.join(absent)}, whose disk may hold the only copy of a write; "
+                f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
                 f"bring that back, or else run `weightline catalog accept-loss {' '.join(absent)}`"
             )
         if lost := self.rejoin.lost_disks:
             return (
-                f"the disks of {', '.join(lost)} are empty or damaged, so the catalog may lack writes; "
+                f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost; "
                 "put a disk back, or run `weightline catalog restore FILE` "
                 f"or `weightline catalog accept-loss {' '.join(lost)}`"
             )

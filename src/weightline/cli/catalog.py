@@ -121,7 +121,7 @@ def replace(
 
     from weightline.install.addresses import CONTROLLER_PORT, Site
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import add_replacement, update_cluster_file
+    from weightline.install.replacement import FILES_TO_COPY, add_replacement, update_cluster_file
     from weightline.protocol.config import MemberConfig
     from weightline.records.names import check_name
     from weightline.records.replicas import ReplacementBody
@@ -142,8 +142,7 @@ def replace(
     if new.name in taken:
         raise WeightlineError(Code.CONFLICT, f"the name {new.name} is in use; choose another --name")
 
-    add_replacement(dir, members, new.name, site)
-    home = dir / new.name
+    home = add_replacement(dir, members, new.name, site)
     try:
         client.replace_controller(old, ReplacementBody(**asdict(new)))
     except WeightlineError as error:
@@ -154,7 +153,8 @@ def replace(
     update_cluster_file(dir, members)
     if json:
         return print_json({"name": new.name, "host": site.host, "folder": str(home)})
-    print(f"Move {home} to {site.host} and run there: weightline controller --dir FOLDER")
+    print(f"Move {home} to {site.host}, and copy {FILES_TO_COPY} into it from a running controller.")
+    print("Run there: weightline controller --dir FOLDER")
     print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
     print(f"Give clients the updated {dir / 'cluster.json'}.")
     return None

@@ -1,0 +1,125 @@
+import asyncio
+from itertools import count
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.catalog import Replicas, note, until
+from weightline.catalog import operations
+from weightline.catalog.backup import check_backup
+from weightline.records.reasons import WeightlineError
+from weightline.records.starts import Start, StartSpec, State
+
+QUEUED = Start("queued", StartSpec("m:1"), State.QUEUED, 0.0)
+RUNNING = replace(QUEUED, name="running", state=State.RUNNING)
+
+
+async def back_up(replicas: Replicas) -> Path:
+    path = replicas.folder / "backup"
+    await replicas.notes("c1")
+    path.write_bytes(b"".join([block async for block in await operations.back_up(replicas.catalogs["c1"])]))
+    return path
+
+
+async def test_a_restore_onto_empty_disks_begins_a_generation(replicas: Replicas) -> None:
+    await replicas.write(QUEUED, RUNNING, *(note(str(i)) for i in range(6_000)))
+    backup, generation = await back_up(replicas), replicas.catalogs["c1"].generation
+    await replicas.kill(*replicas.names)
+    for name in replicas.names:
+        replicas.wipe(name)
+    replicas.start(*replicas.names)
+    await until(lambda: "catalog restore" in (replicas.catalogs["c0"].replica.trouble() or ""))
+
+    await operations.restore(replicas.catalogs["c0"], backup, None, ())
+    assert len(await replicas.notes("c2")) == 6_000
+    assert replicas.catalogs["c2"].state.starts == {"running": RUNNING}
+    assert replicas.catalogs["c2"].generation > generation
+
+
+async def test_a_working_catalog_is_restored_only_by_naming_its_generation(replicas: Replicas) -> None:
+    await replicas.write(note("early"))
+    backup = await back_up(replicas)
+    await replicas.write(note("late"))
+    catalog = replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    with pytest.raises(WeightlineError, match=f"--discard {generation}"):
+        await operations.restore(catalog, backup, None, ())
+
+    await operations.restore(catalog, backup, generation, ())
+    for name in replicas.names:
+        await until(lambda name=name: replicas.catalogs[name].generation > generation)
+        assert await replicas.notes(name) == {"early"}
+        assert (replicas.folder / name / "catalog" / f"generation-{generation}").exists()
+    with pytest.raises(WeightlineError, match="--discard"):
+        await operations.restore(catalog, backup, generation, ())
+
+
+async def test_a_cut_or_changed_backup_is_refused(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    backup = await back_up(replicas)
+    whole = backup.read_bytes()
+    for at in range(len(whole)):
+        for content in (whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]):
+            backup.write_bytes(content)
+            with pytest.raises(WeightlineError):
+                check_backup(backup)
+
+
+@pytest.mark.parametrize("gone", [("c2",), ("c1", "c2")])
+async def test_accepting_a_loss_goes_on_without_the_absent(replicas: Replicas, gone: tuple[str, ...]) -> None:
+    await replicas.write(note("w"))
+    await replicas.notes("c0")
+    with pytest.raises(WeightlineError, match="not waiting"):
+        await operations.accept_loss(replicas.catalogs["c0"], gone)
+    await replicas.kill("c1", "c2")
+    replicas.start(*{"c1"}.difference(gone))
+    catalog = replicas.catalogs["c0"]
+    await until(lambda: catalog.replica.waiting_for == gone)
+    with pytest.raises(WeightlineError, match="name exactly"):
+        await operations.accept_loss(catalog, ["c1"])
+
+    await operations.accept_loss(catalog, gone)
+    await replicas.write(note("after"))
+    # Their disks are of the old generation, so they must not win the next recovery.
+    await replicas.kill(*replicas.catalogs)
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c2") == {"w", "after"}
+
+
+async def test_every_controller_is_replaced_under_load(replicas: Replicas) -> None:
+    acknowledged = set()
+
+    async def load() -> None:
+        for name in map(str, count()):
+            await replicas.write(note(name))
+            acknowledged.add(name)
+
+    async def swap(old: str, new: str, dead: bool) -> None:
+        if dead:
+            await replicas.kill(old)
+        desk = next(name for name in replicas.catalogs if name != old)
+        await replicas.notes(desk)
+        catalog = replicas.catalogs[desk]
+        await operations.replace_controller(catalog, old, replicas.new_member(new))
+        replicas.configure(new, catalog.replica.describe().membership.members)
+        replicas.start(new)
+        await until(lambda: old not in catalog.replica.states())
+        if not dead:
+            await until(lambda: replicas.catalogs[old].replica.is_replaced)
+            await replicas.kill(old)
+        await replicas.settled()
+
+    writer = asyncio.create_task(load())
+    first = replicas.raft_leader()
+    for i, old in enumerate(sorted(replicas.names, key=lambda name: name != first)):
+        await swap(old, f"n{i}", dead=i == 1)
+    assert not writer.done()
+    writer.cancel()
+
+    # n0's configuration names two controllers that are gone, and its disk will not help it.
+    await replicas.kill("n0", "n1", "n2")
+    replicas.wipe("n0")
+    replicas.start("n0", "n1", "n2")
+    assert acknowledged and acknowledged <= await replicas.notes("n0")

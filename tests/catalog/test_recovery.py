@@ -1,0 +1,140 @@
+"""Real etcd members that come back with old, empty or damaged disks."""
+
+import asyncio
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.support.catalog import Replicas, note, running_replicas, until
+from weightline.catalog import wal
+from weightline.catalog.news import Phase
+from weightline.records.reasons import WeightlineError
+
+
+def copy_of(replicas: Replicas, name: str) -> Path:
+    (copy,) = (replicas.folder / name / "catalog").glob("copy-*")
+    return copy
+
+
+async def assert_stays_closed(replicas: Replicas, waiting_for: tuple[str, ...]) -> None:
+    await until(lambda: all(c.replica.waiting_for == waiting_for for c in replicas.catalogs.values()))
+    for catalog in replicas.catalogs.values():
+        with pytest.raises(WeightlineError, match=f"waiting for {', '.join(waiting_for)}"):
+            await catalog.barrier()
+
+
+@pytest.mark.parametrize("fault", [Replicas.wipe, Replicas.roll_back])
+async def test_a_write_survives_on_the_only_good_disk(replicas: Replicas, fault) -> None:
+    """The case in which etcd alone loses it."""
+    await replicas.kill("c0")
+    replicas.save_disk("c0")
+    replicas.start("c0")
+    await replicas.settled()
+    await replicas.kill("c2")
+    await replicas.write(note("w"))
+    await replicas.kill("c0", "c1")
+    fault(replicas, "c0")
+
+    replicas.start("c0", "c2")
+    await assert_stays_closed(replicas, ("c1",))
+    replicas.start("c1")
+    for name in replicas.names:
+        assert await replicas.notes(name) == {"w"}
+
+
+async def test_a_member_that_kept_running_does_not_win_with_its_stale_log(replicas: Replicas) -> None:
+    pid = replicas.catalogs["c2"].replica.process.pid
+    os.kill(pid, signal.SIGSTOP)
+    # More than the paused member's socket buffers hold.
+    for i in range(12):
+        await replicas.write(note("x" * 1_000_000 + str(i)), through="c0")
+    await replicas.write(note("w"), through="c0")
+    await replicas.kill("c0", "c1")
+    replicas.wipe("c0")
+    os.kill(pid, signal.SIGCONT)
+
+    replicas.start("c0")
+    await assert_stays_closed(replicas, ("c1",))
+    replicas.start("c1")
+    assert "w" in await replicas.notes("c2")
+
+
+async def test_an_etcd_that_dies_comes_back_as_a_new_member(replicas: Replicas) -> None:
+    await replicas.write(note("before"))
+    replica = replicas.catalogs[replicas.raft_leader()].replica
+    old_id = replica.describe().member_id
+    replica.process.kill()
+    await replicas.write(note("during"))
+    await until(lambda: replica.state == "voting" and replica.describe().member_id != old_id)
+    assert await replicas.notes(replica.config.name) == {"before", "during"}
+
+
+@pytest.mark.parametrize("phase", [Phase.FOUNDING, Phase.LEARNING, Phase.CAUGHT_UP])
+async def test_a_crash_during_recovery_loses_nothing(replicas: Replicas, phase: Phase) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill(*replicas.names)
+    replicas.start(*replicas.names)
+    caught = asyncio.get_running_loop().create_future()
+    replicas.on_news = lambda name, news: (
+        news.phase == phase and not caught.done() and caught.set_result(name)
+    )
+    victim = await asyncio.wait_for(caught, 60)
+    await replicas.kill(*replicas.names)
+    replicas.wipe(victim)
+    replicas.start(*replicas.names)
+    assert await replicas.notes(victim) == {"w"}
+
+
+async def test_torn_logs_lose_only_their_torn_ends(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill(*replicas.names)
+    for name in replicas.names:
+        tail = wal.read_tail(copy_of(replicas, name))
+        with open(tail.segment, "r+b") as segment:
+            segment.seek(tail.offset)
+            segment.write((4096).to_bytes(8, "little") + b"\x08\x02\x10\x55\x1a\xff\x1f" + os.urandom(300))
+        assert wal.read_tail(copy_of(replicas, name)) == tail
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c0") == {"w"}
+
+
+@pytest.mark.parametrize("damage", ["flipped value", "garbled database"])
+async def test_the_freshest_disk_is_passed_over_if_it_is_damaged(replicas: Replicas, damage: str) -> None:
+    await replicas.write(note("precious"))
+    await replicas.notes("c0")
+    await replicas.notes("c1")
+    # Long enough for etcd to write its database.
+    await asyncio.sleep(1.0)
+    await replicas.kill(*replicas.names)
+    wal.commit_tail(wal.read_tail(copy_of(replicas, "c2")), 1_000)
+    database = copy_of(replicas, "c2") / "member" / "snap" / "db"
+    content = database.read_bytes()
+    assert b"\xa8precious" in content
+    flipped = content.replace(b"\xa8precious", b"\xa8previous")
+    database.write_bytes(flipped if damage == "flipped value" else os.urandom(len(content)))
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c2") == {"precious"}
+
+
+async def test_of_five_one_can_return_while_another_is_gone(tmp_path: Path) -> None:
+    async with running_replicas(tmp_path, 5) as replicas:
+        await replicas.write(note("w"))
+        await replicas.kill("c0")
+        for name in ("c1", "c2"):
+            await replicas.kill(name)
+            replicas.wipe(name)
+            replicas.start(name)
+            assert await replicas.notes(name) == {"w"}
+        replicas.start("c0")
+        await replicas.settled()
+        await until(lambda: len(replicas.catalogs["c3"].replica.rejoin.seats) == 5)
+
+
+async def test_a_single_replica_restarts_from_its_own_disk(tmp_path: Path) -> None:
+    async with running_replicas(tmp_path, 1) as replicas:
+        await replicas.write(note("w"))
+        await replicas.kill("c0")
+        replicas.start("c0")
+        assert await replicas.notes("c0") == {"w"}

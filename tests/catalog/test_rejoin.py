@@ -1,0 +1,83 @@
+import os
+from itertools import count
+
+import pytest
+
+from tests.support.catalog_model import Model
+from weightline.catalog.news import EMPTY, Membership, Phase, Position
+from weightline.catalog.rejoin import Action, Found, Rejoin, Survey
+
+SEEDS = int(os.environ.get("WEIGHTLINE_SEEDS", "40"))
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_no_acknowledged_write_is_lost_and_the_cluster_ends_whole(size: int) -> None:
+    foundings = 0
+    for seed in range(SEEDS):
+        model = Model(seed, size)
+        try:
+            model.run(600, faults=True)
+            model.heal()
+            model.run(300, faults=False)
+            before = len(model.acknowledged)
+            model.run(5, faults=False)
+            assert model.is_whole() and len(model.acknowledged) > before, "it did not recover"
+        except AssertionError as error:
+            raise AssertionError(f"seed {seed}: {error}") from error
+        foundings += model.seen["Found"]
+    assert foundings > 2 * SEEDS, "the faults hardly ever cost the quorum"
+
+
+class Stopped:
+    """Three stopped supervisors that hear each other at once."""
+
+    def __init__(self, *positions: Position, may_bootstrap: tuple[bool, ...] = (False,) * 3) -> None:
+        membership: Membership = Model(0, 3).membership
+        spells = map(str, count())
+        self.nodes = {
+            f"c{i}": Rejoin(f"c{i}", membership, may_bootstrap[i], lambda: next(spells))
+            for i in range(len(positions))
+        }
+        self.positions = dict(zip(self.nodes, positions, strict=True))
+
+    def settle(self) -> dict[str, Action]:
+        actions = {}
+        for _ in range(6):
+            for name, node in self.nodes.items():
+                if isinstance(action := node.step(0.0, 0.0), Survey):
+                    node.surveyed(self.positions[name])
+                elif action:
+                    actions[name] = action
+                for other in self.nodes.values():
+                    other.hear(name, node.own, 0.0)
+        return actions
+
+
+def test_a_later_term_beats_a_longer_log() -> None:
+    cluster = Stopped(Position(1, 4, 900, 4), Position(1, 5, 20, 5), Position(1, 4, 10, 9))
+    assert cluster.settle() == {"c1": Found(generation=1, voters_needed=2, term=10)}
+
+
+def test_a_disk_of_an_abandoned_generation_never_wins() -> None:
+    assert list(Stopped(Position(1, 99, 900), Position(2, 5, 20), EMPTY).settle()) == ["c1"]
+
+
+def test_a_majority_waits_for_the_absent_until_an_operator_accepts_the_loss() -> None:
+    cluster = Stopped(Position(1, 4, 9), Position(1, 4, 8))
+    assert cluster.settle() == {}
+    assert cluster.nodes["c1"].waiting_for == ("c2",)
+    cluster.nodes["c1"].order(("c2",), restore=False, now=0.0, wall_s=0.0)
+    assert cluster.settle() == {"c0": Found(generation=2, voters_needed=2, term=5, after_loss=True)}
+
+
+def test_a_majority_of_empty_disks_needs_an_operator() -> None:
+    cluster = Stopped(Position(1, 4, 9), EMPTY, EMPTY)
+    assert cluster.settle() == {}
+    assert cluster.nodes["c0"].lost_disks == ("c1", "c2")
+
+
+@pytest.mark.parametrize("allowed", [(False, False, False), (True, True, False), (True, True, True)])
+def test_empty_disks_make_a_catalog_only_if_every_controller_allows_it(allowed: tuple[bool, ...]) -> None:
+    cluster = Stopped(EMPTY, EMPTY, EMPTY, may_bootstrap=allowed)
+    cluster.settle()
+    assert sum(node.own.phase == Phase.FOUNDING for node in cluster.nodes.values()) == all(allowed)

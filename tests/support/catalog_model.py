@@ -1,0 +1,248 @@
+"""The real rejoin and roster decisions on a toy Raft, with late news, partitions, pauses and bad disks."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from itertools import count
+from random import Random
+
+from msgspec.structs import replace
+
+from weightline.catalog import roster
+from weightline.catalog.news import EMPTY, Invitation, Lead, Membership, Phase, Position, ReplicaNews
+from weightline.catalog.rejoin import Found, Join, Rejoin, Stop, Survey
+from weightline.catalog.roster import Seat
+from weightline.protocol.config import MemberConfig
+
+TICK_S = 0.1
+
+
+@dataclass(frozen=True)
+class Entry:
+    term: int
+    generation: int
+    seats: tuple[Seat, ...]
+    write: int | None = None
+
+
+@dataclass
+class Etcd:
+    id: int
+    log: tuple[Entry, ...] = ()
+    term: int = 0
+    leads: bool = False
+    committed: bool = False
+    counts: bool = False
+    """Whether this copy has replaced the one on disk."""
+    invitation: Invitation | None = None
+
+    @property
+    def voters(self) -> set[int]:
+        return {seat.id for seat in self.log[-1].seats if not seat.learner} if self.log else set()
+
+    @property
+    def last(self) -> tuple[int, int]:
+        return (self.log[-1].term, len(self.log)) if self.log else (0, 0)
+
+
+@dataclass
+class Node:
+    name: str
+    disk: Etcd | None = None
+    old_disks: list[Etcd | None] = field(default_factory=lambda: [None])
+    may_bootstrap: bool = True
+    rejoin: Rejoin | None = None
+    etcd: Etcd | None = None
+    paused: bool = False
+
+
+class Model:
+    def __init__(self, seed: int, size: int) -> None:
+        self.rng = Random(seed)
+        self.now = 0.0
+        self.ids = count(1)
+        self.nodes = [Node(f"c{i}") for i in range(size)]
+        members = (
+            MemberConfig(
+                name=n.name, api="https://a", address="a:1", etcd_client="a:1", etcd_peer=f"{n.name}:1"
+            )
+            for n in self.nodes
+        )
+        self.membership = Membership(0, tuple(members))
+        self.needed = roster.voters_needed(size)
+        self.unreliable = self.rng.sample(self.nodes, (size - 1) // 2)
+        self.cuts: set[tuple[str, str]] = set()
+        self.news: list[tuple[float, Node, str, ReplicaNews]] = []
+        self.acknowledged: set[int] = set()
+        self.started: set[int] = set()
+        self.seen: Counter[str] = Counter()
+        for node in self.nodes:
+            self._boot(node)
+
+    def run(self, ticks: int, faults: bool) -> None:
+        for _ in range(ticks):
+            self.now += TICK_S
+            if faults and self.rng.random() < 0.1:
+                self._fault()
+            self._deliver()
+            for node in self.rng.sample(self.nodes, len(self.nodes)):
+                if node.rejoin and not node.paused:
+                    self._raft(node, faults)
+                    self._supervise(node, node.rejoin)
+                    self._broadcast(node, node.rejoin, faults)
+
+    def heal(self) -> None:
+        self.cuts.clear()
+        for node in self.nodes:
+            node.paused = False
+            if node.rejoin is None:
+                self._boot(node)
+
+    def is_whole(self) -> bool:
+        ids = {node.etcd.id for node in self.nodes if node.etcd}
+        return all(node.etcd and node.etcd.voters == ids for node in self.nodes)
+
+    def _boot(self, node: Node) -> None:
+        node.rejoin = Rejoin(node.name, self.membership, node.may_bootstrap, lambda: f"{self.rng.random()}")
+        node.rejoin.update(generation=node.disk.log[-1].generation if node.disk else 0)
+
+    def _fault(self) -> None:
+        rng = self.rng
+        node = rng.choice(self.nodes)
+        match rng.choice(["crash", "crash", "outage", "etcd", "pause", "cut", "heal", "heal", "heal"]):
+            case "crash":
+                self._crash(node)
+            case "outage":
+                for node in rng.sample(self.nodes, rng.randint(2, len(self.nodes))):
+                    self._crash(node)
+            case "etcd" if node.etcd and node.rejoin:
+                node.etcd = None
+                node.rejoin.stopped()
+            case "pause":
+                node.paused = True
+            case "cut":
+                self.cuts |= {(node.name, other.name) for other in self.nodes if rng.random() < 0.7}
+            case "heal":
+                self.heal()
+
+    def _crash(self, node: Node) -> None:
+        node.rejoin, node.etcd, node.paused = None, None, False
+        node.old_disks.append(node.disk and Etcd(node.disk.id, node.disk.log, node.disk.term))
+        if node in self.unreliable and self.rng.random() < 0.7:
+            old = self.rng.choice(node.old_disks)
+            node.disk = old and Etcd(old.id, old.log, old.term)
+        if self.rng.random() < 0.6:
+            self._boot(node)
+
+    def _broadcast(self, node: Node, rejoin: Rejoin, faults: bool) -> None:
+        for other in self.nodes:
+            if other is not node and (node.name, other.name) not in self.cuts:
+                late = faults and self.rng.random() < 0.15
+                delay = self.rng.uniform(0, 8) if late else 0.0
+                self.news.append((self.now + delay, other, node.name, rejoin.own))
+
+    def _deliver(self) -> None:
+        news, self.news = self.news, []
+        for item in news:
+            due, node, sender, content = item
+            if due > self.now or node.paused:
+                self.news.append(item)
+            elif node.rejoin:
+                node.rejoin.hear(sender, content, self.now)
+
+    def _peers(self, node: Node, etcd: Etcd) -> list[Node]:
+        seats = {seat.id for seat in etcd.log[-1].seats}
+        return [
+            other
+            for other in self.nodes
+            if other.etcd
+            and other.etcd.id in seats
+            and not other.paused
+            and (other is node or not {(node.name, other.name), (other.name, node.name)} & self.cuts)
+        ]
+
+    def _raft(self, node: Node, faults: bool) -> None:
+        if not (etcd := node.etcd) or etcd.id not in etcd.voters:
+            return
+        peers = [other.etcd for other in self._peers(node, etcd) if other.etcd]
+        quorum = len(etcd.voters) // 2 + 1
+        if not etcd.leads:
+            backers = [peer for peer in peers if peer.id in etcd.voters and peer.last <= etcd.last]
+            if len(backers) >= quorum and not any(peer.leads for peer in peers):
+                term = max(peer.term for peer in backers) + 1
+                for peer in backers:
+                    peer.term = term
+                etcd.leads, etcd.committed = True, False
+            else:
+                return
+        if sum(peer.id in etcd.voters for peer in peers) < quorum or any(p.term > etcd.term for p in peers):
+            etcd.leads = False
+            return
+        is_open = len(etcd.voters) >= self.needed
+        last = etcd.log[-1]
+        etcd.log += (Entry(etcd.term, last.generation, last.seats, next(self.ids) if is_open else None),)
+        reached = [peer for peer in peers if peer is etcd or not faults or self.rng.random() < 0.6]
+        for peer in reached:
+            peer.log, peer.term, peer.leads = etcd.log, etcd.term, peer is etcd
+        etcd.committed = sum(peer.id in etcd.voters for peer in reached) >= quorum
+        if etcd.committed and is_open:
+            writes = {entry.write for entry in etcd.log if entry.write}
+            assert self.acknowledged <= writes, "an acknowledged write was lost"
+            assert len(reached) > len(self.nodes) // 2, "a minority acknowledged a write"
+            self.acknowledged = writes
+
+    def _supervise(self, node: Node, rejoin: Rejoin) -> None:
+        if node.etcd and node.etcd.log:
+            self._look(node, rejoin, node.etcd)
+        # The clock stands still, so that nothing rests on it.
+        match action := rejoin.step(self.now, 0.0):
+            case Survey():
+                disk = node.disk
+                rejoin.surveyed(Position(disk.log[-1].generation, *disk.last, disk.term) if disk else EMPTY)
+            case Join(invitation):
+                assert invitation.member_id not in self.started, "a member was started twice"
+                self.started.add(invitation.member_id)
+                node.etcd = Etcd(invitation.member_id)
+            case Found():
+                own = Seat(next(self.ids), roster.peer_url(f"{node.name}:1"))
+                log = node.disk.log if action.term and node.disk else ()
+                term = action.term or 1
+                node.etcd = node.disk = Etcd(own.id, (*log, Entry(term, action.generation, (own,))), term)
+            case Stop():
+                node.etcd = None
+                rejoin.stopped()
+        self.seen[type(action).__name__] += 1
+
+    def _look(self, node: Node, rejoin: Rejoin, etcd: Etcd) -> None:
+        node.disk, last = etcd, etcd.log[-1]
+        rejoin.update(member_id=etcd.id, generation=last.generation)
+        if etcd.id not in etcd.voters:
+            return rejoin.update(phase=Phase.CAUGHT_UP)
+        rejoin.seats = last.seats
+        lead = Lead(tuple(seat.id for seat in last.seats), etcd.invitation)
+        rejoin.update(phase=Phase.VOTING, lead=lead if etcd.leads else None)
+        if len(etcd.voters) >= self.needed:
+            node.may_bootstrap = False
+            rejoin.update(may_bootstrap=False)
+        if etcd.leads and etcd.committed:
+            self._change_roster(rejoin, etcd)
+        return None
+
+    def _change_roster(self, rejoin: Rejoin, etcd: Etcd) -> None:
+        last = etcd.log[-1]
+        seats = {seat.id: seat for seat in last.seats}
+        heard = rejoin.recent(self.now)
+        match roster.next_change(last.seats, self.membership, self.needed, heard, etcd.invitation):
+            case None:
+                return
+            case roster.Readdress(id, url):
+                seats[id] = replace(seats[id], url=url)
+            case roster.Invite(spell, url):
+                id = next(self.ids)
+                seats[id] = Seat(id, url, learner=True)
+                etcd.invitation = Invitation(spell, id, {})
+            case roster.Promote(id):
+                seats[id] = replace(seats[id], learner=False)
+            case roster.Remove(id):
+                del seats[id]
+        etcd.log += (Entry(etcd.term, last.generation, tuple(seats.values())),)
+        etcd.committed = False
