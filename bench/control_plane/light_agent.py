@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import itertools
+import logging
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -124,4 +125,5 @@ def run_share(share: Share) -> None:
         gc.freeze()
         await asyncio.gather(*(agent.link.run() for agent in agents))
 
+    logging.disable(logging.WARNING)
     uvloop.run(run())
