@@ -40,9 +40,12 @@ def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
     if len(set(request.query)) < len(request.query):
         raise WeightlineError(Code.BAD_REQUEST, "a query parameter is given twice")
     try:
-        return msgspec.convert(given, kind, strict=False)
+        query = msgspec.convert(given, kind, strict=False)
     except msgspec.ValidationError as error:
         raise _invalid("query", error, kind) from None
+    if nulls := [name for name in given if getattr(query, name) is None]:
+        raise WeightlineError(Code.BAD_REQUEST, f"`{nulls[0]}` cannot be null; leave it out instead")
+    return query
 
 
 async def _body(request: web.Request, kind: type[msgspec.Struct]) -> Any:

@@ -52,7 +52,8 @@ def _operation(route: Route, schema_of: dict[Any, Schema], components: Schema) -
     if query := route.takes.get("query"):
         for name, schema in components[query.__name__]["properties"].items():
             # A parameter is left out rather than null.
-            parameters.append({"name": name, "in": "query", "schema": schema.get("anyOf", [schema])[0]})
+            schema = schema.get("anyOf", [schema])[0]
+            parameters.append({"name": name, "in": "query", "allowEmptyValue": True, "schema": schema})
     if "key" in route.takes:
         schema = {"type": "string", "maxLength": MAX_KEY_LENGTH}
         parameters.append({"name": "Idempotency-Key", "in": "header", "schema": schema})
