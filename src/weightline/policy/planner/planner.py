@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from random import Random
 
 from weightline.policy.planner.advice import Advisor
@@ -30,6 +30,8 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Version
+
+Avoid = Callable[[Start], Collection[str]]
 
 _NEWS_S = 10.0
 """An older record is being loaded, and is not an event."""
@@ -172,15 +174,15 @@ class Planner:
     def _mask(self, machines: Collection[str]) -> Mask:
         return sum(self._fleet.host(name).bit for name in set(machines))
 
-    def moves(self, now: float) -> Iterator[tuple[Start, Spot]]:
+    def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Spot]]:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
         stocks = [stock for stock in self._movable | self._ledger.stirred if stock.fetches]
         self._movable = {}
         if Lever.SECONDS in self._levers:
             for stock in stocks:
-                yield from self._moves_of(stock, now)
+                yield from self._moves_of(stock, avoid, now)
 
-    def _moves_of(self, stock: Stock, now: float) -> Iterator[tuple[Start, Spot]]:
+    def _moves_of(self, stock: Stock, avoid: Avoid, now: float) -> Iterator[tuple[Start, Spot]]:
         fleet = self._fleet
         margin_s = NEGLIGIBLE_SHARE * self._ledger.fetch_s(stock)
         awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting]
@@ -195,13 +197,16 @@ class Planner:
                 # Only a start on a slow machine begins again from nothing.
                 sources = fleet.usable if slow else stock.holders | stock.incoming
                 candidates = fleet.suited(start.spec) & fleet.with_free_gpus(gpus) & sources
-                choice = self._choose(stock, gpus, without(candidates, stock.slow | fetch.host.bit), now)
+                avoided = self._mask(avoid(start))
+                choice = self._choose(
+                    stock, gpus, without(candidates, avoided | stock.slow | fetch.host.bit), now
+                )
                 # Two estimates of progress are both noisy, so one must be far ahead of the other.
                 doubt = 1.0 if slow or (choice and stock in choice.host.held) else 2.0
                 if choice and choice.seconds * doubt + margin_s < remaining_s:
                     why = f"{choice.why}, so it should be ready before {fetch.host.name}"
                     yield start, self._spot(stock, gpus, choice._replace(why=why))
-                elif not slow:
+                elif not slow and not avoided:
                     settled.append(start.spec)
 
     def wants(self, now: float) -> dict[str, Wants]:

@@ -96,6 +96,7 @@ class Scheduler:
     def follow(self, committed: CatalogState, now: float) -> None:
         self._ledger.now = now
         self._guide = None
+        self.planner.follow()
         self._ledger.reset_to(committed)
 
     def hear(self, news: Report | Inventory, now: float) -> None:
@@ -144,9 +145,8 @@ class Scheduler:
         if now >= self._sweep_at:
             self._sweep()
         self._reconcile_machines()
-        for start, spot in self.planner.moves(now):
-            if spot.machine not in self._shunned_by(start):
-                self._starts.attempt(start, spot)
+        for start, spot in self.planner.moves(now, self._shunned_by):
+            self._starts.attempt(start, spot)
         self._deployments.reconcile()
         guidance = self._guide.step()
         return Step(ledger.take_batch(), guidance)
