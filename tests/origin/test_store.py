@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from tests.support.origin import listing, noise, origin_in_loop, read_all, read_range, save, write_folder
+from tests.support.origin import listing, noise, read_all, read_range, save, write_folder
 from weightline.chunks import digest_of, hash_chunks
 from weightline.origin import layout
 from weightline.publish.upload import upload
@@ -13,12 +13,6 @@ from weightline.records.reasons import Code, WeightlineError
 
 MIB = 1024 * 1024
 SIZES = [0, 1, 65_536, 65_537, MIB, MIB + 1, 8 * MIB, 8 * MIB + 1, 16 * MIB, 25 * MIB + 7]
-
-
-@pytest.fixture
-async def origin(tmp_path):
-    async with origin_in_loop(tmp_path / "origin") as running:
-        yield running
 
 
 async def test_every_size_comes_back_with_its_hashes(origin, tmp_path):

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
@@ -42,6 +43,9 @@ class StandInOrigin:
     def objects(self, kind: str = "") -> list[Path]:
         """The stored objects' files; `kind` is a top folder of origin/layout.py."""
         return sorted(Path(self.config.dir, "objects").glob(f"v1,{kind}*"))
+
+    def drafts(self) -> list[Path]:
+        return list(Path(self.config.dir, "drafts").iterdir())
 
     def holding(self, content: bytes) -> Path:
         (found,) = (path for path in self.objects() if path.read_bytes() == content)
@@ -79,6 +83,12 @@ async def origin_in_loop(folder: Path, **settings: object) -> AsyncIterator[Stan
     origin = configure_origin(folder, **settings)
     async with serve(origin.config) as origin.url:
         yield origin
+
+
+@pytest.fixture(name="origin")
+async def origin_fixture(tmp_path: Path) -> AsyncIterator[StandInOrigin]:
+    async with origin_in_loop(tmp_path / "origin") as running:
+        yield running
 
 
 @contextmanager

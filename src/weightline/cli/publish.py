@@ -69,9 +69,7 @@ def publish(
     if json:
         print_json(saved)
     elif saved.retired:
-        print(
-            f"{saved.version} was already saved with these bytes, and stays retired; to run them, use a new tag."
-        )
+        print(f"{saved.version} already has these bytes, and stays retired; to run them, use a new tag.")
     else:
         files = f"{len(saved.files)} file{'' if len(saved.files) == 1 else 's'}"
         print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}.")

@@ -1,6 +1,7 @@
 """Object storage as a node or a publisher sees it. The stand-in speaks S3, so there is one code path."""
 
 import asyncio
+import os
 import re
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -210,9 +211,10 @@ class Bucket:
             client["root_certificate"] = Path(self.access.ca_file).read_bytes()
         options: Any = dict(self.access.options)
         if self._scheme in BUCKET_SCHEMES:
-            if allow_http := options.pop("allow_http", None):
+            endpoint = options.get("endpoint") or os.environ.get("AWS_ENDPOINT_URL", "")
+            if allow_http := options.pop("allow_http", None) or os.environ.get("AWS_ALLOW_HTTP"):
                 client["allow_http"] = allow_http
-            elif is_loopback(urlsplit(options.get("endpoint", "")).hostname or ""):
+            elif is_loopback(urlsplit(endpoint).hostname or ""):
                 client["allow_http"] = True
             return from_url(self.access.url, config=options, client_options=client, retry_config=retries)
         client["allow_http"] = self._scheme == "http"
@@ -250,6 +252,10 @@ class Bucket:
 def _cause(error: Exception) -> str:
     """One line, without the request's URL, which may be signed."""
     summary, _, detail = str(error).partition("\n\nDebug source:")
+    if re.search(r"/latest/api/token|/computeMetadata/|/metadata/identity/", summary):
+        return "found no credentials; set the provider's variables, such as AWS_ACCESS_KEY_ID"
+    if "BadScheme" in detail:
+        return "plain HTTP is for loopback only; use https://, or set AWS_ALLOW_HTTP=true"
     if status := re.search(r"status code: (\d+ [A-Za-z ]+)", summary):
         said = re.search(r"<Message>(.{1,200}?)</Message>", summary)
         return f"it answered {status[1]}" + (f" ({said[1]})" if said else "")

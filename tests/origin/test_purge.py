@@ -1,0 +1,99 @@
+"""Purges, alone and racing with publishes."""
+
+import asyncio
+import random
+from contextlib import suppress
+
+import pytest
+
+from tests.support.origin import noise, read_all, save, write_folder
+from weightline.origin.bucket import Bucket
+from weightline.records.reasons import Code, WeightlineError
+
+SHARED = {"large": noise(1_100_000), "tiny": b"tiny"}
+
+
+async def test_only_unshared_bytes_go(origin, tmp_path):
+    writer = origin.writer()
+    old = await save(writer, "m:1", write_folder(tmp_path / "1", SHARED | {"own": noise(2_000_000)}))
+    new = await save(writer, "m:2", write_folder(tmp_path / "2", SHARED))
+    assert await writer.purge(old, [new]) == 2_000_000
+    assert await writer.purge(old, [new]) == 0
+    assert await read_all(origin.reader(), new.files) == SHARED
+    assert await writer.purge(new, []) == new.bytes
+    assert origin.objects() == origin.objects("versions")
+
+
+async def test_a_version_that_the_catalog_forgot_is_spared_and_found_again(origin, tmp_path):
+    writer, source = origin.writer(), write_folder(tmp_path / "m", SHARED)
+    old, forgotten, known = [await save(writer, f"m:{n}", source) for n in range(3)]
+    assert await writer.purge(old, []) == 0
+    assert await writer.claims_beyond([known.version]) == [(forgotten, 1)]
+    assert await read_all(origin.reader(), forgotten.files) == SHARED
+
+
+class Pauses:
+    """Holds up one party's requests from its nth on, as if its process had been paused there."""
+
+    def __init__(self, bucket: Bucket, at: int) -> None:
+        self.reached, self.resume, self._left = asyncio.Event(), asyncio.Event(), at
+        opened = bucket._open
+
+        async def open_after_a_pause():
+            self._left -= 1
+            if self._left < 0:
+                self.reached.set()
+                await self.resume.wait()
+            return await opened()
+
+        bucket._open = open_after_a_pause
+
+    async def run_until_paused(self, work) -> asyncio.Task:
+        task = asyncio.create_task(work)
+        task.add_done_callback(lambda _: self.reached.set())
+        await self.reached.wait()
+        return task
+
+
+async def publish(writer, source):
+    """As Publisher does: a purge can make the commit fail, but never the second upload."""
+    try:
+        return await save(writer, "m:2", source)
+    except WeightlineError as error:
+        assert error.reason.code is Code.CONFLICT
+        return await save(writer, "m:2", source)
+
+
+@pytest.mark.parametrize("seed", range(60))
+async def test_a_publish_that_succeeds_keeps_its_bytes_wherever_either_pauses(origin, tmp_path, seed):
+    rng = random.Random(seed)
+    source = write_folder(tmp_path / "m", SHARED)
+    old = await save(origin.writer(), "m:1", source)
+    purger, publisher = origin.writer(), origin.writer()
+    parties = [
+        (Pauses(purger.bucket, seed % 15), purger.purge(old, [])),
+        (Pauses(publisher.bucket, rng.randrange(12)), publish(publisher, source)),
+    ]
+    rng.shuffle(parties)
+    paused = [(pauses, await pauses.run_until_paused(work)) for pauses, work in parties]
+    rng.shuffle(paused)
+    results = []
+    for pauses, task in paused:
+        pauses.resume.set()
+        results.append(await task)
+    (new,) = (result for result in results if not isinstance(result, int))
+    assert await read_all(origin.reader(), new.files) == SHARED
+
+
+@pytest.mark.parametrize("requests", range(1, 15, 2))
+async def test_a_purge_that_crashed_is_finished_by_the_next(origin, tmp_path, requests):
+    manifest = await save(origin.writer(), "m:1", write_folder(tmp_path / "m", SHARED))
+    purger = origin.writer()
+    crashed = await Pauses(purger.bucket, requests).run_until_paused(purger.purge(manifest, []))
+    crashed.cancel()
+    with suppress(asyncio.CancelledError):
+        await crashed
+    await origin.writer().purge(manifest, [])
+    assert [
+        path.name for path in origin.objects() if path.stat().st_size and "versions" not in path.name
+    ] == []

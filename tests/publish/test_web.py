@@ -1,0 +1,100 @@
+"""Publishing over HTTP from a server that misbehaves, and from the Hugging Face Hub."""
+
+import hashlib
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from tests.support.origin import noise, read_all
+from weightline.publish.sources.hub import parse
+from weightline.publish.upload import upload
+from weightline.records.reasons import Code, WeightlineError
+
+CONTENT = noise(20_000_000)
+
+
+@pytest.fixture
+async def serve(monkeypatch):
+    """Answers requests in turn as the script says, and then properly. The first request only asks the size."""
+    monkeypatch.setattr("weightline.publish.sources.web._FIRST_PAUSE_S", 0.001)
+    script, ranges = [], []
+
+    async def handle(request):
+        step = script.pop(0) if script else "proper"
+        ranges.append(request.headers.get("range"))
+        if request.raw_path != "/a%20b.dat?signature=se%2Fcret":
+            return web.Response(status=404)
+        if isinstance(step, int):
+            return web.Response(status=step, text="an error page")
+        start = 0 if step == "whole" else request.http_range.start or 0
+        reply = web.StreamResponse(headers={"etag": '"other-14"' if step == "replaced" else '"first-14"'})
+        if step != "whole" and "range" in request.headers:
+            reply.set_status(206)
+            reply.headers["content-range"] = f"bytes {start}-{len(CONTENT) - 1}/{len(CONTENT)}"
+        reply.content_length = len(CONTENT) - start
+        await reply.prepare(request)
+        await reply.write(CONTENT[start : 8_000_000 if step == "dropped" else None])
+        if step == "dropped":
+            request.transport.close()
+        return reply
+
+    async with RawTestServer(handle) as server:
+
+        def scripted(*steps):
+            script.extend(["proper", *steps])
+            return f"http://127.0.0.1:{server.port}/a%20b.dat?signature=se%2Fcret", ranges
+
+        yield scripted
+
+
+@pytest.mark.parametrize("steps", [(), ("whole",), ("dropped", "whole"), ("dropped", 429, 503)], ids=str)
+async def test_passing_trouble_costs_only_time(origin, serve, steps):
+    url, ranges = serve(*steps)
+    assert await read_all(origin.reader(), await upload(url, origin.writer())) == {"a b.dat": CONTENT}
+    assert ranges[-1].startswith("bytes=0-") == ("dropped" not in steps)
+
+
+@pytest.mark.parametrize(
+    ("steps", "cause"),
+    [
+        (("dropped", "replaced"), "changed while"),
+        (("dropped", 403), "403"),
+        ((404,), "404"),
+        ((503,) * 9, "503"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+async def test_lasting_trouble_stores_nothing(origin, serve, steps, cause):
+    with pytest.raises(WeightlineError, match=cause) as refusal:
+        await upload(serve(*steps)[0], origin.writer())
+    assert refusal.value.reason.code is Code.BAD_SOURCE
+    assert "cret" not in str(refusal.value)
+    assert origin.objects() == origin.drafts() == []
+
+
+@pytest.mark.parametrize(
+    ("url", "expected"),
+    [
+        ("hf://gpt2", ("gpt2", "main", "")),
+        ("hf://org/repo/", ("org/repo", "main", "")),
+        ("hf://org/repo/onnx/model.onnx", ("org/repo", "main", "onnx/model.onnx")),
+        ("hf://models/org/repo@v1.0/onnx", ("org/repo", "v1.0", "onnx")),
+        ("hf://org/repo@refs/pr/7", ("org/repo", "refs/pr/7", "")),
+        ("hf://org/repo@team%2Fbranch", ("org/repo", "team/branch", "")),
+    ],
+)
+def test_hub_urls(url, expected):
+    assert parse(url) == expected
+
+
+async def test_a_real_model_arrives_with_the_hubs_hashes(origin):
+    from huggingface_hub import get_hf_file_metadata, hf_hub_url
+
+    repo = "HuggingFaceTB/SmolLM2-135M-Instruct"
+    entries = await upload(f"hf://{repo}@main", origin.writer(), ["*.safetensors", "config.json"])
+    files = await read_all(origin.reader(), entries)
+    assert files.keys() == {"config.json", "model.safetensors"}
+    assert b"LlamaForCausalLM" in files["config.json"]
+    stated = get_hf_file_metadata(hf_hub_url(repo, "model.safetensors")).etag
+    assert hashlib.sha256(files["model.safetensors"]).hexdigest() == entries[1].sha256 == stated
