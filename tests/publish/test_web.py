@@ -16,7 +16,7 @@ CONTENT = noise(20_000_000)
 
 @pytest.fixture
 async def serve(monkeypatch):
-    """Answers requests in turn as the script says, and then properly. The first request only asks the size."""
+    """Answers as the script says, and then properly. The first request only asks the size."""
     monkeypatch.setattr("weightline.publish.sources.web._FIRST_PAUSE_S", 0.001)
     script, ranges = [], []
 
