@@ -22,7 +22,7 @@ _BY_HAND = "install etcd 3.5 or later on PATH, or set `etcd_binary` in the contr
 def find_etcd(configured: str | None) -> Path:
     """Blocks, for seconds if it has to install. Many processes may call it at once."""
     named = configured or shutil.which("etcd")
-    binary = Path(named) if named else _install_once()
+    binary = Path(named) if named else install_once(f"etcd >={_dotted(OLDEST_USABLE)}", "etcd")
     if (version := etcd_version(binary)) < OLDEST_USABLE:
         raise WeightlineError(Code.BAD_CONFIG, f"{binary} is etcd {_dotted(version)}, too old; {_BY_HAND}")
     return binary
@@ -46,39 +46,39 @@ def etcd_version(binary: Path) -> tuple[int, ...]:
     return tuple(map(int, found.groups()))
 
 
-def _install_once() -> Path:
-    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "weightline"
-    binary, finished = home / "etcd" / "bin" / "etcd", home / "etcd" / "installed"
+def install_once(spec: str, program: str) -> Path:
+    """Installs a conda-forge package into the user's cache, unless that has been done."""
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "weightline" / program
+    binary, finished = home / "bin" / program, home / "installed"
     if finished.exists() and binary.exists():
         return binary
     try:
-        home.mkdir(parents=True, exist_ok=True)
-        with open(home / "etcd.lock", "w") as lock:
+        home.parent.mkdir(parents=True, exist_ok=True)
+        with open(home.with_suffix(".lock"), "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not (finished.exists() and binary.exists()):
-                shutil.rmtree(home / "etcd", ignore_errors=True)
+                shutil.rmtree(home, ignore_errors=True)
                 # On a thread of its own, because the caller's may be running an event loop.
                 with ThreadPoolExecutor(1) as thread:
-                    thread.submit(asyncio.run, _install(home)).result()
+                    thread.submit(asyncio.run, _install(spec, home)).result()
                 finished.touch()
     except Exception as error:  # rattler's errors share no base class.
         cause = str(error).partition("\n")[0] or type(error).__name__
         raise WeightlineError(
-            Code.BAD_CONFIG, f"cannot install etcd from conda-forge into {home} ({cause}); {_BY_HAND}"
+            Code.BAD_CONFIG,
+            f"cannot install {program} from conda-forge into {home} ({cause}); put it on PATH yourself",
         ) from error
     return binary
 
 
-async def _install(home: Path) -> None:
+async def _install(spec: str, home: Path) -> None:
     import rattler
 
     async with asyncio.timeout(_INSTALL_TIMEOUT_S):
         packages = await rattler.solve(
-            ["conda-forge"],
-            [f"etcd >={_dotted(OLDEST_USABLE)}"],
-            virtual_packages=rattler.VirtualPackage.detect(),
+            ["conda-forge"], [spec], virtual_packages=rattler.VirtualPackage.detect()
         )
-        await rattler.install(packages, target_prefix=home / "etcd", show_progress=False)
+        await rattler.install(packages, target_prefix=home, show_progress=False)
 
 
 def _dotted(version: tuple[int, ...]) -> str:

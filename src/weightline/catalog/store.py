@@ -112,22 +112,17 @@ class Catalog(Mirror):
         limit: int,
         *,
         prefix: str = "",
-        reverse: bool = False,
         revision: int = 0,
     ) -> list[R]:
-        """In order of name, and as fresh as `read`. In reverse, etcd reads the whole range to sort it."""
+        """In order of name, and as fresh as `read`."""
         if limit <= 0:
             return []
         start, end = codec.prefix_range(codec.key_of(kind, prefix))
-        if after is not None and reverse:
-            end = min(end, codec.key_of(kind, after))
-        elif after is not None:
+        if after is not None:
             start = max(start, codec.key_of(kind, after) + b"\0")
         request = rpc.RangeRequest(
             key=start, range_end=end, limit=limit, revision=revision, serializable=True
         )
-        if reverse:
-            request.sort_order = rpc.RangeRequest.DESCEND
         with self._reading() as etcd:
             reply = await etcd.read(etcd.kv.Range, request, self.revision)
             return [codec.decode(kind, pair.key, pair.value) for pair in reply.kvs]

@@ -1,0 +1,34 @@
+from pathlib import Path
+
+import pytest
+
+from weightline.catalog.binary import end_of_life_notice, find_etcd
+from weightline.records.reasons import WeightlineError
+
+
+def program(folder: Path, output: str) -> Path:
+    path = folder / "etcd"
+    path.write_text(f"#!/bin/sh\necho '{output}'\n")
+    path.chmod(0o755)
+    return path
+
+
+@pytest.mark.parametrize(("output", "cause"), [("etcd Version: 3.3.25", "too old"), ("hello", "is not etcd")])
+def test_an_unfit_program_is_refused(tmp_path: Path, output: str, cause: str) -> None:
+    with pytest.raises(WeightlineError, match=cause):
+        find_etcd(str(program(tmp_path, output)))
+
+
+def test_a_missing_program_is_named(tmp_path: Path) -> None:
+    with pytest.raises(WeightlineError, match=f"cannot run {tmp_path}/absent"):
+        find_etcd(str(tmp_path / "absent"))
+
+
+@pytest.mark.parametrize(("version", "aged"), [("3.4.23", True), ("3.6.1", False)])
+def test_etcd_on_the_path_is_used_and_its_age_noticed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str, aged: bool
+) -> None:
+    path = program(tmp_path, f"etcd Version: {version}")
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert find_etcd(None) == path
+    assert (end_of_life_notice(path) is not None) == aged

@@ -1,0 +1,69 @@
+"""`weightline catalog`, on whole clusters."""
+
+import shutil
+from pathlib import Path
+
+import psutil
+
+from tests.conftest import Up
+from tests.support.clusters import eventually, publish, run_replicas, weightline, weightline_json
+from tests.support.real_cluster import real_cluster
+from weightline.client import State
+
+CONTROLLERS = ("c0", "c1", "c2")
+
+
+def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=2), tmp_path / "catalog.backup"
+    publish(cluster, "early:1")
+    starts = run_replicas(cluster, "early:1")
+    weightline_json("catalog", "backup", backup, cluster=cluster)
+    assert backup.stat().st_mode & 0o077 == 0
+    publish(cluster, "late:1", gpus=2)
+    starts += run_replicas(cluster, "late:1")
+    refused = weightline("catalog", "restore", backup, cluster=cluster)
+    assert refused.returncode == 1 and "--discard" in refused.stderr
+
+    cluster.fault("kill", *CONTROLLERS)
+    for name in CONTROLLERS:
+        cluster.wipe(name)
+    cluster.fault("restart", *CONTROLLERS)
+    eventually(lambda: "catalog restore" in weightline("catalog", "status", cluster=cluster).stdout)
+    assert weightline_json("catalog", "restore", backup, cluster=cluster)["recovered_versions"] == ["late:1"]
+
+    with cluster.client() as client:
+        assert {each.version: each.gpus for each in client.versions()} == {"early:1": 1, "late:1": 2}
+        expected = {(start.id, start.machine) for start in starts}
+        eventually(lambda: {(s.id, s.machine) for s in client.starts(state=State.RUNNING)} == expected)
+    run_replicas(cluster, "late:1")
+
+
+def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> None:
+    cluster = up(machines=1)
+    publish(cluster, "m:1")
+    cluster.fault("kill", "c1", "c2")
+    cluster.fault("restart", "c1")
+    eventually(lambda: weightline_json("catalog", "status", cluster=cluster)["waiting_for"] == ["c2"])
+    assert "accept-loss c2" in weightline("status", cluster=cluster).stderr
+
+    weightline_json("catalog", "accept-loss", "c2", cluster=cluster)
+    run_replicas(cluster, "m:1")
+    cluster.fault("restart", "c2")
+    with cluster.client() as client:
+        eventually(lambda: {each.state for each in client.cluster().controllers} == {"voting"})
+
+
+def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor() -> None:
+    with real_cluster() as cluster:
+        (etcd,) = cluster.children("c0")
+        cluster.processes["c0"].kill()
+        eventually(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
+
+        assert "c3" in cluster.run("catalog", "replace", "c0", cluster.host("c3"), "--dir", cluster.setup)
+        home = (cluster.setup / "c3").rename(cluster.root / "c3")
+        for secret in [*(cluster.root / "c1").glob("*.token"), cluster.root / "c1" / "tokens.toml"]:
+            shutil.copy(secret, home)
+        cluster.start("controller", "c3")
+        cluster.await_voters()
+        with cluster.client() as client:
+            assert {each.name for each in client.cluster().controllers} == {"c1", "c2", "c3"}
