@@ -6,7 +6,7 @@ const RACK_TITLE = 18;
 const LARGEST_PITCH = 64;
 const SMALLEST_PITCH = 6;
 const NAMED_PITCH = 44;
-const MOST_LINKS = 400;
+const MOST_LINKS = 150;
 
 const inOrder = new Intl.Collator("en", { numeric: true }).compare;
 const page = getComputedStyle(document.documentElement);
@@ -165,7 +165,7 @@ export class FleetMap {
       cell.level = cell.from + (look.level - cell.from) * glided;
       const filled = look.level ? Math.max(1.5, side * Math.min(1, cell.level)) : 0;
       pen.globalAlpha = look.faded ? 0.18 : 1;
-      pen.fillStyle = colour("idle");
+      pen.fillStyle = colour(look.colour === "fetching" ? "unfetched" : "idle");
       if (filled < side) fill(x, y, side);
       pen.fillStyle = colour(look.colour);
       if (filled) fill(x, y + side - filled, filled);
