@@ -30,7 +30,8 @@ class ColdBurst:
 
     def generate(self, name: str, rng: Random) -> Workload:
         fleet = self._fleet(rng)
-        others, filling, begin_s = fill_disks(fleet, rng)
+        others, filling, filled_s = fill_disks(fleet, rng)
+        begin_s = filled_s
         floor_s = self.model_bytes / self.link_bytes_per_s
         events: list[Event] = list(filling)
         if self.steady_per_s:
@@ -56,7 +57,7 @@ class ColdBurst:
             for target in (*targets, "catalog:leader"):
                 events.append(FaultEvent(round(begin_s + floor_s / 2, 3), "kill", target, round(until_s, 3)))
         events.sort(key=lambda event: event.at_s)
-        return Workload(name, fleet, (*others, *models), tuple(events), begin_s)
+        return Workload(name, fleet, (*others, *models), tuple(events), begin_s, filled_s)
 
     def _fleet(self, rng: Random) -> Fleet:
         link = self.link_bytes_per_s

@@ -115,7 +115,7 @@ class _Generator:
         ]
         events.sort(key=lambda event: event.at_s)
         measure_from_s = begin_s + traffic.warm_up_days * traffic.day_s
-        return Workload(name, self.fleet, tuple(self.models), tuple(events), measure_from_s)
+        return Workload(name, self.fleet, tuple(self.models), tuple(events), measure_from_s, begin_s)
 
     def _family(self, rank: int) -> _Family:
         size_class = self.rng.random()

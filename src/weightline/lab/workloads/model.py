@@ -110,6 +110,9 @@ class Workload(Data):
     events: tuple[Event, ...]
     measure_from_s: Seconds = 0.0
     """Earlier events are warm-up."""
+    prepared_by_s: Seconds = 0.0
+    """Earlier events only prepare the fleet. `bench` holds their replicas until all are ready, stops them,
+    and then sets its clock to this time."""
 
     def __post_init__(self) -> None:
         versions = Counter(model.version for model in self.models)
