@@ -44,7 +44,8 @@ class Copies:
         folders = [f"{FILES}/{sha256}" for sha256 in wanted]
         members = set(folders)
         sizes: dict[str, int] = {}
-        after = folders[0]
+        # Just before a folder: told to start after its exact name, SeaweedFS skips what is in it.
+        after = folders[0][:-1]
         while True:
             page = await anext(self._bucket.pages(FILES, after), None) or []
             sizes |= {one["path"]: one["size"] for one in page if one["path"].rpartition("/")[0] in members}
@@ -54,7 +55,7 @@ class Copies:
             if after.rpartition("/")[0] not in members:
                 if (following := bisect_right(folders, after)) == len(folders):
                     return sizes
-                after = folders[following]
+                after = folders[following][:-1]
 
     async def dependable(self, copies: list[Copy]) -> Copy | None:
         """The first that a new version can count on."""

@@ -1,0 +1,153 @@
+"""Times `Client.publish` against reading, hashing and uploading the same files, each alone and in parallel.
+
+    python -m bench.publish [CASE...] [--bucket] [--repeats 3] [--scratch DIR]
+
+The three baselines use the publisher's libraries with none of its code. Each run has fresh random files in
+the page cache. With --bucket they come from a local S3 server. The cluster is a local one, with its stand-in.
+"""
+
+import argparse
+import asyncio
+import hashlib
+import os
+import shutil
+import statistics
+import tempfile
+import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import uvloop
+from blake3 import blake3
+from obstore.store import S3Store
+
+from tests.support.seaweed import s3_server
+from weightline.client import Client, ClusterFile
+from weightline.lab.cluster import LocalCluster
+from weightline.origin.tasks import in_parallel
+
+MIB = 1024 * 1024
+PART = 8 * MIB
+CASES = {  # Versions, and each one's file sizes.
+    "shards": (1, [512 * MIB] * 4 + [1000, 2 * MIB]),
+    "one-file": (1, [1024 * MIB]),
+    "standard": (1, [32 * MIB] * 4 + [1000, 20_000]),
+    "tiny-files": (1, [2000] * 5000),
+    "small-versions": (200, [2 * MIB, 1000]),
+}
+Model = dict[Path, bytes]
+
+
+def make_models(folder: Path, versions: int, sizes: list[int]) -> list[Model]:
+    models = []
+    for version in range(versions):
+        (folder / str(version)).mkdir(parents=True)
+        model = {folder / f"{version}/{n}.dat": blake3(os.urandom(16)).digest(s) for n, s in enumerate(sizes)}
+        for path, content in model.items():
+            path.write_bytes(content)
+        models.append(model)
+    os.sync()
+    return models
+
+
+def in_threads(work: Callable[[Path], object], paths: list[Path]) -> None:
+    lanes = 8 if paths[0].stat().st_size > MIB else 1  # Threads only slow tiny files down.
+    with ThreadPoolExecutor(lanes) as threads:
+        list(threads.map(lambda lane: [work(path) for path in paths[lane::lanes]], range(lanes)))
+
+
+def read_file(path: Path) -> None:
+    with open(path, "rb", buffering=0) as file:
+        while file.read(MIB):
+            pass
+
+
+async def read_object(store: S3Store, key: str, size: int) -> None:
+    async def read_part(start: int) -> None:
+        await store.get_range_async(key, start=start, end=min(size, start + PART))
+
+    await in_parallel(read_part, range(0, size, PART), 4)
+
+
+def timed(work: Callable[[Model], object], models: list[Model]) -> float:
+    began = time.perf_counter()
+    for model in models:
+        work(model)
+    return time.perf_counter() - began
+
+
+def run_once(
+    client: Client, origin: S3Store, bucket: S3Store | None, models: list[Model]
+) -> dict[str, float]:
+    run = os.urandom(4).hex()
+
+    def key(path: Path) -> str:
+        return f"{run}/{path.parent.name}/{path.name}"
+
+    def each(work: Callable[[Path, bytes], Awaitable[object]]) -> Callable[[Model], object]:
+        return lambda model: runner.run(in_parallel(lambda path: work(path, model[path]), model))
+
+    def put(store: S3Store) -> Callable[[Model], object]:
+        return each(lambda path, data: store.put_async(key(path), data, chunk_size=PART, max_concurrency=4))
+
+    def publish(model: Model) -> None:
+        folder = next(iter(model)).parent
+        client.publish(
+            f"{run}:{folder.name}", f"s3://ready/{run}/{folder.name}" if bucket else folder, warm=0
+        )
+
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        if bucket:
+            timed(put(bucket), models)
+            os.sync()
+            read = timed(each(lambda path, data: read_object(bucket, key(path), len(data))), models)
+        else:
+            read = timed(lambda model: in_threads(read_file, list(model)), models)
+        return {
+            "read": read,
+            "hash": timed(lambda m: in_threads(lambda path: hashlib.sha256(m[path]), list(m)), models),
+            "upload": timed(put(origin), models),
+            "publish": timed(publish, models),
+        }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
+    parser.add_argument("--bucket", action="store_true")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--scratch")
+    arguments = parser.parse_args()
+    with ExitStack() as stack:
+        scratch = Path(
+            stack.enter_context(tempfile.TemporaryDirectory(prefix="publish-", dir=arguments.scratch))
+        )
+        bucket = None
+        if arguments.bucket:
+            (scratch / "s3").mkdir()
+            server = stack.enter_context(s3_server(scratch / "s3"))
+            bucket = S3Store("ready", config=server.options, client_options={"allow_http": True})
+            os.environ.update(server.environment)
+        cluster = LocalCluster(scratch / "cluster")
+        cluster.up(machines=1)
+        stack.callback(cluster.down)
+        client = stack.enter_context(cluster.client())
+        described = ClusterFile.load(cluster.layout.cluster_file)
+        http = {"allow_http": True, "default_headers": {"authorization": f"Bearer {described.token}"}}
+        origin = S3Store("weightline", endpoint=described.origin, skip_signature=True, client_options=http)
+        run_once(client, origin, bucket, make_models(scratch / "warm-up", 1, [20 * MIB, 10]))
+        for case in arguments.cases:
+            runs = []
+            for _ in range(arguments.repeats):
+                runs.append(run_once(client, origin, bucket, make_models(scratch / "models", *CASES[case])))
+                shutil.rmtree(scratch / "models")
+            ratios = sorted(run["publish"] / max(run["read"], run["hash"], run["upload"]) for run in runs)
+            medians = "  ".join(f"{k} {statistics.median(run[k] for run in runs):6.3f} s" for k in runs[0])
+            spread = f"{ratios[0]:.2f}-{ratios[-1]:.2f}"
+            print(f"{case:15} {medians}  ratio {statistics.median(ratios):.2f} ({spread})", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,53 @@
+"""`weightline publish` and `purge` on a running cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support.clusters import run_replicas, sha256_of_files, weightline, weightline_json, write_model
+from weightline.records.reasons import Code, WeightlineError
+
+SIZES = {"model.safetensors": 10_000_000, "sub/config.json": 50, "other.bin": 2_000_000}
+
+
+def stored(cluster) -> list[str]:
+    return sorted(path.name for path in (cluster.layout.disk("origin") / "objects").iterdir())
+
+
+def test_a_name_takes_its_own_bytes_again_and_no_others(cluster, tmp_path):
+    source = write_model(tmp_path / "a", SIZES)
+    words = ("publish", "org/m:1", source, "--exclude", "*.bin", "--exclude", "x", "--gpus", 2)
+    saved = weightline_json(*words, cluster=cluster)
+    expected = {path: sha for path, sha in sha256_of_files(source).items() if path != "other.bin"}
+    assert ({file["path"]: file["sha256"] for file in saved["files"]}, saved["gpus"]) == (expected, 2)
+    before = stored(cluster)
+    assert weightline_json(*words, cluster=cluster)["files"] == saved["files"]
+    write_model(source, SIZES, seed=1)
+    refused = weightline(*words, cluster=cluster)
+    assert refused.returncode != 0
+    assert "other bytes" in refused.stderr and refused.stderr.count("\n") == 1
+    assert stored(cluster) == before
+
+
+def test_uploaded_files_can_be_saved_under_another_name_and_outlive_a_purge(cluster, tmp_path):
+    source = write_model(tmp_path / "a", SIZES, seed="purge")
+    with cluster.client() as client:
+        first = client.publish("old:1", source, warm=0)
+        kept = [(file.path, file.bytes, file.sha256) for file in first.files if file.path != "other.bin"]
+        client.save_version("new:1", kept, warm=0)
+        assert "retire it first" in weightline("purge", "old:1", cluster=cluster).stderr
+        client.retire("old:1")
+        assert weightline_json("purge", "old:1", cluster=cluster)["freed_bytes"] == SIZES["other.bin"]
+        before = stored(cluster)
+        assert client.publish("old:1", source).purged
+        assert stored(cluster) == before
+    assert len(run_replicas(cluster, "new:1")) == 1
+
+
+def test_of_racing_publishes_of_one_name_exactly_one_wins(cluster, tmp_path):
+    sources = [write_model(tmp_path / str(n), {"w": 2_000_000}, seed=n) for n in range(6)]
+    with cluster.client() as client, ThreadPoolExecutor(6) as threads:
+        attempts = [threads.submit(client.publish, "raced:1", source) for source in sources]
+        errors = [attempt.exception() for attempt in attempts]
+        winner = sources[errors.index(None)]
+        assert client.get_version("raced:1").files[0].sha256 == sha256_of_files(winner)["w"]
+    codes = [error.reason.code for error in errors if isinstance(error, WeightlineError)]
+    assert codes == [Code.VERSION_CONFLICT] * 5
