@@ -90,7 +90,7 @@ class Disk:
 
 
 def stamp_of(status: os.stat_result) -> Stamp:
-    return Stamp(status.st_ino, status.st_size, status.st_ctime_ns)
+    return Stamp(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
 
 def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:

@@ -1,12 +1,15 @@
 """The order of writes. Whichever step a crash or a loss of power follows, a folder in `copies` is whole."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import json
 
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Link, MakeFolder, Remove, Rename, Stat, Step, Sync, Write
 from weightline.records.manifests import Manifest
+
+SYNC_REMOVALS = Sync((layout.STAGING, layout.MANIFESTS, layout.BLOBS, layout.CHUNK_LISTS))
+"""Freed space is reused at once, so files that came back after a loss of power would break the cap."""
 
 
 def save_chunk_lists(chunk_lists: dict[str, bytes]) -> list[Step]:
@@ -33,19 +36,17 @@ def commit_copy(manifest: Manifest) -> list[Step]:
     ]
 
 
-def unlist_copy(manifest: Manifest) -> list[Step]:
-    """The folder goes in one step, and for good, before any of its blobs is deleted or repaired."""
-    digests = tuple(manifest.distinct_files())
-    staged = layout.staged_path(manifest.version)
+def remove(copies: Sequence[Manifest], digests: Iterable[str] = ()) -> list[Step]:
+    """The folders go in one step each, and for good, before any blob is deleted or repaired."""
+    linked = tuple({file.digest: None for manifest in copies for file in manifest.files})
+    versions = [manifest.version for manifest in copies]
     return [
-        Rename(layout.copy_path(manifest.version), staged),
-        Sync((layout.COPIES,)),
-        Stat(digests),
-        Remove(staged),
-        Stat(digests),
-        Remove(layout.manifest_path(manifest.version)),
+        *(Rename(layout.copy_path(version), layout.staged_path(version)) for version in versions),
+        *([Sync((layout.COPIES,))] if copies else []),
+        Stat(linked),
+        *(Remove(layout.staged_path(version)) for version in versions),
+        Stat(linked),
+        *(Remove(layout.manifest_path(version)) for version in versions),
+        *(Remove(path(digest)) for digest in digests for path in (layout.blob_path, layout.chunk_list_path)),
+        SYNC_REMOVALS,
     ]
-
-
-def delete_files(digests: Iterable[str]) -> list[Step]:
-    return [Remove(path(digest)) for digest in digests for path in (layout.blob_path, layout.chunk_list_path)]

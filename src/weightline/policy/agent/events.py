@@ -16,6 +16,7 @@ class Stamp(NamedTuple):
 
     inode: int
     bytes: int
+    modified_ns: int
     changed_ns: int
 
 

@@ -28,6 +28,8 @@ class Hold:
     """As last ordered, or as launched."""
     phase: Phase
     launched: bool = False
+    due: bool = False
+    """Only a last look at its files stands between it and its launch."""
     endpoint: str | None = None
     reason: Reason | None = None
     deadline: float = inf
@@ -80,14 +82,27 @@ class Holdings:
                 )
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
 
-    def pin(self, version: str) -> None:
+    def awaited(self) -> dict[str, None]:
+        """The versions whose files a start is waiting to have checked."""
+        return {h.version: None for h in self.holds.values() if h.phase is Phase.WAITING or h.due}
+
+    def checked(self, version: str) -> None:
+        """The copy is right as of this moment: the only way to a pin, and the only way to a launch."""
         for hold in self.holds.values():
-            if hold.phase is Phase.WAITING and hold.version == version:
+            if hold.version != version:
+                continue
+            if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
+            elif hold.due and not self._users_of(hold.start.gpus):
+                if hold.launched:
+                    raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
+                hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
+                hold.reason, hold.deadline = None, inf
+                self._agenda.add(Launch(hold.start))
 
     def reject(self, version: str, reason: Reason) -> None:
         for hold in self.holds.values():
-            if hold.phase is Phase.WAITING and hold.version == version:
+            if (hold.phase is Phase.WAITING or hold.due) and hold.version == version:
                 self._end(hold, Phase.REJECTED, reason)
 
     def launched(self, event: ServerLaunched, now: float) -> None:
@@ -137,7 +152,7 @@ class Holdings:
             self._stop(hold, Reason(Code.NOT_READY, message))
 
     def _consider(self, hold: Hold, incarnation: int, listed: bool, now: float) -> None:
-        start = hold.start
+        start, hold.due = hold.start, False
         if hold.phase is Phase.PINNED and not listed:
             self._end(
                 hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
@@ -154,10 +169,7 @@ class Holdings:
             stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")
             self._end(hold, Phase.EXITED, hold.reason or stale)
         elif not (users := self._users_of(start.gpus)):
-            if hold.launched:
-                raise RuntimeError(f"start {start.name} was about to be launched twice")
-            hold.phase, hold.launched, hold.reason, hold.deadline = Phase.STARTING, True, None, inf
-            self._agenda.add(Launch(start))
+            hold.due = True
         else:
             hold.reason = Reason(Code.NO_CAPACITY, f"its GPUs are still in use by {', '.join(users)}")
             hold.deadline = min(hold.deadline, now + GPU_WAIT_S)
@@ -175,4 +187,4 @@ class Holdings:
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
         if hold.phase in UNLAUNCHED:
             self._agenda.add(DiscardServer(hold.start.name))
-        hold.phase, hold.reason = phase, reason
+        hold.phase, hold.reason, hold.due = phase, reason, False

@@ -124,9 +124,8 @@ class AgentState:
             case events.FetchFailed():
                 self.store.fetch_failed(event, now)
             case events.Inspected():
-                # The only way to a pin: straight after a look at the files, with nothing in between.
                 if version := self.inspector.inspected(event, now):
-                    self.holdings.pin(version)
+                    self.holdings.checked(version)
             case events.InspectionFailed():
                 self.inspector.failed(event, now)
             case events.DamageSuspected():
@@ -151,7 +150,7 @@ class AgentState:
             needs = Needs(awaited, pinned, self._manifests_of(wants.fetch), wants, self._guidance.plans)
             self.store.advance(needs, now)
             self._reject_hopeless()
-        self.inspector.advance(self.holdings.versions(_WAITING), wants.reread, now)
+        self.inspector.advance(self.holdings.awaited(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
         for version, reason in self.store.failures.items():

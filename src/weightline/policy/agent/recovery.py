@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Remove, Rename, Step, Sync
+from weightline.policy.agent.durable import SYNC_REMOVALS
 from weightline.policy.agent.events import Stamp, Surveyed
 from weightline.policy.agent.ledger import Blob, Copy, Ledger, Stage
 from weightline.records.machines import copy_folder
@@ -91,16 +92,19 @@ def _tidy(children: dict[str, list[str]], kept: set[str]) -> list[Step]:
     def unwanted(top: str) -> list[str]:
         return [name for name in children.get(top, ()) if f"{top}/{name}" not in kept]
 
+    if not any(children.values()):
+        return []
     unlisted = unwanted(layout.COPIES)
     return [
         *(Remove(f"{layout.STAGING}/{name}") for name in unwanted(layout.STAGING)),
         *(Rename(f"{layout.COPIES}/{name}", f"{layout.STAGING}/{name}") for name in unlisted),
         # Also covers a rename that the last process did not live to sync.
-        *([Sync((layout.COPIES,))] if any(children.values()) else []),
+        Sync((layout.COPIES,)),
         *(Remove(f"{layout.STAGING}/{name}") for name in unlisted),
         *(
             Remove(f"{top}/{name}")
             for top in (layout.MANIFESTS, layout.CHUNK_LISTS, layout.BLOBS)
             for name in unwanted(top)
         ),
+        SYNC_REMOVALS,
     ]

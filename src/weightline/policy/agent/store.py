@@ -93,8 +93,8 @@ class Store:
             # Linking and unlinking move a file's change time. That alone is no reason to read it again.
             before, after = done.stamps
             for digest, stamp in before.items():
-                if (blob := self.ledger.blobs.get(digest)) and blob.stamp == stamp:
-                    blob.stamp = after.get(digest)
+                if (blob := self.ledger.blobs.get(digest)) and blob.stamp == stamp and digest in after:
+                    blob.stamp = stamp._replace(changed_ns=after[digest].changed_ns)
         if copy := self._copy_at(Stage.COMMITTING, done.job):
             copy.stage = Stage.LISTED
             self._repairs.pop(copy.version, None)
@@ -164,7 +164,7 @@ class Store:
         for copy in list(self.ledger.copies.values()):
             version = copy.version
             if copy.stage is Stage.WITHDRAWN and version not in needs.pinned:
-                self._agenda.on_disk(durable.unlist_copy(copy.manifest))
+                self._agenda.on_disk(durable.remove([copy.manifest]))
                 copy.stage = Stage.RESERVED
                 self._repairs[version] = copy.manifest
             elif not copy.has_folder and not any(
@@ -220,18 +220,17 @@ class Store:
         ]
 
     def _evict(self, eviction: Eviction, needs: Needs) -> None:
+        if pinned := [copy.version for copy in eviction.copies if copy.version in needs.pinned]:
+            raise RuntimeError(f"{pinned} were chosen for eviction while pinned")
+        folders = [copy.manifest for copy in eviction.copies if copy.has_folder]
+        self.evictions += len(folders)
         for copy in eviction.copies:
-            if copy.version in needs.pinned:
-                raise RuntimeError(f"{copy.version} was chosen for eviction while pinned")
-            if copy.has_folder:
-                self.evictions += 1
-                self._agenda.on_disk(durable.unlist_copy(copy.manifest))
             self._give_up(copy)
-        if eviction.digests:
-            for digest in eviction.digests:
-                self.ledger.forget(digest)
+        for digest in eviction.digests:
+            self.ledger.forget(digest)
+        if folders or eviction.digests:
             self._agenda.add(Withdraw(tuple(eviction.digests)))
-            self._agenda.on_disk(durable.delete_files(eviction.digests))
+            self._agenda.on_disk(durable.remove(folders, eviction.digests))
 
     def _obstacle(self, manifest: Manifest) -> Reason | None:
         """A repair would have to rewrite what a server is reading."""

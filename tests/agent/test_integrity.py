@@ -1,0 +1,155 @@
+"""Re-reading, repair, and crashes at every step."""
+
+from itertools import count
+from random import Random
+
+import pytest
+
+from tests.agent.scene import MB, Scene
+from tests.support.fake_agent import manifest_of
+from tests.support.fake_disk import FakeDisk
+from weightline.policy.agent import actions, events
+from weightline.policy.agent.inspector import FRESH_S
+from weightline.records.reasons import Code
+from weightline.records.reports import Phase
+
+MODEL = manifest_of("m:1", a=300 * MB, b=300 * MB)
+OTHER = manifest_of("m:2", a=300 * MB, c=500 * MB)
+
+
+def test_a_copy_is_read_again_only_once_it_is_stale_and_concurrent_starts_share_the_read():
+    scene = Scene()
+    scene.cache(MODEL, MODEL)
+    assert (scene.agent.hashed, scene.report.fresh) == ([], ("m:1",))
+    scene.wait(FRESH_S)
+    starts = [scene.queue(MODEL) for _ in range(3)]
+    assert (scene.report.fresh, scene.report.work[0].phase) == ((), Phase.VERIFYING)
+    scene.settle()
+    assert scene.agent.hashed == ["a", "b"] and {scene.phase(start) for start in starts} == {Phase.PINNED}
+
+
+def test_the_agents_own_linking_causes_no_read():
+    scene = Scene()
+    scene.cache(MODEL, OTHER, OTHER)
+    assert scene.agent.hashed == []
+
+
+def test_a_copy_that_starts_are_expected_on_is_kept_fresh():
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.want(reread=("m:1",))
+    for _ in range(30):
+        scene.wait(10)
+        assert scene.report.fresh == ("m:1",)
+        scene.settle()
+
+
+@pytest.mark.parametrize("how", ["written", "rotted", "rotted while the agent was down"])
+def test_damage_is_found_before_a_pin_and_only_the_bad_file_is_fetched(how):
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.agent.corrupt("b", silently=how != "written")
+    if how == "rotted":
+        scene.wait(FRESH_S)
+    elif how != "written":
+        scene.crash()
+    scene.run(MODEL)
+    assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "b", "b"]
+
+
+def test_a_write_during_the_read_is_noticed():
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.wait(FRESH_S)
+    start = scene.queue(MODEL)
+    scene.agent.read_chores()[0]()
+    scene.agent.corrupt("a")
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL)
+
+
+def test_a_write_between_pin_and_placement_is_noticed():
+    scene = Scene()
+    start = scene.queue(MODEL)
+    scene.settle()
+    scene.agent.corrupt("a")
+    scene.place(start)
+    scene.settle()
+    assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
+
+
+def test_a_damaged_pinned_copy_is_withdrawn_at_once_and_repaired_after_its_server():
+    scene = Scene(2000 * MB)
+    running = scene.run(MODEL)
+    scene.agent.corrupt("a")
+    late, sharing = scene.queue(MODEL), scene.queue(OTHER)
+    scene.settle()
+    assert {scene.holding(start).reason.code for start in (late, sharing)} == {Code.DISK_ERROR}
+    assert scene.phase(running) is Phase.READY and scene.inventory == () and "a" not in scene.agent.offered
+    scene.stop(running)
+    assert "m:1" in scene.inventory and scene.agent.is_whole(MODEL)
+
+
+def test_a_stray_file_in_a_copy_is_removed_with_no_download():
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.agent.disk.write("copies/m@1/w/lock", b"x")
+    scene.run(MODEL)
+    assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "b"]
+
+
+def test_the_scrub_and_verify_find_rot_that_no_start_asked_about():
+    scene = Scene(2000 * MB, scrub_period_s=1000)
+    scene.cache(MODEL, OTHER)
+    scene.agent.corrupt("c", silently=True)
+    scene.agent.tell(events.VerifyAsked(7, None))
+    scene.settle()
+    assert scene.agent.answers == [actions.AnswerVerify(7, ("m:1", "m:2"), ("m:2",))]
+    scene.agent.corrupt("b", silently=True)
+    for _ in range(11):
+        scene.wait(100)
+        scene.settle()
+    assert scene.agent.is_whole(MODEL) and scene.agent.is_whole(OTHER)
+
+
+def test_an_empty_disk_withdraws_every_copy():
+    scene = Scene()
+    start = scene.run(MODEL)
+    scene.agent.disk = FakeDisk()
+    scene.agent.lose_power(Random(0))
+    scene.welcome()
+    scene.settle()
+    assert (scene.inventory, scene.holding(start).reason.code) == ((), Code.MACHINE_RESTARTED)
+
+
+def test_a_failing_disk_gives_a_reason_and_is_taken_back_when_it_works():
+    scene = Scene()
+    scene.agent.disk_fails = lambda: True
+    start = scene.queue(MODEL)
+    scene.settle()
+    assert scene.holding(start).reason.code is Code.DISK_ERROR
+    scene.agent.disk_fails = lambda: False
+    scene.wait(10)
+    scene.run(MODEL)
+
+
+@pytest.mark.parametrize("survival", [0.0, 0.3, 0.5, 0.7, 1.0])
+def test_after_a_loss_of_power_at_any_step_every_copy_is_whole_and_a_reported_one_is_there(survival):
+    for steps in count():
+        for seed in range(5):
+            scene = Scene()
+            scene.cache(MODEL)
+            start = scene.queue(OTHER)
+            for _ in range(steps):
+                if not scene.agent.chores():
+                    assert steps > 20
+                    return
+                scene.agent.chores()[0]()
+            reported = scene.inventory
+            scene.drop(start)
+            scene.agent.lose_power(Random(seed), survival)
+            scene.welcome()
+            scene.settle()
+            assert {*reported} <= {*scene.inventory}
+            assert all(scene.agent.is_whole(scene.manifests[version]) for version in scene.inventory)
+            scene.run(OTHER)

@@ -1,0 +1,92 @@
+"""Random orders, faults and interleavings. The fake agent checks the safety rules at every step."""
+
+import os
+from random import Random
+
+import pytest
+
+from tests.agent.scene import MB, Scene
+from tests.support.fake_agent import manifest_of
+from weightline.policy.agent import events
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import State
+
+SEEDS = int(os.environ.get("WEIGHTLINE_AGENT_SEEDS", 100))
+SIZES = {name: (40 + 35 * index) * MB for index, name in enumerate("abcdefghi")}
+
+
+def follow_reports(scene: Scene) -> None:
+    """What the scheduler would do."""
+    for name, start in list(scene.starts.items()):
+        match scene.phase(name), start.state:
+            case Phase.PINNED, State.QUEUED:
+                scene.place(name)
+            case Phase.READY, State.PLACED:
+                scene.change(name, state=State.RUNNING)
+            case Phase.EXITED | Phase.REJECTED, _:
+                scene.drop(name)
+
+
+def disturb(scene: Scene, models: list, rng: Random) -> None:
+    agent = scene.agent
+    versions = [model.version for model in rng.sample(models, len(models))]
+    match rng.choices(range(12), [12, 8, 12, 4, 4, 1, 1, 2, 1, 1, 1, 1])[0]:
+        case 0 if len(scene.starts) < 4:
+            scene.queue(rng.choice(models), (rng.randrange(16),))
+        case 1 if scene.starts:
+            name = rng.choice(list(scene.starts))
+            queued = scene.starts[name].state is State.QUEUED
+            scene.drop(name) if queued else scene.change(name, state=State.STOPPING)
+        case 2:
+            follow_reports(scene)
+        case 3:
+            ahead, reread = rng.sample(models, rng.randrange(3)), tuple(versions[: rng.randrange(2)])
+            scene.want(*ahead, reread=reread, evict=tuple(versions), evict_for_warming=rng.randrange(4))
+        case 4:
+            scene.wait(rng.choice([1, 10, 70]))
+        case 5:
+            scene.crash()
+        case 6:
+            agent.lose_power(rng)
+            scene.welcome()
+        case 7:
+            agent.corrupt(rng.choice(list(SIZES)), silently=rng.random() < 0.5)
+        case 8:
+            agent.tell(events.VerifyAsked(0, None))
+        case 9:
+            agent.fetch_error = rng.choice([None, None, Reason(Code.ORIGIN_CHANGED, "gone")])
+        case 10 if agent.servers:
+            agent.end_server(rng.choice(list(agent.servers)))
+        case 11:
+            agent.tell(events.DamageSuspected(rng.choice(list(SIZES))))
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_safe_throughout_and_well_again_afterwards(seed):
+    rng = Random(seed)
+    picks = [rng.sample(list(SIZES), rng.randint(1, 3)) for _ in range(7)]
+    models = [manifest_of(f"m:{i}", **{name: SIZES[name] for name in names}) for i, names in enumerate(picks)]
+    scene = Scene(scrub_period_s=300)
+    agent = scene.agent
+    agent.disk_fails = lambda: rng.random() < 0.003
+    for _ in range(1500):
+        if agent.chores() and rng.random() < 0.8:
+            rng.choice(agent.chores())()
+        else:
+            disturb(scene, models, rng)
+
+    agent.disk_fails, agent.fetch_error = lambda: False, None
+    for _ in range(3):
+        scene.wait(70)
+        scene.settle()
+        follow_reports(scene)
+    assert all(start.state is not State.QUEUED for start in scene.starts.values())
+    for name in list(scene.starts):
+        scene.stop(name)
+    for model in models:
+        scene.wait(70)
+        start = scene.run(model)
+        assert agent.is_whole(model)
+        scene.stop(start)
+    assert agent.disk.used_bytes() <= scene.report.used_bytes
