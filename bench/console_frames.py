@@ -15,7 +15,10 @@ from weightline.lab.cluster import LocalCluster
 SECONDS = 8
 RECORD_FRAMES = """seconds => new Promise((done) => {
   const times = [];
-  const frame = (now) => (times.push(now), now - times[0] < seconds * 1000 ? requestAnimationFrame(frame) : done(times));
+  const frame = (now) => {
+    times.push(now);
+    now - times[0] < seconds * 1000 ? requestAnimationFrame(frame) : done(times);
+  };
   requestAnimationFrame(frame);
 })"""
 
