@@ -1,6 +1,8 @@
 """Joining, against real controllers."""
 
+import random
 import shutil
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +11,7 @@ from tests.support.clusters import eventually
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 from weightline.install import joining
+from weightline.lab.addresses import is_listening
 from weightline.protocol.authority import Authority, create_key, load_key
 from weightline.protocol.enrolment import new_join_token
 from weightline.protocol.identity import Credentials, Role
@@ -123,3 +126,15 @@ def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
     shutil.rmtree(real.root / "leaver/credentials")
     real.join("leaver")
     real.await_ready("leaver")
+
+
+def test_the_fewest_flags_are_enough_and_are_remembered(real):
+    port = next(p for p in random.sample(range(11_000, 14_999), 50) if not is_listening(f"127.0.0.1:{p}"))
+    real.join("plain", name=None, host=None, default_runtime=None, port=port)
+    real.await_ready(socket.gethostname())
+    saved = (real.root / "plain/config.toml").read_text()
+    assert f'peer_address = "127.0.0.1:{port}"' in saved
+    real.stop("plain")
+    real.start("agent", "plain", "--name", "another")
+    assert f"weightline forget {socket.gethostname()}" in real.failure("plain")
+    assert (real.root / "plain/config.toml").read_text() == saved

@@ -200,6 +200,8 @@ def save(path: Path, config: Config, *, durable: bool = False) -> None:
 def _normalise(value: Any, expected: inspect.Type, key: str, folder: Path) -> Any:
     """Reads units and paths, and explains the mistakes that a type check alone would put badly."""
     match expected, value:
+        case _, None:
+            return None
         case inspect.UnionType(types=(only, inspect.NoneType())), _:
             return _normalise(value, only, key, folder)
         case inspect.Metadata(extra={"kind": "size"}), str() | float():
