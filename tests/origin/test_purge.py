@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.origin import noise, read_all, save, write_folder
 from weightline.origin.bucket import Bucket
+from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
 SHARED = {"large": noise(1_100_000), "tiny": b"tiny"}
@@ -97,3 +98,14 @@ async def test_a_purge_that_crashed_is_finished_by_the_next(origin, tmp_path, re
     assert [
         path.name for path in origin.objects() if path.stat().st_size and "versions" not in path.name
     ] == []
+
+
+async def test_an_unfinished_publish_is_cleared_only_once_it_is_old(origin, tmp_path, monkeypatch):
+    writer = origin.writer()
+    old = await save(writer, "m:1", write_folder(tmp_path / "1", {"w": b"old"}))
+    forgotten = await save(writer, "m:2", write_folder(tmp_path / "2", SHARED))
+    await upload(write_folder(tmp_path / "3", {"w": noise(2_000_000)}), writer)
+    assert await writer.purge(old, []) == 3
+    monkeypatch.setattr("weightline.origin.purge.ABANDONED_S", -1)
+    assert await writer.purge(old, []) == 2_000_000
+    assert await read_all(origin.reader(), forgotten.files) == SHARED

@@ -73,6 +73,11 @@ def publish(
     else:
         files = f"{len(saved.files)} file{'' if len(saved.files) == 1 else 's'}"
         print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}.")
+    if gpus not in (None, saved.gpus):
+        print(
+            f"It keeps the --gpus {saved.gpus} that it was first saved with; a start can set its own.",
+            file=sys.stderr,
+        )
 
 
 def purge(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:

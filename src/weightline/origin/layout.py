@@ -107,6 +107,10 @@ def new_id() -> str:
     return f"{time.time_ns() // 1_000_000:012x}{os.urandom(8).hex()}"
 
 
+def age_s(copy_id: str) -> float:
+    return time.time() - int(copy_id[:12], 16) / 1000
+
+
 def data_key(copy_id: str) -> str:
     return f"{FORMAT}/data/{copy_id}"
 

@@ -1,9 +1,4 @@
-"""The origin: where the bytes of every version are kept, and what makes a name mean the same bytes for ever.
-
-A purge and a publish of the same bytes may overlap, and either may pause anywhere. Each writes before it
-looks: a publish writes a hold and then looks for marks, a purge writes marks and then looks for holds.
-So at least one sees the other, and either the purge spares the copy or the publish uploads another.
-"""
+"""The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
 import time
 from collections.abc import AsyncIterator, Collection, Iterable, Sequence
@@ -15,7 +10,8 @@ from weightline.chunks import Buffer
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import Claim, Copy, Kind
+from weightline.origin.layout import Claim, Copy
+from weightline.origin.purge import Purge
 from weightline.origin.tasks import in_parallel
 from weightline.protocol.config import OriginAccess
 from weightline.protocol.gate import Gate
@@ -132,35 +128,7 @@ class Origin:
 
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
         """
-        live = list(others)
-        unshared = {file.sha256 for file in manifest.files}
-        for other in live:
-            unshared.difference_update(file.sha256 for file in other.files)
-        await in_parallel(self.bucket.delete, await self.bucket.sizes(layout.holds_folder(manifest.version)))
-        doomed = [copy for copies in (await self.copies.find(unshared)).values() for copy in copies]
-        if not doomed:
-            return 0
-        await in_parallel(lambda copy: self.bucket.put(copy.mark_key, b""), doomed)
-        known = {layout.holds_folder(other.version) for other in live}
-        holds = [key for key in await self.bucket.sizes(layout.HOLDS) if key.rpartition("/")[0] not in known]
-        held = set[str]().union(*await in_parallel(self._held_by, holds))
-        return sum(await in_parallel(self._delete, [copy for copy in doomed if copy.sha256 not in held]))
-
-    async def _held_by(self, hold: str) -> list[str]:
-        try:
-            return msgspec.json.decode(await self.bucket.get(hold), type=list[str])
-        except Gone:
-            return []
-
-    async def _delete(self, copy: Copy) -> int:
-        """In an order that lets a repeated purge finish the job."""
-        with suppress(Gone):
-            await in_parallel(self.bucket.delete, (await self.copies.record(copy)).hints)
-        if copy.kind is Kind.STORED:
-            await self.bucket.delete(layout.data_key(copy.id))
-        await self.bucket.delete(copy.key)
-        await self.bucket.delete(copy.mark_key)
-        return 0 if copy.kind is Kind.LINKED else copy.bytes
+        return await Purge(self.bucket, self.copies).run(manifest, list(others))
 
 
 def name_taken(version: str) -> WeightlineError:
