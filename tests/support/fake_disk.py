@@ -96,7 +96,7 @@ class FakeDisk:
                 self._add(step.path, Folder())
             case actions.Link():
                 self._add(step.path, self._get(step.existing)).changed = next(self._numbers)
-            case actions.Rename():
+            case actions.Rename() if self.find(step.existing) or not step.missing_ok:
                 self._add(step.path, self._get(step.existing))
                 self._drop(step.existing)
             case actions.Remove() if self.find(step.path):

@@ -81,7 +81,7 @@ class Drafter:
             stdin=b"",
             confinement=(str(self._root), scratch_dir, runtime.scratch_bytes, [*self._hidden, *runtime.hide]),
             ready_text=(runtime.ready.stdout or "").encode(),
-            stop_grace_s=runtime.stop_grace,
+            stop_grace_s=runtime.stop_grace_s,
             files=log_files,
             log_bytes=launched.log_bytes,
         )

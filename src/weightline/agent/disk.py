@@ -43,7 +43,8 @@ class Disk:
                 case Link():
                     os.link(self.path(step.existing), self.path(step.path))
                 case Rename():
-                    os.rename(self.path(step.existing), self.path(step.path))
+                    if not step.missing_ok or os.path.lexists(self.path(step.existing)):
+                        os.rename(self.path(step.existing), self.path(step.path))
                 case Remove():
                     _remove(self.path(step.path))
                 case Sync():

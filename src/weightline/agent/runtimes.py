@@ -9,7 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
-from weightline.protocol.config import Config, FilePath, Seconds, Size, load
+from weightline.protocol.config import Config, FilePath, Size, load
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)
@@ -35,17 +35,21 @@ class Readiness(Config, kw_only=True):
 
 
 class Runtime(Config, kw_only=True):
-    command: Annotated[tuple[str | int | float, ...], Meta(min_length=1)]
+    command: Annotated[tuple[str | int | float, ...], Meta(min_length=1)] | str
     params: dict[str, str | int | float] = {}
     env: dict[str, str | int | float] = {}
     ready: Readiness = field(default_factory=Readiness)
     """With neither key, a server is ready once its port takes connections, or at once if it has none."""
-    ready_timeout: Seconds = 900.0
-    stop_grace: Annotated[float, Meta(ge=MIN_GRACE_S)] = MIN_GRACE_S
+    ready_timeout: float | str = 900.0
+    stop_grace: float | str = MIN_GRACE_S
     scratch_bytes: Size = 8 * 1024**3
     hide: tuple[FilePath, ...] = ()
 
     def __post_init__(self) -> None:
+        if isinstance(self.command, str):
+            raise ValueError('no shell is involved, so write `command` as a list, like ["vllm", "serve"]')
+        if self.ready_timeout_s <= 0 or self.stop_grace_s < MIN_GRACE_S:
+            raise ValueError(f"`ready_timeout` must be above 0, and `stop_grace` at least {MIN_GRACE_S:g} s")
         if taken := self.params.keys() & PLACEHOLDERS:
             raise ValueError(f"the agent itself sets {{{min(taken)}}}, so it cannot be a param")
         if self.params.keys() & _PLACEHOLDER.findall(str(self.command[0])):
@@ -54,8 +58,23 @@ class Runtime(Config, kw_only=True):
             raise ValueError("`ready.http` needs {port} in `command` or `env`")
 
     @property
+    def ready_timeout_s(self) -> float:
+        return _seconds("ready_timeout", self.ready_timeout)
+
+    @property
+    def stop_grace_s(self) -> float:
+        return _seconds("stop_grace", self.stop_grace)
+
+    @property
     def uses_port(self) -> bool:
         return any("port" in _PLACEHOLDER.findall(str(word)) for word in (*self.command, *self.env.values()))
+
+
+def _seconds(key: str, value: float | str) -> float:
+    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?(ms|s|m|min|h)?", str(value))
+    if match is None:
+        raise ValueError(f'`{key}` is {value!r}; give seconds, or write it like "90s", "15m" or "1h"')
+    return float(match[1]) * {"ms": 0.001, "m": 60, "min": 60, "h": 3600}.get(match[2], 1)
 
 
 class _RuntimesFile(Config, kw_only=True):

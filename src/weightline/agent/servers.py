@@ -137,7 +137,7 @@ class Servers:
             port.number if port else None,
             runtime.ready.http,
             runtime.ready.stdout is not None,
-            runtime.ready_timeout,
+            runtime.ready_timeout_s,
             self.logs.admit(start.name),
         )
         keeper.release(self._drafter.draft(launched, name, runtime, manifest, self.logs.files(start.name)))

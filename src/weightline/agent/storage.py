@@ -146,6 +146,7 @@ class Storage:
             outcome = events.FetchFailed(order.job, Reason(Code.DISK_ERROR, self._explain(error)))
         if isinstance(outcome, events.FetchFailed):
             log.warning("cannot fetch %s: %s", order.manifest.version, outcome.reason.message)
+        self._emit(self.tick())
         self._emit(outcome)
 
     @staticmethod

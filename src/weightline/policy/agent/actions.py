@@ -29,6 +29,7 @@ class Link(Data):
 class Rename(Data):
     existing: str
     path: str
+    missing_ok: bool = False
 
 
 class Remove(Data):

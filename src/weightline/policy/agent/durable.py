@@ -41,7 +41,7 @@ def remove(copies: Sequence[Manifest], digests: Iterable[str] = ()) -> list[Step
     linked = tuple({file.digest: None for manifest in copies for file in manifest.files})
     versions = [manifest.version for manifest in copies]
     return [
-        *(Rename(layout.copy_path(version), layout.staged_path(version)) for version in versions),
+        *(Rename(layout.copy_path(v), layout.staged_path(v), missing_ok=True) for v in versions),
         *([Sync((layout.COPIES,))] if copies else []),
         Stat(linked),
         *(Remove(layout.staged_path(version)) for version in versions),

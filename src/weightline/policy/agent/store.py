@@ -28,6 +28,8 @@ from weightline.records.units import format_bytes
 
 RETRY_FETCH_S = 30.0
 RETRY_DISK_S = 5.0
+FORGIVE_DISK_S = 600.0
+"""One failure in this long is put down to a file that vanished, and costs no start."""
 
 
 class Needs(NamedTuple):
@@ -66,7 +68,7 @@ class Store:
         self._setbacks: dict[str, Setback] = {}
         self._tidy_job = 0
         self._disk_error = Reason(Code.DISK_ERROR, "")
-        self._survey_at = -inf
+        self._failed_at = -inf
 
     def listed(self, version: str) -> Copy | None:
         copy = self.ledger.copies.get(version)
@@ -100,11 +102,13 @@ class Store:
             self._repairs.pop(copy.version, None)
 
     def disk_failed(self, message: str, now: float) -> None:
-        """The ledger may no longer be true, so it is rebuilt: at once, unless that was only just tried."""
-        self._clear()
-        self.condition = Condition.BROKEN
-        self._disk_error = Reason(Code.DISK_ERROR, message)
-        self._survey_at = now if now > self._survey_at + RETRY_DISK_S else now + RETRY_DISK_S
+        """The ledger may no longer be true, so it is rebuilt."""
+        if now - self._failed_at > FORGIVE_DISK_S:
+            self.survey()
+        else:
+            self._clear()
+            self.condition = Condition.BROKEN
+        self._disk_error, self._failed_at = Reason(Code.DISK_ERROR, message), now
 
     def fetched(self, event: Fetched, now: float) -> None:
         if copy := self._copy_at(Stage.FETCHING, event.job):
@@ -144,7 +148,7 @@ class Store:
             self.failures |= dict.fromkeys(needs.awaited, self._disk_error)
             for manifest in needs.ahead.values():
                 self._fail(manifest, self._disk_error, now + RETRY_FETCH_S)
-            if now >= self._survey_at:
+            if now >= self._failed_at + RETRY_DISK_S:
                 self.survey()
         elif self.condition is Condition.SOUND:
             if any(version not in needs.pinned for version in self.ledger.stranded):

@@ -1,0 +1,77 @@
+"""What a confined process can and cannot do, under a root agent and under an ordinary one."""
+
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from weightline.agent import confinement
+
+NOBODY = 65534
+PR_SET_DUMPABLE = 4
+
+FORBIDDEN = [
+    "echo x >> store/copy/weights",
+    "truncate -s 0 store/copy/weights",
+    "chmod 777 store/copy/weights",
+    "touch store/copy/weights",
+    "rm -f store/copy/weights",
+    "mv store/copy/weights store/copy/other",
+    "mv store/copy store/other",
+    "mv store elsewhere",
+    "mkdir store/copy/__pycache__",
+    "ln store/copy/weights link",
+    "ln store/copy/weights store/scratch/s1/link",
+    "mount -o remount,rw,bind store",
+    "umount store",
+    "cat credentials/key.pem",
+    "grep -q . token",
+    "head -c 2000000 /dev/zero > store/scratch/s1/big",
+]
+ALLOWED = [
+    "cat store/copy/weights",
+    "echo x > store/scratch/s1/note",
+    "echo x > outside",
+    "cat /proc/self/status",
+]
+
+
+@pytest.fixture(
+    params=[None, NOBODY] if os.geteuid() == 0 else [None], ids=lambda user: f"user {user or 'self'}"
+)
+def run_confined(request):
+    with tempfile.TemporaryDirectory() as name:
+        home = Path(name)
+        for path in ("store/copy/weights", "credentials/key.pem", "token"):
+            (home / path).parent.mkdir(parents=True, exist_ok=True)
+            (home / path).write_text("content")
+        (home / "store/scratch").mkdir()
+        for path in (home, *home.rglob("*")) if request.param else ():
+            os.chown(path, NOBODY, NOBODY)
+
+        def enter() -> None:
+            # As if the agent had been started as that user.
+            confinement.prctl(PR_SET_DUMPABLE, 1)
+            hidden = [f"{home}/credentials", f"{home}/token"]
+            confinement.confine(f"{home}/store", f"{home}/store/scratch/s1", 1_000_000, hidden)
+
+        def run(script: str) -> int:
+            command = ["sh", "-c", f'cd "$0" && {script}', name]
+            user = request.param
+            return subprocess.run(
+                command, user=user, group=user, preexec_fn=enter, capture_output=True
+            ).returncode
+
+        yield run
+        assert (home / "store/copy/weights").read_text() == "content"
+        assert list((home / "store/scratch").iterdir()) == []
+
+
+def test_the_copy_and_the_secrets_are_out_of_reach(run_confined):
+    assert [script for script in FORBIDDEN if run_confined(script) == 0] == []
+
+
+def test_everything_else_works(run_confined):
+    assert [script for script in ALLOWED if run_confined(script) != 0] == []

@@ -1,0 +1,93 @@
+"""The agent's link, against stand-in controllers on real TLS connections."""
+
+import asyncio
+from random import Random
+
+import pytest
+from msgspec import msgpack
+
+from tests.agent.scene import SPEC
+from weightline.protocol import link
+from weightline.protocol.authority import Authority
+from weightline.protocol.channel import Channel, listen
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Role
+from weightline.protocol.messages import FromAgent, Heartbeat, Hello, Rejection, Welcome
+from weightline.records.reasons import Code, Reason, WeightlineError
+
+
+class Cluster:
+    def __init__(self) -> None:
+        self.addresses: list[str] = []
+        self.hellos: asyncio.Queue[tuple[str, Hello]] = asyncio.Queue()
+        self.deaf: set[str] = set()
+        self.refusals: list[Code] = []
+
+    def accept(self, channel: Channel, address: str) -> None:
+        def hear(message: FromAgent) -> None:
+            if address in self.deaf:
+                return
+            if isinstance(message, Heartbeat):
+                channel.send(message)
+            elif self.refusals:
+                channel.send(Rejection(Reason(self.refusals.pop(0), "refused")))
+            else:
+                channel.send(Welcome(1, 7, tuple(self.addresses)))
+                self.hellos.put_nowait((address, message))
+
+        channel.on_message = hear
+
+
+@pytest.fixture
+async def joined(tmp_path):
+    """Three controllers, and the running link of an agent that was told of only the first."""
+    authority, cluster, servers = Authority.create(tmp_path / "authority"), Cluster(), []
+    context = authority.issue(tmp_path / "c", Role.CONTROLLER, "c").server_context()
+    for index in range(3):
+
+        def make(index: int = index) -> Channel:
+            def opened(channel: Channel) -> None:
+                cluster.accept(channel, cluster.addresses[index])
+
+            return Channel(msgpack.Decoder(FromAgent), Gate(), Role.AGENT, opened)
+
+        servers.append(await listen("127.0.0.1:0", context, make))
+        cluster.addresses.append(f"127.0.0.1:{servers[-1].sockets[0].getsockname()[1]}")
+    context = authority.issue(tmp_path / "m", Role.AGENT, "m0").client_context()
+    running = asyncio.create_task(
+        link.Link(cluster.addresses[:1], context, Gate(), SPEC, lambda _: None, Random(0)).run()
+    )
+    yield cluster, running
+    running.cancel()
+    for server in servers:
+        server.close()
+
+
+async def test_it_moves_as_the_same_process_to_controllers_that_it_learnt_of(joined):
+    cluster, _ = joined
+    hellos = []
+    for _ in range(3):
+        address, hello = await cluster.hellos.get()
+        cluster.deaf.add(address)
+        hellos.append(hello)
+    assert cluster.deaf == {*cluster.addresses}
+    assert [hello.incarnation for hello in hellos] == [0, 7, 7]
+    assert len({hello.process_id for hello in hellos}) == 1
+
+
+async def test_a_new_process_waits_out_a_failover_and_its_predecessor(joined):
+    cluster, running = joined
+    cluster.refusals += [Code.CATALOG_UNAVAILABLE, Code.NAME_IN_USE, Code.NAME_IN_USE]
+    await cluster.hellos.get()
+    assert not cluster.refusals and not running.done()
+
+
+@pytest.mark.parametrize("code", [Code.NAME_IN_USE, Code.UNAUTHORIZED])
+async def test_a_superseded_or_revoked_process_gives_up_at_once(joined, code):
+    cluster, running = joined
+    address, _ = await cluster.hellos.get()
+    cluster.deaf.add(address)
+    cluster.refusals.append(code)
+    with pytest.raises(WeightlineError) as raised:
+        await running
+    assert raised.value.reason.code is code

@@ -1,0 +1,68 @@
+"""Runtimes files as people write them, and the built-in checksum server."""
+
+import marshal
+import subprocess
+
+import pytest
+
+from weightline.agent.processes import light_python
+from weightline.agent.runtimes import fill, load_runtimes
+from weightline.chunks import digest_of, hash_chunks
+from weightline.records.reasons import WeightlineError
+
+
+def load(tmp_path, text: str):
+    (tmp_path / "runtimes.toml").write_text(text)
+    return load_runtimes(tmp_path / "runtimes.toml")
+
+
+def test_numbers_units_and_json_are_accepted(tmp_path):
+    text = """
+    [runtimes.vllm]
+    command = ["vllm", "{model_dir}", "--port={port}", "--len", "{max_len}", "--seed", 7, '{"a": {"b": 1}}']
+    params = { max_len = 8192 }
+    ready = { http = "/health" }
+    ready_timeout = "20m"
+    scratch_bytes = "2GB"
+    """
+    runtime = load(tmp_path, text)["vllm"]
+    values = {"model_dir": "/m", "port": 1, **runtime.params}
+    words = ["vllm", "/m", "--port=1", "--len", "8192", "--seed", "7", '{"a": {"b": 1}}']
+    assert [fill(word, values) for word in runtime.command] == words
+    assert (runtime.ready_timeout_s, runtime.scratch_bytes) == (1200, 2 * 10**9)
+
+
+@pytest.mark.parametrize(
+    ("body", "words"),
+    [
+        ('command = "vllm serve"', "list"),
+        ("command = []", "command"),
+        ('command = ["x", "{modeldir}"]', "{modeldir}"),
+        ('command = ["x"]\nredy = {}', "did you mean `ready`"),
+        ('command = ["x"]\nready = { http = "/health" }', "{port}"),
+        ('command = ["x", "{port}"]\nready = { http = "health" }', '"/health"'),
+        ('command = ["x"]\nparams = { port = 1 }', "{port}"),
+        ('command = ["{program}"]\nparams = { program = "x" }', "program"),
+        ('command = ["x"]\nready_timeout = "soon"', "ready_timeout"),
+        ('command = ["x"]\nstop_grace = 1', "stop_grace"),
+        ('command = ["x"]\n[runtimes.checksum]\ncommand = ["x"]', "built in"),
+    ],
+)
+def test_a_mistake_is_named(tmp_path, body, words):
+    with pytest.raises(WeightlineError) as raised:
+        load(tmp_path, f"[runtimes.mine]\n{body}")
+    assert words in str(raised.value) and "runtimes.toml" in str(raised.value)
+
+
+@pytest.mark.parametrize("found", [b"right", b"wrong", b"righ", b"right+", None])
+def test_the_checksum_server_is_ready_only_on_the_right_bytes(tmp_path, found):
+    if found is not None:
+        (tmp_path / "w").write_bytes(found)
+    command = light_python("weightline.agent.checksum", "blake3")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, env={"WEIGHTLINE_MODEL_DIR": str(tmp_path)}, **pipes) as server:
+        server.stdin.write(marshal.dumps([("w", 5, 2, digest_of(hash_chunks(b"right", 2)))]))
+        server.stdin.close()
+        said = server.stdout.readline()
+        server.terminate()
+    assert said.startswith(b"ready") == (found == b"right")
