@@ -4,12 +4,15 @@ import json
 import stat
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
 
 from tests.support.clusters import eventually, publish, run_replicas, weightline
-from weightline.client import Client, WeightlineError
+from weightline.client import Client
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
 
@@ -71,16 +74,20 @@ def test_a_cut_leader_is_replaced_and_still_answers_clients(cluster):
         leader = client.cluster().leader
     described = json.loads(cluster.layout.cluster_file.read_text())
     urls = list(described["api"])
-    alone = Client(urls.pop(int(leader[1:])), described["token"], timeout_s=2)
-    with alone, Client(urls, described["token"]) as others:
+    alone = urlsplit(urls.pop(int(leader[1:])))
+
+    def status_alone() -> int:
+        with closing(HTTPConnection(alone.netloc, timeout=30)) as connection:
+            connection.request("GET", "/v1/machines", headers={"Authorization": f"Bearer {described['token']}"})
+            return connection.getresponse().status
+
+    with Client(urls, described["token"]) as others:
         cluster.fault("cut", leader, "m1")
         eventually(lambda: others.cluster().leader not in (None, leader))
-        eventually(lambda: alone.cluster().leader is None)
-        with pytest.raises(WeightlineError):
-            list(alone.machines())
+        assert status_alone() == 503
         eventually(lambda: others.get_machine("m1").state == "silent")
         cluster.fault("heal", leader, "m1")
-        eventually(lambda: alone.cluster().leader)
+        eventually(lambda: status_alone() == 200)
         eventually(lambda: others.get_machine("m1").state == "ready")
 
 

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from weightline.client import Client
 from weightline.lab.bench.replicas import Replica
-from weightline.lab.workloads.model import FaultEvent, Model, PublishEvent, RetireEvent, StartEvent, Workload
+from weightline.lab.workloads.model import Event, FaultEvent, Model, PublishEvent, RetireEvent, StartEvent, Workload
 from weightline.lab.workloads.summary import floor_s
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
@@ -25,6 +25,7 @@ DoFault = Callable[[list[FaultEvent], threading.Event], None]
 _MOST_IN_FLIGHT = 1024
 _RETRY_FOR_S = 330.0
 _TICK_S = 0.02
+_SETTLE_S = 1.0
 
 
 class Player:
@@ -63,16 +64,20 @@ class Player:
 
     def play(self, on_measuring: Callable[[], None]) -> None:
         """Returns once every replica is ready or has ended. Those that still run are left running."""
-        shift_s, self._origin = self.now_s(), time.monotonic()
-        self.copyable_from_s = {version: at_s - shift_s for version, at_s in self.copyable_from_s.items()}
+        self._set_clock(0.0)
+        schedule, prepared_by_s = self._workload.schedule(), self._workload.prepared_by_s
         for model in self._workload.published_at_outset():
             self._published[model.version].set_result(0.0)
         with self._client.tracker(self._on_change) as tracker, ThreadPoolExecutor(_MOST_IN_FLIGHT) as pool:
             self._tracker, self._pool = tracker, pool
             try:
+                if preparation := [event for event in schedule if event.at_s < prepared_by_s]:
+                    self._wait_for(self._send(preparation))
+                    self._stop_all()
+                    self._set_clock(prepared_by_s)
                 self._submit(self._stop_when_due)
                 self._submit(partial(self._call_at, self._workload.measure_from_s, on_measuring))
-                self._wait_for(self._send_events())
+                self._wait_for(self._send(schedule[len(preparation) :]))
             finally:
                 self._over.set()
                 for published in self._published.values():
@@ -80,15 +85,29 @@ class Player:
         if self._failure:
             raise self._failure
 
-    def _send_events(self) -> list[Future[None]]:
+    def _set_clock(self, now_s: float) -> None:
+        step_s = now_s - self.now_s()
+        self._origin -= step_s
+        self.copyable_from_s = {version: at_s + step_s for version, at_s in self.copyable_from_s.items()}
+        for replica in self.replicas:
+            replica.due_s += step_s
+            replica.ready_s = None if replica.ready_s is None else replica.ready_s + step_s
+
+    def _stop_all(self) -> None:
+        running, self._stops = [start_id for _, start_id in self._stops], []
+        stopping = self._insist(partial(self._client.stop, running))
+        self._tracker.wait(stopping, until=(), timeout_s=_RETRY_FOR_S)
+        self._over.wait(_SETTLE_S)
+
+    def _send(self, events: list[Event]) -> list[Future[None]]:
         """Returns the calls that the run must wait for."""
         calls = []
         # Faults that differ only in their target are done as one, or they would not be simultaneous.
         alike: dict[object, list[FaultEvent]] = {}
-        for event in self._workload.events:
+        for event in events:
             if isinstance(event, FaultEvent):
                 alike.setdefault((event.at_s, event.kind, event.for_s), []).append(event)
-        for event in self._workload.schedule():
+        for event in events:
             if self._over.wait(max(0.0, event.at_s - self.now_s())):
                 break
             match event:
