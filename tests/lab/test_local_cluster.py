@@ -78,7 +78,9 @@ def test_a_cut_leader_is_replaced_and_still_answers_clients(cluster):
 
     def status_alone() -> int:
         with closing(HTTPConnection(alone.netloc, timeout=30)) as connection:
-            connection.request("GET", "/v1/machines", headers={"Authorization": f"Bearer {described['token']}"})
+            connection.request(
+                "GET", "/v1/machines", headers={"Authorization": f"Bearer {described['token']}"}
+            )
             return connection.getresponse().status
 
     with Client(urls, described["token"]) as others:

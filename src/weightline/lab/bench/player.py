@@ -13,7 +13,15 @@ from typing import TypeVar
 
 from weightline.client import Client
 from weightline.lab.bench.replicas import Replica
-from weightline.lab.workloads.model import Event, FaultEvent, Model, PublishEvent, RetireEvent, StartEvent, Workload
+from weightline.lab.workloads.model import (
+    Event,
+    FaultEvent,
+    Model,
+    PublishEvent,
+    RetireEvent,
+    StartEvent,
+    Workload,
+)
 from weightline.lab.workloads.summary import floor_s
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
