@@ -2,10 +2,12 @@
 
 import asyncio
 import secrets
+from pathlib import Path
 
 import pytest
 from obstore.store import from_url
 
+from tests.support.clusters import run_replicas, weightline_json
 from tests.support.origin import noise, read_all, save, write_folder
 from tests.support.seaweed import s3_server
 from weightline.origin.store import Origin
@@ -131,14 +133,16 @@ async def test_a_bucket_is_an_origin(s3, bucket, tmp_path):
     assert {key.split("/")[1] for key in await writer.bucket.sizes("v1")} == {"versions"}
 
 
-async def test_in_place_copies_nothing_and_outlives_an_overwrite(s3, versioned, origin):
+async def test_in_place_copies_nothing_and_outlives_an_overwrite(s3, versioned, origin, monkeypatch):
     files = {"w 1.dat": noise(20 * MIB), "config.json": b"{}"}
     for name, content in files.items():
         s3.put(f"{versioned}/m/{name}", content)
     manifest = await save(origin.writer(), "m:1", f"s3://{versioned}/m", in_place=True)
     assert sum(path.stat().st_size for path in origin.objects()) < 100_000
     s3.put(f"{versioned}/m/w 1.dat", noise(20 * MIB, "new"))
-    assert await read_all(origin.reader(), manifest.files) == files
+    with monkeypatch.context() as agent:
+        agent.setenv("AWS_ENDPOINT_URL", origin.url)  # The link says where the bucket is.
+        assert await read_all(origin.reader(), manifest.files) == files
     assert await origin.writer().purge(manifest, []) == 2
     later = await upload(f"s3://{versioned}/m", origin.writer(), in_place=True)
     assert (await read_all(origin.reader(), later))["w 1.dat"] == noise(20 * MIB, "new")
@@ -158,3 +162,21 @@ async def test_in_place_needs_version_ids(s3, bucket, origin, tmp_path):
     with pytest.raises(WeightlineError, match="needs an s3://"):
         await upload(write_folder(tmp_path / "m", {"w": b"w"}), origin.writer(), in_place=True)
     assert origin.objects() == []
+
+
+async def test_a_prefix_is_taken_as_typed(s3, bucket, origin):
+    s3.put(f"{bucket}/run #1 [é] 50%25/w", b"w")
+    entries = await upload(f"s3://{bucket}/run #1 [é] 50%25", origin.writer())
+    assert await read_all(origin.reader(), entries) == {"w": b"w"}
+    with pytest.raises(WeightlineError, match="cannot use"):
+        await upload(f"s3://{bucket}/a//b", origin.writer())
+
+
+def test_agents_fetch_a_version_that_was_published_in_place(s3, versioned, up):
+    s3.put(f"{versioned}/m/w", noise(20 * MIB))
+    cluster = up(machines=2)
+    weightline_json("publish", "m:1", f"s3://{versioned}/m", "--in-place", "--warm", 0, cluster=cluster)
+    s3.put(f"{versioned}/m/w", b"overwritten")
+    run_replicas(cluster, "m:1", 2, gpus=8)
+    copies = weightline_json("copies", cluster=cluster)["items"]
+    assert [Path(copy["path"], "w").read_bytes() == noise(20 * MIB) for copy in copies] == [True, True]

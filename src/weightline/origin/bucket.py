@@ -57,9 +57,9 @@ class Bucket:
         self._store: ObjectStore | None = None
         self._token: str | None = None
 
-    def elsewhere(self, url: str) -> "Bucket":
-        """Another bucket, with this one's settings if it is of the same provider."""
-        options = self.access.options if urlsplit(url).scheme == self._scheme else {}
+    def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
+        """Another bucket, with this one's other settings if it is of the same provider."""
+        options = (self.access.options if urlsplit(url).scheme == self._scheme else {}) | settings
         return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._gate)
 
     async def get(self, key: str) -> bytes:
@@ -242,7 +242,7 @@ class Bucket:
             raise Gone("is gone") from None
         except PreconditionError:
             raise Gone("has changed") from None
-        except (BaseError, OSError) as error:
+        except (BaseError, OSError, ValueError) as error:
             with suppress(OSError):
                 if self._read_token() != self._token:
                     self._store = None

@@ -25,7 +25,7 @@ class Place(msgspec.Struct):
 class Copies:
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
-        self._linked_buckets: dict[str, Bucket] = {}
+        self._linked_buckets: dict[tuple[object, ...], Bucket] = {}
         self._links: dict[str, Link | None] = {}
 
     async def find(self, hashes: Collection[str]) -> dict[str, list[Copy]]:
@@ -80,9 +80,10 @@ class Copies:
             self._links[copy.id] = (await self.record(copy)).link
         if (link := self._links.get(copy.id)) is None:
             return Place(self._bucket, data_key(copy.id))
-        if link.bucket_url not in self._linked_buckets:
-            self._linked_buckets[link.bucket_url] = self._bucket.elsewhere(link.bucket_url)
-        return Place(self._linked_buckets[link.bucket_url], link.key, link.version)
+        where = (link.bucket_url, *sorted(link.settings.items()))
+        if where not in self._linked_buckets:
+            self._linked_buckets[where] = self._bucket.elsewhere(link.bucket_url, link.settings)
+        return Place(self._linked_buckets[where], link.key, link.version)
 
     async def record(self, copy: Copy) -> Record:
         if copy.kind is Kind.INLINE:

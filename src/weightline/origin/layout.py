@@ -43,6 +43,8 @@ class Link(Data):
     bucket_url: str
     key: str
     version: str
+    settings: dict[str, str] = {}
+    """Where the bucket is, as far as its URL does not say. Never a credential."""
 
 
 class Record(Data):

@@ -20,6 +20,10 @@ def open_source(text: str, selection: Selection, origin: OriginAccess) -> Source
     scheme = text.partition("://")[0].lower() if "://" in text else None
     if scheme is None:
         return Folder(text, selection)
+    try:
+        urlsplit(text)
+    except ValueError as error:
+        raise WeightlineError(Code.BAD_SOURCE, f"the source is not a valid URL: {error}") from None
     if scheme == "file":
         return Folder(unquote(urlsplit(text).path), selection)
     if scheme in BUCKET_SCHEMES:

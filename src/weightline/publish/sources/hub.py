@@ -39,6 +39,12 @@ class Hub(Web):
             raise bad_file(
                 self._url, "was not found; check the name, and if it is private set HF_TOKEN"
             ) from None
+        except errors.HfHubHTTPError as error:
+            status = error.response.status_code
+            raise bad_file(
+                self._url,
+                f"cannot be listed: the hub answered {status}; check the name, the revision and HF_TOKEN",
+            ) from None
         except Exception as error:  # The hub's client lets its HTTP library's errors through.
             raise bad_file(self._url, f"cannot be listed: {' '.join(str(error).split())[:200]}") from None
         inside = f"{self._within}/" if self._within else ""

@@ -14,6 +14,11 @@ from weightline.records.reasons import Code, WeightlineError
 if TYPE_CHECKING:
     from obstore import GetOptions, ObjectMeta
 
+_WHEREABOUTS = {
+    "s3": {"AWS_ENDPOINT_URL": "endpoint", "AWS_DEFAULT_REGION": "region", "AWS_REGION": "region"},
+    "az": {"AZURE_STORAGE_ACCOUNT_NAME": "account_name"},
+}
+
 
 class Objects(Source):
     def __init__(self, url: str, origin: OriginAccess) -> None:
@@ -22,6 +27,8 @@ class Objects(Source):
         self._bucket_url, self._prefix = _split(url)
         options = origin.options if _split(origin.url)[0] == self._bucket_url else {}
         self._bucket = Bucket(OriginAccess(url=self._bucket_url, options=options), trouble=Code.BAD_SOURCE)
+        variables = {} if options else _WHEREABOUTS.get(url.partition(":")[0].lower(), {})
+        self._whereabouts = {key: os.environ[name] for name, key in variables.items() if os.environ.get(name)}
         self._listed: dict[str, ObjectMeta] = {}
 
     async def files(self) -> list[SourceFile]:
@@ -84,7 +91,7 @@ class Objects(Source):
                 "upload it again, or publish without --in-place",
             )
         listed["version"] = version
-        return Link(self._bucket_url, listed["path"], version)
+        return Link(self._bucket_url, listed["path"], version, self._whereabouts)
 
 
 def _split(url: str) -> tuple[str, str]:
