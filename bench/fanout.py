@@ -29,7 +29,6 @@ from pathlib import Path
 from random import Random, SystemRandom
 
 import fanout_node
-from weightline.publish.upload import upload
 
 from weightline.install.cluster import Installation
 from weightline.lab.scratch import scratch_folder
@@ -40,6 +39,7 @@ from weightline.origin.store import Origin
 from weightline.policy.fanout import Receiver
 from weightline.protocol import config
 from weightline.protocol.channel import split_address
+from weightline.publish.upload import upload
 from weightline.records.plans import Peer
 from weightline.records.versions import Version
 
@@ -310,7 +310,7 @@ def main() -> None:
     add("--plain", action="store_true", help="turn encryption off")
     add("--engine", default="weightline.transfer.service:Transfers")
     add("--planner", default="weightline.policy.fanout:Fanout")
-    add("--limit", type=float, default=6.0, help="give up after this many floors")
+    add("--limit", type=float, default=2.5, help="give up after this many floors")
     add("--dir", type=Path, default=Path("/dev/shm"))
     add("--trace", action="store_true", help="print percentiles of pace and progress as it goes")
     add("--verbose", action="store_true", help="show the machines' logs")

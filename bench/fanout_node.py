@@ -4,6 +4,7 @@ import asyncio
 import os
 import pkgutil
 import resource
+import signal
 import time
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -103,6 +104,8 @@ class Node:
 
 
 def main(config_path: Path, engine: str, pipe: Connection, others: list[Connection], verbose: bool) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_DFL)
     for other in others:
         other.close()
     settings = config.load(config_path, config.AgentConfig)

@@ -11,7 +11,7 @@ Buffer = bytes | bytearray | memoryview
 
 def chunk_bytes_for(file_bytes: int) -> int:
     """Hundreds of chunks keep a pipeline's depth cheap; above 1 MiB a chunk falls out of the CPU's cache."""
-    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 512).bit_length()))
+    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 256).bit_length()))
 
 
 def hash_chunks(data: Buffer, chunk_bytes: int) -> bytes:

@@ -25,6 +25,8 @@ class Route(Data):
     """The planned source, then those to try if it fails. None at all means the origin."""
     origin_after_s: float = 0.0
     """How long to go without any of them before turning to the origin."""
+    last_resort: tuple[Peer, ...] = ()
+    """Holders that are too slow to plan on, for when the origin fails."""
 
 
 class FetchPlan(Data):

@@ -67,7 +67,6 @@ class Feed:
         self._asked_bytes = 0
         self._chunk_bytes = 0
         self._help_at = 0.0
-        self._origin_failures = 0
         self._origin_wrongs = 0
 
     def steer(self, route: Route) -> None:
@@ -142,8 +141,8 @@ class Feed:
                 self._origin_wrongs += 1
                 if self._origin_wrongs >= ORIGIN_TRIES:
                     raise
-            self._origin_failures += 1
-            backoff_s = min(IDLE_S * 2 ** min(self._origin_failures, 8), MAX_BACKOFF_S)
+            self._router.origin_failures += 1
+            backoff_s = min(IDLE_S * 2 ** min(self._router.origin_failures, 8), MAX_BACKOFF_S)
             self._wake.wait(backoff_s * random.uniform(0.5, 1))
 
     def _pump(self, source: Source, choice: Peer | str) -> None:
@@ -241,7 +240,7 @@ class Feed:
         if peer:
             self._router.fed(peer, time.monotonic())
         elif piece.chunk != CHUNK_LIST:
-            self._origin_failures = self._origin_wrongs = 0
+            self._router.origin_failures = self._origin_wrongs = 0
 
     def _reject(self, piece: Piece, peer: Peer | None) -> None:
         path = piece.file.entry.path

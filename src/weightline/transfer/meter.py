@@ -27,5 +27,7 @@ class Meter:
         if not self._totals:
             return 0.0, 0.0, 0.0
         since, count, starved_s = self._totals[0]
-        span_s = max(now - since, 0.005)
+        # The piece now on its way is partly here, so time counts only once it is overdue.
+        last = self._totals[-1][0]
+        span_s = max(last - since, now - since - (last - since) / len(self._totals), 0.005)
         return (self._bytes - count) / span_s, min((self._starved_s - starved_s) / span_s, 1.0), span_s

@@ -31,6 +31,7 @@ class Router:
     def __init__(self, machine: str, route: Route, now: float) -> None:
         self.route = route
         self.upstream: tuple[str, ...] = ()
+        self.origin_failures = 0
         self._machine = machine
         self._planned_at = self._fed_at = self._explained_at = now
         self._shunned_until: dict[str, float] = {}
@@ -47,7 +48,7 @@ class Router:
     def choose(self, now: float) -> Choice:
         """None means wait: a moment without a source must not send a whole burst to the origin."""
         route = self.route
-        for peer in route.peers:
+        for peer in route.peers or (route.last_resort if self.origin_failures else ()):
             if now >= self._shunned_until.get(peer.name, now):
                 return peer
         return ORIGIN if now >= self._fed_at + route.origin_after_s else None

@@ -11,6 +11,8 @@ from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Credentials, Identity, Role
 
+TLS_RECORD_BYTES = 16 * 1024
+
 
 class Stream:
     """Every failure is an OSError; silence for longer than the timeout is a TimeoutError."""
@@ -53,7 +55,12 @@ class Stream:
 
     def write(self, data: Buffer) -> None:
         self._pass_gate(sending=True)
+        if len(data) <= TLS_RECORD_BYTES:
+            return self._socket.sendall(data)
+        # Otherwise each TLS record is a packet of its own, and wakes the reader.
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         self._socket.sendall(data)
+        return self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
     def abort(self) -> None:
         """From any thread: makes the call in progress, and all later ones, fail."""

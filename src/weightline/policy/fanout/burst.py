@@ -2,25 +2,25 @@
 
 Receivers stand in tiers. A tier is a group at about the same point of the transfer, woven into striped trees
 and fed by the slots that holders and earlier tiers have to spare. Late joiners make a new tier, and slow
-machines come last, so nobody waits on a machine that will finish later. Any repair re-weaves the tiers from
-the first one affected.
+machines come last, so nobody waits on a machine that will finish later. When a machine leaves a tier its
+children are grafted elsewhere; only if that fails are the tiers from there on woven afresh.
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping
-from random import Random
+from collections.abc import Callable, Collection, Iterable, Mapping
 
-from weightline.policy.fanout.members import Member, Receiver
+from weightline.policy.fanout.graft import graft
+from weightline.policy.fanout.members import Edge, Member, Receiver
 from weightline.policy.fanout.pace import Pace
 from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.weave import weave
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
 
-JUDGE_EVERY_S = 0.2
-REWEAVE_EVERY_S = 0.5
-TIER_CHUNKS = 64
-"""A tier's width: a few times what its trees hold in flight."""
+REVIEW_EVERY_S = 0.2
+REWEAVE_EVERY_S = 1.0
+TIER_CHUNKS = 48
+"""A tier's width: about twice what its trees hold in flight."""
 TIER_S = 0.6
 """Or, on fast links, a little more than the age of a report."""
 YOUNG_TIERS = 3
@@ -30,28 +30,39 @@ PAUSED = 99
 
 
 class Burst:
-    def __init__(self, manifest: Manifest, rng: Random) -> None:
+    def __init__(self, manifest: Manifest, uplink_links: float, load_elsewhere: Callable[[str], int]) -> None:
+        """`load_elsewhere` gives the slots that other versions take of a machine."""
         self.stripes = stripe_count(manifest.bytes)
         self.members: dict[str, Member] = {}
-        self.pace = Pace()
+        self.pace = Pace(self.stripes)
         files = manifest.distinct_files().values()
         self._bytes = sum(file.bytes for file in files)
         self._chunk_bytes = max((file.chunk_bytes for file in files), default=0)
-        self._rng = rng
+        self._uplink_slots = math.ceil(uplink_links * self.stripes)
+        self._load_elsewhere = load_elsewhere
         self._receivers: list[Member] = []
+        self._gone: list[Member] = []
+        self._paused: Collection[str] = ()
         self._routes: dict[Member, tuple[Route, ...]] = {}
         self._unsent: set[Member] = set()
         self._awaited = False
-        self._next_tier = 0
-        self._judged_at = self._rewoven_at = -math.inf
+        self._last_tier = -1
+        self._reviewed_at = self._rewoven_at = -math.inf
         self._holders_grew = False
 
-    def observe(self, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float) -> None:
+    def observe(
+        self,
+        receivers: Mapping[str, Receiver],
+        holders: Mapping[str, Peer],
+        paused: Collection[str],
+        now: float,
+    ) -> None:
+        """`paused` are receivers whose link a more pressing fetch has taken."""
         for name, member in tuple(self.members.items()):
             receiver = receivers.get(name)
             peer = receiver.peer if receiver else holders.get(name)
             if peer != member.peer or (receiver and member.holder):
-                member.gone = True
+                self._gone.append(member)
                 member.detach()
                 self._routes.pop(self.members.pop(name), None)
             elif not receiver and not member.holder:
@@ -67,34 +78,39 @@ class Burst:
                 member.stripes, member.reported_at = detail.stripes, now
                 member.lacking = [float(stripe.lacking_bytes) for stripe in detail.stripes]
         self._receivers = [self.members[name] for name in receivers]
+        self._paused = paused
 
-    def arrange(
-        self,
-        paused: Collection[str],
-        load_elsewhere: Callable[[str], int],
-        link_bytes_per_s: float,
-        uplink_links: float,
-        now: float,
-    ) -> None:
-        """`paused` are receivers whose link a more pressing fetch has taken."""
-        receivers = self._receivers
-        fresh = [member for member in receivers if member not in self._routes]
-        placed = [member for member in receivers if member in self._routes]
-        first = math.inf
-        if now >= self._judged_at + JUDGE_EVERY_S:
-            self._judged_at = now
-            self.pace.judge(receivers, link_bytes_per_s, now)
+    def arrange(self, link_bytes_per_s: float, now: float) -> None:
+        orphans = [] if self._routes else self._adopt(now)
+        mended = bool(self._last_tier == 0 and not self._routes)
+        placed = [member for member in self._receivers if member.tier >= 0]
+        moving = {member: None for member in self._receivers if member.tier < 0}
+        first: float = math.inf
+        if now >= self._reviewed_at + REVIEW_EVERY_S:
+            self._reviewed_at = now
+            self.pace.judge(self._receivers, link_bytes_per_s, now)
+            moving |= {m: None for m in placed if self._standing(m) != m.standing}
             if now >= self._rewoven_at + REWEAVE_EVERY_S:
-                first = self._first_unsound_tier(placed, paused, load_elsewhere, now)
-        if first == math.inf and not fresh:
+                first = self._first_disordered_tier(placed)
+        orphans += self._unsound_edges()
+        if not (moving or orphans or mended or first < math.inf):
             return
+        # The unfit always stand last, on whatever slots are left over.
+        moving |= {m: None for m in placed if m.standing or m.tier >= first}
+        orphans += (edge for member in moving for edge in member.children)
+        orphans = [edge for edge in dict.fromkeys(orphans) if edge[0] not in moving]
+        for member in moving:
+            member.detach()
+        if orphans:
+            mended = True
+            first = min(
+                first, self._graft(orphans, [m for m in self.members.values() if m not in moving], now)
+            )
+            moving |= {m: None for m in placed if m.tier >= first}
         if first < math.inf:
             self._rewoven_at = now
-        self._holders_grew = False
-        moving = fresh + [m for m in placed if m.tier >= first or m.standing or self._standing(m, paused)]
-        first = min((member.tier for member in moving if member in self._routes), default=math.inf)
-        moving = fresh + [member for member in placed if member.tier >= first]
-        self._weave(moving, paused, load_elsewhere, math.ceil(uplink_links * self.stripes), now)
+        self._weave(moving, now)
+        self._route(self._receivers if mended else moving)
 
     def new_plans(self) -> dict[str, FetchPlan]:
         awaited = any(member.urgent for member in self._receivers)
@@ -114,95 +130,124 @@ class Burst:
         self._routes.pop(member, None)
         self._holders_grew = True
 
+    def _adopt(self, now: float) -> list[Edge]:
+        """Takes over the trees that an earlier planner made. Returns the edges that are missing from them."""
+        running = [member for member in self._receivers if any(feed.measured_s for feed in member.stripes)]
+        if self._last_tier >= 0 or not running:
+            return []
+        self._last_tier = 0
+        for member in running:
+            member.tier, member.placed_at = 0, now
+        orphans = []
+        for stripe in range(self.stripes):
+            rooted = False
+            for member in sorted(running, key=lambda member: member.lacking[stripe]):
+                feed = member.stripes[stripe]
+                parent = self.members.get(feed.source or "")
+                fits = parent and (parent.holder or parent.tier == 0) and len(parent.children) < self.stripes
+                if parent and fits and parent.top(stripe) is not member:
+                    member.attach(stripe, parent)
+                elif feed.source is None and feed.measured_s and not rooted:
+                    rooted = True
+                elif feed.lacking_bytes:
+                    orphans.append((member, stripe))
+        return orphans
+
     @property
     def _tier_bytes(self) -> float:
         return max(TIER_CHUNKS * self._chunk_bytes, TIER_S * self.pace.link_bytes_per_s)
 
-    def _standing(self, member: Member, paused: Collection[str]) -> int:
+    def _standing(self, member: Member) -> int:
         name = member.peer.name
-        if name in paused:
+        if name in self._paused:
             return PAUSED
         if slow := self.pace.receivers.guilty.get(name):
             return WEAK + 1 + int(-math.log(max(slow.pace, 0.001), 3))
         return WEAK if name in self.pace.sources.guilty else 0
 
-    def _first_unsound_tier(
-        self, placed: list[Member], paused: Collection[str], load_elsewhere: Callable[[str], int], now: float
-    ) -> float:
+    def _is_poor(self, holder: Member) -> bool:
+        return holder.peer.name in self.pace.sources.guilty or holder.peer.name in self.pace.receivers.guilty
+
+    def _unsound_edges(self) -> list[Edge]:
+        poor = (member for member in self.members.values() if member.holder and self._is_poor(member))
+        edges = [edge for parent in (*self._gone, *poor) for edge in parent.children]
+        self._gone.clear()
+        return edges
+
+    def _first_disordered_tier(self, placed: list[Member]) -> float:
         width = self._tier_bytes
-        unsound = [math.inf]
+        tiers = [math.inf]
+        lacking = {member: sum(member.lacking) for member in placed}
         for member in placed:
-            if self._standing(member, paused) != member.standing or (member.standing and self._holders_grew):
-                unsound.append(member.tier)
-            for stripe, parent in enumerate(member.parents):
-                if parent is None or not member.lacking[stripe]:
-                    continue
-                if parent.gone or (parent.holder and self._is_poor(parent, member, load_elsewhere, now)):
-                    unsound.append(member.tier)
-                elif sum(parent.lacking) > sum(member.lacking) + 2 * width and not member.standing:
-                    unsound.append(parent.tier)
+            if member.standing:
+                if self._holders_grew:
+                    tiers.append(member.tier)
+                continue
+            tiers += (
+                p.tier for p in member.parents if p in lacking and lacking[p] > lacking[member] + 2 * width
+            )
         # Starts that trickle in would otherwise form one long chain, each waiting for the one before.
-        young = {m.tier for m in placed if not m.standing and sum(m.lacking) > self._bytes - width / 4}
+        young = {m.tier for m in placed if not m.standing and lacking[m] > self._bytes - width / 4}
         if len(young) > YOUNG_TIERS:
-            unsound.append(min(young))
-        return min(unsound)
+            tiers.append(min(young))
+        return min(tiers)
 
-    def _is_poor(
-        self, holder: Member, child: Member, load_elsewhere: Callable[[str], int], now: float
-    ) -> bool:
-        name = holder.peer.name
-        crowded = load_elsewhere(name) + len(holder.children) > self.stripes and now > child.placed_at + 5
-        return crowded or name in self.pace.sources.guilty
+    def _graft(self, orphans: list[Edge], staying: list[Member], now: float) -> float:
+        """Returns the first tier that could not be mended."""
+        free = self._free_slots(staying)
+        loose = graft(orphans, free, self._tier_bytes / self.stripes)
+        for stripe in range(self.stripes):
+            cut_off = [child for child, each in loose if each == stripe]
+            rooted = (m.holder or (m.parents[stripe] is None and m not in cut_off) for m in staying)
+            if cut_off and not any(rooted):
+                # The origin's reader has gone. Its heir has the slots that the other orphans need.
+                heir = max(cut_off, key=lambda child: sum(m.top(stripe) is child for m in free))
+                loose.remove((heir, stripe))
+        for child, _ in orphans:
+            child.placed_at = now
+        loose = graft(loose, free, self._tier_bytes)
+        return min((child.tier for child, _ in loose), default=math.inf)
 
-    def _weave(
-        self,
-        moving: list[Member],
-        paused: Collection[str],
-        load_elsewhere: Callable[[str], int],
-        uplink_slots: int,
-        now: float,
-    ) -> None:
+    def _weave(self, moving: Collection[Member], now: float) -> None:
+        self._holders_grew = False
         for member in moving:
             member.detach()
-            member.standing, member.placed_at = self._standing(member, paused), now
-        unplaced = set(moving)
-        ahead = [member for member in self.members.values() if member not in unplaced]
-        holders = [m for m in ahead if m.holder and m.peer.name not in self.pace.sources.guilty]
+            member.standing, member.placed_at = self._standing(member), now
+        ahead = [member for member in self.members.values() if member not in moving]
         for tier in self._tiers(moving):
-            weave(tier, self._free_slots(ahead, load_elsewhere), self.stripes, uplink_slots)
+            weave(tier, self._free_slots(ahead), self.stripes, self._uplink_slots)
+            self._last_tier += 1
             for member in tier:
-                member.tier = self._next_tier
-            self._next_tier += 1
+                member.tier = self._last_tier
             ahead += tier
-        for member, routes in routes_for(moving, holders, self._rng).items():
-            if routes != self._routes.get(member):
-                self._routes[member] = routes
-                self._unsent.add(member)
 
-    def _tiers(self, members: list[Member]) -> list[list[Member]]:
+    def _tiers(self, members: Iterable[Member]) -> list[list[Member]]:
         tiers: list[list[Member]] = []
-        head = None
+        standing, limit = -1, 0.0
         for member in sorted(members, key=lambda member: (member.standing, sum(member.lacking))):
-            if (
-                head is None
-                or member.standing != head.standing
-                or sum(member.lacking) > sum(head.lacking) + self._tier_bytes
-            ):
-                head = member
+            if member.standing != standing or sum(member.lacking) > limit:
+                standing, limit = member.standing, sum(member.lacking) + self._tier_bytes
                 tiers.append([])
             tiers[-1].append(member)
         return tiers
 
-    def _free_slots(self, ahead: list[Member], load_elsewhere: Callable[[str], int]) -> dict[Member, int]:
-        """A stripe left without one is read from the origin, so poor sources are used only if all are."""
-        pace = self.pace
-        own = {m: count for m in ahead if (count := self.stripes - len(m.children)) > 0}
-        sound = {
+    def _free_slots(self, ahead: list[Member]) -> dict[Member, int]:
+        """Holders that other versions keep busy count only if there are too few slots without them."""
+        free = {
             member: count
-            for member, count in own.items()
-            if not member.holder
-            or not (member.peer.name in pace.sources.guilty or member.peer.name in pace.receivers.guilty)
+            for member in ahead
+            if (count := self.stripes - len(member.children)) > 0
+            and not (member.holder and self._is_poor(member))
         }
-        idle = {m: count - (load_elsewhere(m.peer.name) if m.holder else 0) for m, count in sound.items()}
+        idle = {
+            m: count - (self._load_elsewhere(m.peer.name) if m.holder else 0) for m, count in free.items()
+        }
         idle = {member: count for member, count in idle.items() if count > 0}
-        return idle if sum(idle.values()) >= self.stripes else sound
+        return idle if sum(idle.values()) >= self.stripes else free
+
+    def _route(self, members: Iterable[Member]) -> None:
+        holders = [member for member in self.members.values() if member.holder]
+        for member, routes in routes_for(members, holders).items():
+            if routes != self._routes.get(member):
+                self._routes[member] = routes
+                self._unsent.add(member)

@@ -25,10 +25,9 @@ class Member:
     """By stripe. None is the origin, or nobody for a holder."""
     children: list[tuple["Member", int]] = field(default_factory=list)
     holder: bool = False
-    gone: bool = False
     urgent: bool = False
     tier: int = -1
-    """Members feed only their own tier and later ones. Holders come before all."""
+    """Members feed only their own tier and later ones. Holders, and newcomers until placed, have none."""
     standing: int = 0
     """0 if it was fit to forward when its tier was made; the slower, the higher."""
     placed_at: float = 0.0
@@ -51,3 +50,13 @@ class Member:
         while member:
             yield member
             member = member.parents[stripe]
+
+    def top(self, stripe: int) -> "Member":
+        member = self
+        while parent := member.parents[stripe]:
+            member = parent
+        return member
+
+
+Edge = tuple[Member, int]
+"""A child and a stripe."""

@@ -11,12 +11,19 @@ from weightline.policy.fanout.members import Member
 from weightline.records.plans import StripeState
 
 MIN_MEASURED_S = 0.3
+STALE_S = 1.5
 STARVED = 0.4
 FULL_PACE = 0.9
-PATIENCE_S = 0.35
+"""The share of a healthy link below which a machine is falling short."""
+STRAINED_PACE = 0.5
+"""The same when most of the fleet is below its nominal rate, and all rates are unsteady."""
+PATIENCE_S = 0.4
 """The time that a machine may cost others before it is moved. The slower it is, the sooner that adds up."""
 DESERTED_AFTER_S = 2.0
 FORGIVE_S = 60.0
+
+Shortfalls = dict[str, tuple[float, float]]
+"""For each machine that is falling short, its share of full speed and the span measured."""
 
 
 @dataclass(slots=True)
@@ -33,13 +40,12 @@ class Suspects:
         self.guilty: dict[str, _Record] = {}
         self._watched: dict[str, _Record] = {}
 
-    def update(self, paces: dict[str, tuple[float, float]], now: float) -> None:
-        """`paces`: for each machine that is falling short, its share of full speed and the span measured."""
+    def update(self, shortfalls: Shortfalls, bar: float, now: float) -> None:
         watched = {}
-        for name, (pace, measured_s) in paces.items():
+        for name, (pace, measured_s) in shortfalls.items():
             old = self._watched.get(name)
-            span_s = now - old.at if old else min(measured_s, 1.0)
-            lost_s = (old.lost_s if old else 0.0) + (FULL_PACE - pace) * span_s
+            span_s = now - old.at if old else min(measured_s, 0.5)
+            lost_s = (old.lost_s if old else 0.0) + (bar - pace) * span_s
             watched[name] = record = _Record(pace, lost_s, now)
             if name in self.guilty:
                 self.guilty[name].at = now
@@ -50,82 +56,80 @@ class Suspects:
 
 
 class Pace:
-    def __init__(self) -> None:
+    def __init__(self, stripes: int) -> None:
         self.receivers = Suspects()
         self.sources = Suspects()
         self.link_bytes_per_s = 0.0
         """What a healthy receiver gets in this fan-out."""
+        self._stripes = stripes
         self._proven: set[str] = set()
         self._accused: dict[str, str] = {}
 
     def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
-        feeds = {member: found for member in members if (found := _measured(member, now))}
-        if not feeds:
-            return
-        stripes = len(next(iter(feeds)).parents)
+        feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
         rates = sorted(feed.bytes_per_s for found in feeds.values() for feed in found)
-        usual = max(rates[len(rates) * 3 // 4], 1.0)
-        full = max(usual, nominal_bytes_per_s / stripes)
-        receivers, sources = self._blame(feeds, full)
+        usual = max(rates[len(rates) * 3 // 4], 1.0) if rates else 1.0
+        # Some stripes run faster for a while when others stall, but no link is faster than its nominal rate.
+        totals = sorted(sum(feed.bytes_per_s for feed in found) for found in feeds.values())
+        full = max(nominal_bytes_per_s, totals[len(totals) * 9 // 10] if totals else 0, 1.0) / self._stripes
+        bar = FULL_PACE if usual >= FULL_PACE * full else STRAINED_PACE
+        receivers, sources = self._blame(feeds, full, bar)
         if len(receivers) + len(sources) > max(1, len(feeds) / 3):
             # The fleet cannot reach the nominal rate just now. Only differences count.
-            receivers, sources = self._blame(feeds, full := usual)
-        self.link_bytes_per_s = usual * stripes
-        for member, found in feeds.items():
-            if _pace(found, full) >= FULL_PACE and len(found) == stripes:
-                self._proven.add(member.peer.name)
-                self.receivers.guilty.pop(member.peer.name, None)
-        self.receivers.update(receivers, now)
-        self.sources.update(sources | _deserted(members, now), now)
+            full, bar = min(usual, full), STRAINED_PACE
+            receivers, sources = self._blame(feeds, full, bar)
+        self.link_bytes_per_s = min(usual, full) * self._stripes
+        for name, found in feeds.items():
+            if sum(feed.bytes_per_s for feed in found) >= FULL_PACE * full * self._stripes:
+                self._proven.add(name)
+                if bar == FULL_PACE:
+                    self.receivers.guilty.pop(name, None)
+        self.receivers.update(receivers, bar, now)
+        self.sources.update(sources | _deserted(members, now), bar, now)
 
     def _blame(
-        self, feeds: dict[Member, list[StripeState]], full: float
-    ) -> tuple[dict[str, tuple[float, float]], dict[str, tuple[float, float]]]:
+        self, feeds: dict[str, list[StripeState]], full: float, bar: float
+    ) -> tuple[Shortfalls, Shortfalls]:
         receivers = {}
         uploads: dict[str, list[StripeState]] = {}
-        for member, found in feeds.items():
-            name = member.peer.name
-            if self._holds_itself_up(name, found, full):
-                receivers[name] = (_pace(found, full), min(feed.measured_s for feed in found))
+        for name, found in feeds.items():
+            if all(feed.bytes_per_s < bar * full for feed in found) and self._holds_itself_up(name, found):
+                receivers[name] = _shortfall(found, len(found) * full)
             elif name not in self.receivers.guilty:
                 for feed in found:
                     if feed.source:
                         uploads.setdefault(feed.source, []).append(feed)
         sources = {}
         for name, sent in uploads.items():
-            stripes = len(next(iter(feeds)).parents)
-            pace = sum(feed.bytes_per_s for feed in sent) / (min(len(sent), stripes) * full)
-            if pace < FULL_PACE and all(feed.starved < STARVED for feed in sent):
-                sources[name] = (pace, min(feed.measured_s for feed in sent))
+            shortfall = _shortfall(sent, min(len(sent), self._stripes) * full)
+            if shortfall[0] < bar and all(feed.starved < STARVED for feed in sent):
+                sources[name] = shortfall
         return receivers, sources
 
-    def _holds_itself_up(self, name: str, found: list[StripeState], full: float) -> bool:
-        if len(found) < 2 or _pace(found, full) >= FULL_PACE or any(f.bytes_per_s > full for f in found):
-            return False
-        ready = {feed.source for feed in found if feed.source and feed.starved < STARVED}
+    def _holds_itself_up(self, name: str, slow_feeds: list[StripeState]) -> bool:
+        ready = {feed.source for feed in slow_feeds if feed.source and feed.starved < STARVED}
         if len(ready) != 1:
-            fastest = max(feed.bytes_per_s for feed in found)
-            return bool(ready) and fastest < FULL_PACE * full
+            return bool(ready)
         # With one source there is no telling, unless it has been seen at full speed or another was no better.
         (source,) = ready
-        if any(feed.source != source for feed in found):
+        if len(slow_feeds) < 2 or any(feed.source != source for feed in slow_feeds):
             return False
         return source in self._proven or self._accused.setdefault(name, source) != source
 
 
 def _measured(member: Member, now: float) -> list[StripeState]:
-    """Its feeds, if all that are at work have been measured lately."""
+    """Its feeds that are at work, if they have all been measured lately."""
     active = [feed for feed in member.stripes if feed.lacking_bytes]
-    if now > member.reported_at + 1.5 or any(0 < feed.measured_s < MIN_MEASURED_S for feed in active):
+    if now > member.reported_at + STALE_S or any(feed.measured_s < MIN_MEASURED_S for feed in active):
         return []
-    return [feed for feed in active if feed.measured_s]
+    return active
 
 
-def _pace(feeds: list[StripeState], full: float) -> float:
-    return sum(feed.bytes_per_s for feed in feeds) / (len(feeds) * full)
+def _shortfall(feeds: list[StripeState], expected: float) -> tuple[float, float]:
+    return sum(feed.bytes_per_s for feed in feeds) / expected, min(feed.measured_s for feed in feeds)
 
 
-def _deserted(members: Iterable[Member], now: float) -> dict[str, tuple[float, float]]:
+def _deserted(members: Iterable[Member], now: float) -> Shortfalls:
     """Parents whose children have all gone elsewhere: they answer the controllers but not their peers."""
     left, stayed = set[str](), set[str]()
     for member in members:

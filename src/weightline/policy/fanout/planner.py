@@ -1,6 +1,7 @@
 """All the fan-outs under way."""
 
 from collections.abc import Mapping
+from functools import partial
 from random import Random
 
 from weightline.policy.fanout.burst import Burst
@@ -21,7 +22,6 @@ class Fanout:
         origin_bytes_per_s: int | None = None,
     ) -> None:
         """The rates are hints. The origin sends one copy of a version, however fast it is."""
-        self._rng = rng
         self._link_bytes_per_s = link_bytes_per_s
         self._uplink_links = UPLINK_LINKS
         if link_bytes_per_s and rack_bytes_per_s:
@@ -35,17 +35,13 @@ class Fanout:
         """The plans that are new or changed. Call it when either map changes, and four times a second."""
         burst = self._bursts.get(version.name)
         if burst is None:
-            burst = self._bursts[version.name] = Burst(version.manifest, self._rng)
-        burst.observe(receivers, holders, now)
+            load_elsewhere = partial(self._load_apart_from, version.name)
+            burst = self._bursts[version.name] = Burst(version.manifest, self._uplink_links, load_elsewhere)
         self._urgent[version.name] = urgent = {name for name, each in receivers.items() if each.urgent}
         spares = receivers.keys() - urgent
         paused = {name for others in self._urgent.values() for name in spares & others}
-
-        def load_elsewhere(name: str) -> int:
-            others = (other for other in self._bursts.values() if other is not burst)
-            return sum(len(member.children) for other in others if (member := other.members.get(name)))
-
-        burst.arrange(paused, load_elsewhere, self._link_bytes_per_s or 0, self._uplink_links, now)
+        burst.observe(receivers, holders, paused, now)
+        burst.arrange(self._link_bytes_per_s or 0, now)
         return burst.new_plans()
 
     def end(self, version_name: str) -> None:
@@ -56,3 +52,7 @@ class Fanout:
         """The receivers that are slow themselves, not merely fed slowly."""
         burst = self._bursts.get(version_name)
         return set(burst.pace.receivers.guilty) if burst else set()
+
+    def _load_apart_from(self, version_name: str, machine: str) -> int:
+        members = (burst.members.get(machine) for name, burst in self._bursts.items() if name != version_name)
+        return sum(len(member.children) for member in members if member)

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Sequence
 from itertools import islice
-from random import Random
+from zlib import crc32
 
-from weightline.policy.fanout.members import Member
+from weightline.policy.fanout.members import Edge, Member
 from weightline.records.plans import Route
 
 ANCESTORS = 3
@@ -12,17 +12,13 @@ HOLDERS = 2
 ORIGIN_AFTER_S = 3.0
 HEIR_ORIGIN_AFTER_S = 0.3
 
-Edge = tuple[Member, int]
-"""A child and a stripe."""
 
-
-def routes_for(
-    members: Iterable[Member], holders: Sequence[Member], rng: Random
-) -> dict[Member, tuple[Route, ...]]:
+def routes_for(members: Iterable[Member], holders: Sequence[Member]) -> dict[Member, tuple[Route, ...]]:
     successors: dict[Edge, Member | None] = {}
     routes = {}
     for member in members:
-        spares = rng.sample(holders, min(HOLDERS, len(holders)))
+        first = crc32(member.peer.name.encode())
+        spares = [holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders)))]
         for stripe, parent in enumerate(member.parents):
             if parent and (member, stripe) not in successors:
                 successors |= _successors(parent)
@@ -36,10 +32,10 @@ def routes_for(
 def _route(member: Member, stripe: int, successor: Member | None, holders: list[Member]) -> Route:
     parent = member.parents[stripe]
     if parent is None:
-        return Route()
+        return Route(last_resort=tuple(holder.peer for holder in holders))
     above = list(islice(member.ancestors(stripe), 1, 16))
     choices = dict.fromkeys([parent, successor, *above[:ANCESTORS], *above[-1:], *holders])
-    peers = tuple(choice.peer for choice in choices if choice and not choice.gone)
+    peers = tuple(choice.peer for choice in choices if choice)
     # Those higher up go to the origin sooner, and then the rest have no need to.
     heir = successor is None and not parent.holder
     return Route(peers, HEIR_ORIGIN_AFTER_S if heir else ORIGIN_AFTER_S + len(above))

@@ -1,0 +1,49 @@
+"""Mending trees in place, so that a fault costs a few new connections and leaves the rest undisturbed."""
+
+from collections import deque
+from collections.abc import Sequence
+
+from weightline.policy.fanout.members import Edge, Member
+
+
+def graft(orphans: Sequence[Edge], free: dict[Member, int], slack_bytes: float) -> list[Edge]:
+    """Hangs each orphan, with all that hangs from it, on a free slot. Returns those that found none.
+
+    Taking a machine out frees as many slots as it leaves orphans, but a slot will only do if its owner is
+    itself fed in that stripe and is at most `slack_bytes` behind the orphan.
+    """
+    old_racks = {(child, s): parent.peer.rack for child, s in orphans if (parent := child.parents[s])}
+    # From the top down, since each graft makes the slots below it usable.
+    waiting = deque(sorted(orphans, key=lambda edge: (edge[0].tier, len(list(edge[0].ancestors(edge[1]))))))
+    for child, stripe in waiting:
+        child.attach(stripe, None)
+    loose = set(waiting)
+    misses = 0
+    while misses < len(waiting):
+        child, stripe = edge = waiting.popleft()
+        usable = (
+            member
+            for member in free
+            if member.tier <= child.tier and member.lacking[stripe] <= child.lacking[stripe] + slack_bytes
+        )
+        ranked = sorted(usable, key=lambda member: _cost(member, edge, old_racks.get(edge)))
+        parent = next((member for member in ranked if (member.top(stripe), stripe) not in loose), None)
+        if parent is None:
+            misses += 1
+            waiting.append(edge)
+            continue
+        misses = 0
+        child.attach(stripe, parent)
+        loose.remove(edge)
+        free[parent] -= 1
+        if not free[parent]:
+            del free[parent]
+    return list(waiting)
+
+
+def _cost(parent: Member, edge: Edge, old_rack: str | None) -> tuple[bool, bool, bool, float]:
+    child, stripe = edge
+    # The child may have mended this by itself. Failing that, keep the traffic between racks as it was.
+    in_use = bool(child.stripes) and child.stripes[stripe].source == parent.peer.name
+    rack = parent.peer.rack
+    return not in_use, rack != child.peer.rack, rack != old_rack, parent.lacking[stripe]

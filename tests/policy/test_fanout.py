@@ -1,0 +1,302 @@
+"""The plans that the fan-out planner makes, checked from the outside."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from weightline.chunks import chunk_bytes_for
+from weightline.policy.fanout import Fanout, Receiver
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import FetchDetail, FetchPlan, Peer, StripeState, stripe_count
+from weightline.records.reports import CopyWork, Phase
+from weightline.records.versions import Version
+
+LINK = 6_250_000
+STEP_S = 0.25
+
+
+def version_of(size: int, files: int = 4, name: str = "m:1") -> Version:
+    each = size // files
+    entries = tuple(FileEntry(f"f{i}", each, "", chunk_bytes_for(each), f"{name}{i}") for i in range(files))
+    return Version(name, Manifest(1, name, entries), 1, 0.0)
+
+
+class World:
+    """A fluid model: a link is shared evenly by its feeds, and no machine gets ahead of its source."""
+
+    def __init__(self, racks: int = 10, version: Version | None = None, fanout: Fanout | None = None) -> None:
+        self.version = version or version_of(128 * 2**20)
+        self.stripes = stripe_count(self.version.manifest.bytes)
+        self.fanout = fanout or Fanout(Random(0), LINK)
+        self.racks = racks
+        self.peers: dict[str, Peer] = {}
+        self.lacking: dict[str, list[float]] = {}
+        self.feeds: dict[str, tuple[StripeState, ...]] = {}
+        self.holders: dict[str, Peer] = {}
+        self.plans: dict[str, FetchPlan] = {}
+        self.down: dict[str, float] = {}
+        self.up: dict[str, float] = {}
+        self.idle: set[str] = set()
+        self.now = 0.0
+
+    def add(self, count: int, holders: bool = False, done: float = 0.0) -> list[str]:
+        indexes = range(len(self.peers), len(self.peers) + count)
+        for index in indexes:
+            self.peers[f"m{index}"] = peer = Peer(f"m{index}", f"r{index % self.racks}", f"h:{index}")
+            if holders:
+                self.holders[peer.name] = peer
+            else:
+                self.lacking[peer.name] = [
+                    self.version.manifest.bytes * (1 - done) / self.stripes
+                ] * self.stripes
+        return [f"m{index}" for index in indexes]
+
+    def remove(self, names: list[str]) -> None:
+        for name in names:
+            for table in (self.lacking, self.holders, self.plans):
+                table.pop(name, None)
+
+    def plan(self) -> dict[str, FetchPlan]:
+        def work(name: str) -> CopyWork | None:
+            detail = FetchDetail((), self.feeds.get(name, ()))
+            return (
+                CopyWork(self.version.name, Phase.FETCHING, 0, 1, detail=detail) if detail.stripes else None
+            )
+
+        receivers = {n: Receiver(self.peers[n], n not in self.idle, work(n)) for n in self.lacking}
+        changed = self.fanout.plan(self.version, receivers, self.holders, self.now)
+        self.plans |= changed
+        return changed
+
+    def parent(self, name: str, stripe: int) -> str | None:
+        peers = self.plans[name].routes[stripe].peers
+        return peers[0].name if peers else None
+
+    def edges(self) -> list[tuple[str | None, str]]:
+        wanted = (
+            (name, s) for name, lacking in self.lacking.items() for s in range(self.stripes) if lacking[s]
+        )
+        return [(self.parent(name, stripe), name) for name, stripe in wanted]
+
+    def depth(self, name: str, stripe: int) -> int:
+        seen = [name]
+        while (parent := self.parent(seen[-1], stripe)) in self.lacking and self.lacking[parent][stripe]:
+            assert parent not in seen, f"a loop: {seen}"
+            seen.append(parent)
+        assert parent is None or parent in self.lacking or parent in self.holders, f"{parent} has gone"
+        return len(seen)
+
+    def check(self) -> int:
+        """No loop, and no machine or origin overloaded. Returns the greatest depth."""
+        loads = Counter(parent for parent, _ in self.edges())
+        assert max(loads.values(), default=0) <= self.stripes
+        wanted = (
+            (name, s) for name, lacking in self.lacking.items() for s in range(self.stripes) if lacking[s]
+        )
+        return max((self.depth(name, stripe) for name, stripe in wanted), default=0)
+
+    def step(self) -> None:
+        self.plan()
+        loads = Counter(parent for parent, _ in self.edges())
+        feeds: dict[str, list[StripeState]] = {name: [] for name in self.lacking}
+        for stripe in range(self.stripes):
+            order = sorted(self.lacking, key=lambda n: self.lacking[n][stripe] and self.depth(n, stripe))
+            for name in order:
+                parent, before = self.parent(name, stripe), self.lacking[name][stripe]
+                rate = self.down.get(name, LINK) / self.stripes
+                if parent:
+                    rate = min(rate, self.up.get(parent, LINK) / max(loads[parent], 1))
+                ahead = self.lacking[parent][stripe] if parent in self.lacking else 0
+                self.lacking[name][stripe] = after = min(before, max(before - rate * STEP_S, ahead, 0))
+                got = (before - after) / STEP_S
+                feeds[name].append(StripeState(round(after), parent, round(got), 1 - got / rate, 0.8))
+        self.now += STEP_S
+        self.feeds = {name: tuple(found) for name, found in feeds.items()}
+        for name in [name for name, lacking in self.lacking.items() if not any(lacking)]:
+            self.remove([name])
+            self.holders[name] = self.peers[name]
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds / STEP_S)):
+            self.step()
+
+    def time_for(self, names: set[str]) -> float:
+        """In floors."""
+        while not names <= self.holders.keys() and self.now < 300:
+            self.step()
+        return self.now / (self.version.manifest.bytes / LINK)
+
+    def crossings(self) -> tuple[Counter[str], Counter[str]]:
+        """Stripes entering and leaving each rack."""
+        racks = [(p and self.peers[p].rack, self.peers[child].rack) for p, child in self.edges()]
+        return Counter(b for a, b in racks if a != b), Counter(a for a, b in racks if a and a != b)
+
+
+@pytest.mark.parametrize(
+    ("count", "racks"), [(1, 1), (2, 2), (5, 1), (16, 10), (330, 10), (1000, 25), (300, 300)]
+)
+@pytest.mark.parametrize("holders", [0, 1])
+def test_a_cold_burst_is_shallow_and_sends_one_copy_into_each_rack(
+    count: int, racks: int, holders: int
+) -> None:
+    world = World(racks)
+    world.add(holders, holders=True)
+    world.add(count)
+    world.plan()
+    assert world.check() <= 12
+    entering, leaving = world.crossings()
+    assert max([*entering.values(), *leaving.values()], default=0) <= world.stripes
+    assert sum(parent is None for parent, _ in world.edges()) == (0 if holders else world.stripes)
+    assert world.plan() == {}
+
+
+def test_a_huge_version_is_planned_like_any_other() -> None:
+    world = World(50, version_of(800 * 10**9, files=200))
+    world.add(1000)
+    world.plan()
+    assert world.stripes == 8
+    assert world.check() <= 12
+
+
+def test_holders_feed_their_own_racks_directly() -> None:
+    world = World()
+    world.add(100, holders=True)
+    world.add(50)
+    world.plan()
+    assert world.check() == 1
+    assert world.crossings() == (Counter(), Counter())
+
+
+def test_slow_machines_are_found_and_hold_nobody_up() -> None:
+    world = World()
+    everyone = world.add(200)
+    slow = set(Random(1).sample(everyone, 10))
+    world.down = world.up = dict.fromkeys(slow, LINK / 4)
+    world.run(3)
+    assert world.fanout.slow("m:1") == slow
+    assert all(child in slow for parent, child in world.edges() if parent in slow)
+    assert world.time_for(set(everyone) - slow) < 1.1
+    assert world.time_for(slow) < 4.3
+
+
+@pytest.mark.parametrize("holder", [False, True])
+def test_a_machine_that_only_sends_slowly_stops_being_a_source(holder: bool) -> None:
+    world = World()
+    world.add(2 * holder, holders=True)
+    everyone = world.add(60)
+    world.up = {"m0": LINK / 4}
+    world.run(3)
+    assert all(parent != "m0" for parent, _ in world.edges())
+    assert world.fanout.slow("m:1") == set()
+    assert world.time_for(set(everyone)) < 1.1
+
+
+def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
+    world = World()
+    world.down = world.up = dict.fromkeys(world.add(60), LINK / 3)
+    first = world.plan()
+    world.run(5)
+    assert world.plans == first
+    assert world.fanout.slow("m:1") == set()
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_deaths_move_few_connections(failover: bool) -> None:
+    world = World()
+    everyone = world.add(200)
+    world.run(5)
+    before = set(world.edges())
+    world.remove(Random(2).sample(everyone, 10))
+    if failover:
+        world.fanout = Fanout(Random(1), LINK)
+    assert world.plan().keys() <= world.lacking.keys()
+    world.check()
+    assert len(set(world.edges()) - before) <= 10 * world.stripes
+    assert world.time_for(set(world.lacking)) < 1.05
+
+
+def test_any_one_death_is_mended_without_the_planner() -> None:
+    world = World(5)
+    world.add(80)
+    world.plan()
+    plans = dict(world.plans)
+    for dead in plans:
+        world.lacking = {name: [1.0] * world.stripes for name in plans if name != dead}
+        for name, plan in plans.items():
+            routes = (type(route)(tuple(p for p in route.peers if p.name != dead)) for route in plan.routes)
+            world.plans[name] = FetchPlan(tuple(routes))
+        loads = Counter(parent for parent, _ in world.edges())
+        assert loads[None] == world.stripes
+        assert max(loads.values()) <= 2 * world.stripes
+        assert all(world.depth(name, stripe) for name in world.lacking for stripe in range(world.stripes))
+
+
+def test_late_joiners_disturb_nobody() -> None:
+    world = World()
+    early = world.add(50)
+    world.run(5)
+    late = world.add(50)
+    assert world.plan().keys() == set(late)
+    world.check()
+    assert world.time_for(set(early)) < 1.03
+
+
+def test_starts_that_trickle_in_do_not_form_a_chain() -> None:
+    world = World()
+    for _ in range(200):
+        world.add(1)
+        world.plan()
+        world.now += 0.005
+    world.now += 1
+    world.plan()
+    assert world.check() <= 12
+
+
+def test_machines_that_have_most_of_it_do_not_wait_on_those_that_have_none() -> None:
+    world = World()
+    world.add(20)
+    nearly = world.add(20, done=0.75)
+    assert world.time_for(set(nearly)) < 0.35
+
+
+def test_a_machine_busy_with_an_urgent_fetch_forwards_no_other_version() -> None:
+    first = World()
+    first.add(5)
+    first.plan()
+    second = World(version=version_of(2**27, name="other:1"), fanout=first.fanout)
+    second.idle = set(second.add(40)[:5])
+    second.plan()
+    assert all(child in second.idle for parent, child in second.edges() if parent in second.idle)
+
+
+def test_spares_count_as_awaited_only_while_a_start_waits() -> None:
+    world = World()
+    names = world.add(10)
+    world.idle = set(names[1:])
+    assert all(plan.awaited for plan in world.plan().values())
+    world.idle = set(names)
+    assert {name for name, plan in world.plan().items() if not plan.awaited} == set(names)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_plans_stay_sound_under_any_churn(seed: int) -> None:
+    rng = Random(seed)
+    world = World(rng.choice([1, 3, 10]), version_of(30 * 10**6))
+    for _ in range(60):
+        match rng.randrange(12):
+            case 0 | 1:
+                world.add(rng.choice([1, 1, 5, 30]), done=rng.choice([0, 0, 0, 0.5]))
+            case 2:
+                alive = [*world.lacking, *world.holders]
+                world.remove(rng.sample(alive, min(len(alive), rng.choice([1, 2, 10]))))
+            case 3 if world.lacking:
+                name = rng.choice(list(world.lacking))
+                world.up[name] = world.down[name] = LINK * rng.choice([0.1, 0.25, 0.6])
+            case 4 if rng.random() < 0.3:
+                world.fanout = Fanout(rng, rng.choice([LINK, None]))
+        world.plan()
+        world.check()
+        world.step()
+    world.time_for(set(world.lacking))
+    assert not world.lacking
