@@ -34,6 +34,8 @@ def version(cluster, client, request):
     name = f"m:{abs(hash(request.node.name))}"
     publish(cluster, name, SIZE, warm=0)
     yield name
+    # Or the scheduler might fetch it ahead, among the bytes that a later test counts.
+    client.retire(name)
     stop_all(client, name)
     assert used_bytes(cluster.layout.disk("m0")) <= CAP_BYTES
 
@@ -128,6 +130,7 @@ def test_a_fetch_resumes_after_a_crash(cluster, client):
     cluster.fault("restart", "m0")
     assert {start.state for start in client.wait(starts, PATIENCE_S)} == {State.RUNNING}
     assert fetched_bytes(client) < size * 0.8
+    client.retire("long:1")
     stop_all(client, "long:1")
 
 
@@ -170,6 +173,7 @@ def test_files_already_on_the_machine_are_imported_if_they_are_right(cluster, cl
     restart(cluster, client)
     folder = cached(cluster, client, "local:1")
     assert SIZE * 0.5 <= fetched_bytes(client) < SIZE * 0.6
+    client.retire("local:1")
     assert not (folder / "shards/b.bin").samefile(tmp_path / "cache/shards/b.bin")
 
 

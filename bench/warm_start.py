@@ -1,0 +1,147 @@
+"""A warm start of a large model, against the same server started by hand on the same files.
+
+    python bench/warm_start.py [--size 2GB] [--cap 500MB/s] [--runs 3]
+
+"Trusting" starts within a minute of the last read, so the agent only compares change times: it is what a
+design with a scrub and no re-read would cost. --cap needs root and the cgroup v1 blkio controller.
+"""
+
+import argparse
+import marshal
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from weightline.agent.processes import light_python
+from weightline.client import Client, State
+from weightline.lab.cluster import LocalCluster
+from weightline.records.manifests import Manifest
+from weightline.records.units import parse_bytes
+
+SHARDS = 4
+SERIAL_SERVER = """
+import os, pathlib, time, blake3
+for path in sorted(pathlib.Path(os.environ["WEIGHTLINE_MODEL_DIR"]).iterdir()):
+    hasher = blake3.blake3()
+    with open(path, "rb") as file:
+        while block := file.read(1 << 20):
+            hasher.update(block)
+print("ready", flush=True)
+time.sleep(3600)
+"""
+COMMANDS = {
+    "checksum": light_python("weightline.agent.checksum", "blake3"),
+    "serial": [sys.executable, "-c", SERIAL_SERVER],
+}
+
+
+@contextmanager
+def read_cap(folder: Path, bytes_per_s: int) -> Iterator[None]:
+    """Caps reads from the folder's disk, for this process and all that it starts."""
+    lines = Path("/proc/self/cgroup").read_text().splitlines()
+    parent = Path("/sys/fs/cgroup/blkio" + next(line for line in lines if ":blkio:" in line).split(":")[2])
+    group, device = parent / f"weightline-bench-{os.getpid()}", folder.stat().st_dev
+    group.mkdir()
+    try:
+        rule = f"{os.major(device)}:{os.minor(device)} {bytes_per_s}"
+        (group / "blkio.throttle.read_bps_device").write_text(rule)
+        (group / "cgroup.procs").write_text(str(os.getpid()))
+        yield
+    finally:
+        (parent / "cgroup.procs").write_text(str(os.getpid()))
+        group.rmdir()
+
+
+def timed_start(client: Client, version: str, runtime: str) -> float:
+    with client.tracker() as tracker:
+        began = time.perf_counter()
+        (start,) = tracker.wait(client.start(version, runtime=runtime), timeout_s=120)
+        seconds = time.perf_counter() - began
+    if start.state is not State.RUNNING:
+        raise RuntimeError(start)
+    client.stop(start.id)
+    while client.get_start(start.id).state is State.STOPPING:
+        time.sleep(0.005)
+    return seconds
+
+
+def timed_by_hand(folder: Path, runtime: str) -> float:
+    manifest = msgspec.json.decode(
+        (folder.parents[1] / "manifests" / folder.name).read_bytes(), type=Manifest
+    )
+    files = marshal.dumps([(f.path, f.bytes, f.chunk_bytes, f.digest) for f in manifest.files])
+    began = time.perf_counter()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(COMMANDS[runtime], env={"WEIGHTLINE_MODEL_DIR": str(folder)}, **pipes) as server:
+        server.stdin.write(files)
+        server.stdin.close()
+        if not server.stdout.readline().startswith(b"ready"):
+            raise RuntimeError("the server failed")
+        seconds = time.perf_counter() - began
+        server.terminate()
+    return seconds
+
+
+def drop_pages(folder: Path) -> None:
+    for path in folder.iterdir():
+        with open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def compare(client: Client, folder: Path, runtime: str, prepare: Callable[[Path], None], runs: int) -> str:
+    seconds: dict[str, list[float]] = {"by hand": [], "re-reading": [], "trusting": []}
+    for _ in range(runs):
+        prepare(folder)
+        seconds["by hand"].append(timed_by_hand(folder, runtime))
+        for path in folder.iterdir():
+            path.chmod(path.stat().st_mode)  # A new change time has the same effect as a minute's wait.
+        for way in ("re-reading", "trusting"):
+            prepare(folder)
+            seconds[way].append(timed_start(client, "big:1", runtime))
+    medians = {way: statistics.median(times) for way, times in seconds.items()}
+    return "; ".join(
+        f"{way} {medians[way]:.2f} s ({min(s):.2f}-{max(s):.2f}, {medians[way] / medians['by hand']:.2f}x)"
+        for way, s in seconds.items()
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", type=parse_bytes, default="2GB")
+    parser.add_argument("--cap", type=parse_bytes)
+    parser.add_argument("--runs", type=int, default=3)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="agent-bench-") as name:
+        home = Path(name)
+        (home / "source").mkdir()
+        for index in range(SHARDS):
+            (home / f"source/shard{index}.bin").write_bytes(os.urandom(options.size // SHARDS))
+        serial = {"command": COMMANDS["serial"], "ready": {"stdout": "ready"}}
+        (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"serial": serial}}))
+        cluster = LocalCluster(home / "cluster")
+        with read_cap(home, options.cap) if options.cap else nullcontext():
+            cluster.up(machines=1, disk_bytes=options.size * 2, runtimes=str(home / "runtimes.toml"))
+            try:
+                with cluster.client() as client:
+                    client.publish("big:1", home / "source", warm=0)
+                    timed_start(client, "big:1", "pin")
+                    folder = Path(next(client.copies()).path)
+                    for cache, prepare in (("empty", drop_pages), ("full", lambda _: None)):
+                        for runtime in COMMANDS:
+                            result = compare(client, folder, runtime, prepare, options.runs)
+                            print(f"{runtime} server, {cache} page cache: {result}", flush=True)
+            finally:
+                cluster.down()
+
+
+if __name__ == "__main__":
+    main()
