@@ -65,6 +65,14 @@ def test_every_kind_of_fault_breaks_no_promise(tmp_path):
     assert "hung" not in result["not_ready"]
 
 
+def test_corrupt_copies_are_fetched_again(tmp_path):
+    events = [start(0, "early:1", 4), fault(100, "corrupt", "rack:0"), start(103, "early:1", 4)]
+    workload = write_workload(tmp_path, events, prepared_by_s=100, measure_from_s=100)
+    result = weightline_json("bench", workload)
+    assert (result["starts"], result["not_ready"], result["violations"]) == (4, {}, 0)
+    assert result["fetched_bytes"] > 0
+
+
 def test_it_can_be_repeated_on_a_running_cluster(tmp_path, up):
     workload = write_workload(tmp_path, [start(0, "late:1", 2, hold_s=600)])
     cluster = up(machines=4, gpus=2, link_bytes_per_s=8 * MB)

@@ -59,6 +59,7 @@ def test_cluster_file_describes_every_node(cluster):
         (("fault", "kill"), "name a node"),
         (("up", "--machines", "9"), "has 3 machines"),
         (("up", "--disk", "1GB"), "weightline down"),
+        (("up", "--racks", "0"), "racks cannot be 0"),
         (("up", "--disk", "large"), "not a size"),
     ],
 )
@@ -134,6 +135,17 @@ def test_the_same_cluster_comes_back(up):
     assert result.returncode == 0, result.stderr
     assert cluster.layout.cluster_file.read_bytes() == described
     run_replicas(cluster, "tiny:1")
+
+
+def test_a_forgotten_machine_does_not_keep_the_rest_down(up):
+    cluster = up(machines=2)
+    cluster.fault("kill", "m0")
+    with cluster.client() as client:
+        client.manage("declare-dead", "m0")
+        client.manage("forget", "m0")
+    cluster.down()
+    cluster.up()
+    assert states(cluster) == {"m1": "ready"}
 
 
 def test_a_node_that_fails_to_start_is_reported_and_nothing_stays(tmp_path):

@@ -65,7 +65,7 @@ class LocalCluster:
             is_new = not self.layout.blueprint.exists()
             try:
                 blueprint = self._create(options, claims) if is_new else self._reopen(options)
-                self._start_all(blueprint)
+                self._start_all(blueprint, is_new)
             except BaseException:
                 if is_new:
                     self._discard()
@@ -148,7 +148,7 @@ class LocalCluster:
             amend(self.layout, new)
         return new
 
-    def _start_all(self, blueprint: Blueprint) -> None:
+    def _start_all(self, blueprint: Blueprint, is_new: bool) -> None:
         processes = NodeProcesses(self.layout, blueprint)
         self._set_gates(blueprint.nodes, 0)
         stopped = [node for node in blueprint.nodes if not processes.own(node.name)]
@@ -160,6 +160,9 @@ class LocalCluster:
         controllers, agents = _names(blueprint.of(Kind.CONTROLLER)), _names(blueprint.of(Kind.AGENT))
         with Client.from_file(self.layout.cluster_file, timeout_s=2.0) as client:
             launch.wait_for("to join the catalog", lambda: _not_voting(client, controllers), 0.05)
+            if not is_new:
+                # A machine that an operator has forgotten is turned away, and the rest must still come up.
+                launch.dispensable = set(agents) - _known_machines(client, agents)
             launch.start(node for node in stopped if node.role is Kind.AGENT)
             launch.wait_until_listening()
             launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
@@ -197,7 +200,10 @@ def _merge(options: Options, given: dict[str, object]) -> Options:
     try:
         return msgspec.convert(msgspec.structs.asdict(options) | given, Options)
     except msgspec.ValidationError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"bad option: {error}".replace("`$.", "`")) from None
+        problem, _, field = str(error).partition(" - at `$.")
+        name = field.rstrip("`").partition("[")[0]
+        cause = f"{name} cannot be {given[name]}: {problem.replace('`', '').lower()}" if name else problem
+        raise WeightlineError(Code.BAD_REQUEST, cause) from None
 
 
 def _names(nodes: Sequence[Node]) -> list[str]:
@@ -221,6 +227,13 @@ def _not_voting(client: Client, names: list[str]) -> list[str]:
         return names
     voting = {member.name for member in cluster.controllers if member.state == "voting"}
     return [name for name in names if name not in voting or not cluster.leader]
+
+
+def _known_machines(client: Client, names: list[str]) -> set[str]:
+    try:
+        return {machine.name for machine in client.machines()}
+    except WeightlineError:
+        return set(names)
 
 
 def _not_ready(client: Client, names: list[str]) -> list[str]:

@@ -34,6 +34,8 @@ class Launch:
         self._switch_address = blueprint.of(Kind.CONTROLLER)[-1].addresses["switch"]
         self._started: dict[str, _Started] = {}
         self._booting: list[str] = []
+        self.dispensable: set[str] = set()
+        """Nodes whose exit is no failure. They are no longer waited for."""
 
     def start(self, nodes: Iterable[Node]) -> None:
         """Boots only a few for each core at a time, since a thousand at once would starve the catalog."""
@@ -53,7 +55,7 @@ class Launch:
     def wait_for(self, what: str, missing: Callable[[], list[str]], poll_s: float = _POLL_S) -> None:
         """`missing` names the nodes that are not there yet."""
         fewest, deadline = None, 0.0
-        while names := missing():
+        while names := [name for name in missing() if not self._has_bowed_out(name)]:
             self._check_exits()
             if fewest is None or len(names) < fewest:
                 fewest, deadline = len(names), time.monotonic() + _PATIENCE_S
@@ -65,6 +67,9 @@ class Launch:
                 )
             time.sleep(poll_s)
 
+    def _has_bowed_out(self, name: str) -> bool:
+        return name in self.dispensable and name in self._started and bool(self._started[name].child.poll())
+
     def _still_booting(self) -> list[str]:
         self._booting = [name for name in self._booting if not self._has_booted(name)]
         return self._booting
@@ -72,11 +77,12 @@ class Launch:
     def _has_booted(self, name: str) -> bool:
         address, child = self._started[name]
         # Another `fault` call may have killed or paused it already.
-        return child.poll() == -signal.SIGKILL or is_listening(address) or self._processes.is_paused(name)
+        gone = child.poll() == -signal.SIGKILL or self._has_bowed_out(name)
+        return gone or is_listening(address) or self._processes.is_paused(name)
 
     def _check_exits(self) -> None:
         for name, (_, child) in self._started.items():
-            if child.poll() not in (None, -signal.SIGKILL):
+            if child.poll() not in (None, -signal.SIGKILL) and name not in self.dispensable:
                 raise WeightlineError(
                     Code.BAD_CONFIG, f"{name} exited with status {child.returncode}: {self._last_words(name)}"
                 )

@@ -136,7 +136,7 @@ class NodeProcesses:
     def _signal_all(
         self, names: Collection[str], number: signal.Signals, unaffected: Callable[[Process], bool]
     ) -> None:
-        # The nodes go first, so that none sees what happens to its children.
+        # The nodes themselves need no search, so they are all hit at the same moment.
         batch = self._own_all(names)
         done: set[Process] = set()
         while True:
@@ -150,7 +150,8 @@ class NodeProcesses:
 def _signal(
     processes: Collection[Process], number: signal.Signals, unaffected: Callable[[Process], bool]
 ) -> None:
-    for process in processes:
+    # Parents first, so that none sees what happens to its children.
+    for process in sorted(processes, key=lambda process: (process.started, process.pid)):
         process.send(number)
     if left := _wait_while(processes, unaffected, _SIGNAL_TIMEOUT_S):
         raise WeightlineError(

@@ -19,8 +19,6 @@ class Checks:
     def __init__(self) -> None:
         self.violations: dict[tuple[str, str], str] = {}
         """By kind and subject, so that one lasting violation counts once."""
-        self.killed: set[str] = set()
-        """Machines whose servers the run itself has ended."""
         self._latest: dict[str, StartView] = {}
         self._live: dict[str, StartView] = {}
         self._gpus: dict[tuple[str | None, int], str] = {}
@@ -45,7 +43,7 @@ class Checks:
                 if other and other.id != start.id and other.state in _ON_GPUS:
                     self._add("gpu_used_twice", start.id, f"GPU {gpu} of {start.machine} is {other.id}'s")
                 self._gpus[start.machine, gpu] = start.id
-        if start.reason and start.reason.code is Code.SERVER_EXITED and start.machine not in self.killed:
+        if start.reason and start.reason.code is Code.SERVER_EXITED:
             self._add("server_failed", start.id, start.reason.message)
 
     def missed_events(self) -> None:

@@ -114,7 +114,6 @@ class _Run:
         if "origin" in names:
             self._meters.read_origin()
         self._meters.expect_restart(names)
-        self._checks.killed.update(names)
 
 
 def _check(workload: Workload, controllers: int | None) -> None:

@@ -77,8 +77,7 @@ class Watcher:
         try:
             starts = list(self._client.starts(state="queued,placed"))
             self._checks.see_list(known, starts, asked_s, time.monotonic())
-            # A killed machine may count as ready for a moment after it has lost its pins.
-            ready = {m.name for m in machines if m.state is MachineState.READY} - self._checks.killed
+            ready = {m.name for m in machines if m.state is MachineState.READY}
             self._checks.see_copies(known, list(self._client.copies()), ready)
         except WeightlineError:
             self._checks.missed_list()
