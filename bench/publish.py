@@ -4,6 +4,7 @@
 
 The three baselines use the publisher's libraries with none of its code. Each run has fresh random files in
 the page cache. With --bucket they come from a local S3 server. The cluster is a local one, with its stand-in.
+"commit" saves the same files under a second name: a part of every publish, which the ratio does not excuse.
 """
 
 import argparse
@@ -27,6 +28,7 @@ from tests.support.seaweed import s3_server
 from weightline.client import Client, ClusterFile
 from weightline.lab.cluster import LocalCluster
 from weightline.origin.tasks import in_parallel
+from weightline.records.views import VersionView
 
 MIB = 1024 * 1024
 PART = 8 * MIB
@@ -82,6 +84,7 @@ def run_once(
     client: Client, origin: S3Store, bucket: S3Store | None, models: list[Model]
 ) -> dict[str, float]:
     run = os.urandom(4).hex()
+    saved: dict[Path, VersionView] = {}
 
     def key(path: Path) -> str:
         return f"{run}/{path.parent.name}/{path.name}"
@@ -94,8 +97,13 @@ def run_once(
 
     def publish(model: Model) -> None:
         folder = next(iter(model)).parent
-        client.publish(
-            f"{run}:{folder.name}", f"s3://ready/{run}/{folder.name}" if bucket else folder, warm=0
+        source = f"s3://ready/{run}/{folder.name}" if bucket else folder
+        saved[folder] = client.publish(f"{run}:{folder.name}", source, warm=0)
+
+    def commit(model: Model) -> None:
+        version = saved[next(iter(model)).parent]
+        client.save_version(
+            f"{version.version}-2", [(f.path, f.bytes, f.sha256) for f in version.files], warm=0
         )
 
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
@@ -110,6 +118,7 @@ def run_once(
             "hash": timed(lambda m: in_threads(lambda path: hashlib.sha256(m[path]), list(m)), models),
             "upload": timed(put(origin), models),
             "publish": timed(publish, models),
+            "commit": timed(commit, models),
         }
 
 

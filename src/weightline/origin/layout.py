@@ -7,7 +7,7 @@
     hints/HASH          shortcuts for publishers; losing one costs only time
 
 No copy's key is ever used twice. So a delete that arrives late cannot hit a newer upload, and bytes can be
-streamed in before their hash is known, with no rename: the key under files/ is written last.
+streamed in before their hash is known, with no rename: only the key under files/ has the hash.
 """
 
 import os

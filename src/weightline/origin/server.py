@@ -124,6 +124,8 @@ class StandIn:
         return _xml("ListBucketResult", body)
 
     async def _get(self, request: web.BaseRequest, key: str) -> web.StreamResponse:
+        if not self._disk.has(key):
+            raise web.HTTPNotFound(text="no such object")
         try:
             file = open(self._disk.path(key), "rb", buffering=0)  # noqa: SIM115
         except FileNotFoundError:

@@ -21,10 +21,11 @@ from weightline.records.reasons import Code, WeightlineError
 T = TypeVar("T")
 
 SMALL_BYTES = 1024 * 1024
-"""Files up to this size are hashed first and looked up together. Larger ones are hashed as they are sent."""
+"""Small files are hashed first and looked up together. A local one counts as small up to a whole part."""
 PART_BYTES = 8 * 1024 * 1024
 _MAX_PARTS = 9_000
-_BATCH_BYTES = 32 * 1024 * 1024
+_BATCHES_AT_ONCE = 4
+_BATCH_BYTES = 16 * 1024 * 1024
 _LARGE_AT_ONCE = 8
 _PARTS_AT_ONCE = 12
 _ATTEMPTS = 3
@@ -52,12 +53,15 @@ class Storing:
         self._copy_of: dict[str, Copy] = {}
 
     async def store(self, files: Sequence[SourceFile]) -> list[FileEntry]:
-        large = sorted((file for file in files if file.bytes > SMALL_BYTES), key=lambda file: -file.bytes)
-        small = [file for file in files if file.bytes <= SMALL_BYTES]
+        limit = PART_BYTES if self._source.local else SMALL_BYTES
+        large = sorted((file for file in files if file.bytes > limit), key=lambda file: -file.bytes)
+        small = [file for file in files if file.bytes <= limit]
         self._width = max(2, _PARTS_AT_ONCE // max(1, len(large)))
         await together(
             in_parallel(lambda file: _again_if_lost(self._store_large, file), large, _LARGE_AT_ONCE),
-            in_parallel(lambda batch: _again_if_lost(self._store_small, batch), _batches(small), 2),
+            in_parallel(
+                lambda batch: _again_if_lost(self._store_small, batch), _batches(small), _BATCHES_AT_ONCE
+            ),
         )
         return [self._copy_of[file.path].entry(file.path) for file in files]
 
@@ -99,8 +103,10 @@ class Storing:
             await self._bucket.put(copy.key, data)
             return copy
         copy_id = layout.new_id()
-        await self._bucket.put(layout.data_key(copy_id), data)
-        return await self._put_record(copy_id, size, hashes)
+        # The record may land first: nobody counts on it without checking that its data is there.
+        record = asyncio.ensure_future(self._put_record(copy_id, size, hashes))
+        await together(self._bucket.put(layout.data_key(copy_id), data), record)
+        return record.result()
 
     async def _store_large(self, file: SourceFile) -> None:
         fingerprint = await self._source.fingerprint(file)
