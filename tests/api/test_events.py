@@ -88,3 +88,14 @@ def test_a_tracker_follows_starts_while_each_controller_is_paused_in_turn(cluste
         states = [start.state for start in seen if start.id == id]
         assert states == sorted(states, key=list(State).index)
         assert states[-1] is State.STOPPED
+
+
+def test_a_listener_that_stops_reading_is_dropped_and_the_others_miss_nothing(controllers):
+    http, requests, replicas = controllers[0], 8, 5_000
+    body = {"version": "m:1", "replicas": replicas, "gpus": 999}
+    with http.open("GET", "/v1/events"), http.open("GET", "/v1/events") as stream:
+        events = read_events(stream)
+        for _ in range(requests):
+            made = [start["id"] for start in http("POST", "/v1/starts", body).body["items"]]
+            assert [event.start["id"] for event in islice(events, replicas)] == sorted(made)
+        eventually(lambda: 'in_progress{lane="stream"} 1.0' in http("GET", "/metrics").body)

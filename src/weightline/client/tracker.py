@@ -1,6 +1,7 @@
 """Keeps a set of starts up to date from one event stream."""
 
 import threading
+import time
 from collections.abc import Callable, Collection, Iterable
 from queue import SimpleQueue
 from typing import Self
@@ -14,6 +15,8 @@ OnChange = Callable[[StartView], None]
 
 SETTLED = frozenset(State) - {State.QUEUED, State.PLACED}
 RETRY_S = 0.2
+PATIENCE_S = 60.0
+"""How long `wait` goes on while no controller serves."""
 
 _ORDER = {state: index for index, state in enumerate(State)}
 
@@ -41,6 +44,8 @@ class Tracker:
         self._changed = threading.Condition()
         self._followed: dict[str, StartView] = {}
         self._failure: BaseException | None = None
+        self._vanished: set[str] = set()
+        self._outage: tuple[float, WeightlineError] | None = None
         self._closed = threading.Event()
         self._stream: EventStream | None = None
         self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
@@ -73,6 +78,7 @@ class Tracker:
         with self._changed:
             for start_id in ids:
                 self._followed.pop(start_id, None)
+                self._vanished.discard(start_id)
 
     def latest(self, start_id: str) -> StartView:
         return self._followed[start_id]
@@ -83,7 +89,10 @@ class Tracker:
         until: Collection[State] = SETTLED,
         timeout_s: float | None = None,
     ) -> list[StartView]:
-        """Follows the starts, and returns them once each is in `until` or has ended. Raises TimeoutError."""
+        """Follows the starts, and returns them once each is in `until` or has ended.
+
+        Raises TimeoutError, or WeightlineError after a long outage or if the catalog does not know a start.
+        """
         starts = list(starts)
         self.follow(starts)
         pending = [start.id for start in starts]
@@ -92,8 +101,8 @@ class Tracker:
         def reached() -> bool:
             while pending and self._followed[pending[-1]].state in goal:
                 pending.pop()
-            if pending and self._failure:
-                raise self._failure
+            if pending:
+                self._raise_if_hopeless(pending[-1])
             return not pending
 
         with self._changed:
@@ -101,6 +110,14 @@ class Tracker:
                 start = self._followed[pending[-1]]
                 raise TimeoutError(f"{start.id} is still {start.state} after {timeout_s:g} s")
             return [self._followed[start.id] for start in starts]
+
+    def _raise_if_hopeless(self, start_id: str) -> None:
+        if self._failure:
+            raise self._failure
+        if start_id in self._vanished:
+            raise WeightlineError(Code.UNKNOWN_START, f"the catalog no longer knows {start_id}")
+        if (outage := self._outage) and time.monotonic() - outage[0] >= PATIENCE_S:
+            raise outage[1]
 
     def _accept(self, start: StartView) -> None:
         self._followed[start.id] = start
@@ -110,12 +127,20 @@ class Tracker:
 
     def _see(self, start: StartView) -> None:
         with self._changed:
+            self._vanished.discard(start.id)
             known = self._followed.get(start.id)
             if known and _is_later(start, known):
                 self._accept(start)
 
     def _listen(self) -> None:
-        self._stream = self._events()
+        try:
+            self._stream = self._events()
+        except WeightlineError as error:
+            with self._changed:
+                self._outage = self._outage[0] if self._outage else time.monotonic(), error
+                self._changed.notify_all()
+            raise
+        self._outage = None
         with self._stream as stream:
             if self._closed.is_set():
                 return
@@ -133,18 +158,22 @@ class Tracker:
             if self._closed.is_set():
                 return
             try:
-                for start in self._lookup(ids):
-                    self._see(start)
+                found = self._lookup(ids)
             except WeightlineError:
                 self._to_check.put(ids)
                 raise
+            with self._changed:
+                self._vanished.update(ids)
+                for start in found:
+                    self._see(start)
+                self._changed.notify_all()
 
     def _guard(self, work: Callable[[], None]) -> None:
         while not self._closed.is_set():
             try:
                 work()
             except WeightlineError as error:
-                if error.reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.STARTS_EXPIRED):
+                if error.reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.EVENTS_EXPIRED):
                     return self._fail(error)
                 self._closed.wait(RETRY_S)
             except Exception as error:

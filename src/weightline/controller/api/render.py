@@ -21,12 +21,13 @@ class Renderer:
     def __init__(self, core: Core) -> None:
         self._core = core
         self._state = core.catalog.state
+        self._sizes: dict[str, int] = {}
 
     def start(self, start: Start) -> views.StartView:
         progress, reason = None, start.reason
         if start.state in (State.QUEUED, State.PLACED):
             version = self._state.versions.get(start.spec.version)
-            total_bytes = version.manifest.bytes if version else 0
+            total_bytes = self._size(version) if version else 0
             seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.now())
             if seen:
                 progress = views.ProgressView(
@@ -57,7 +58,7 @@ class Renderer:
         files = version.manifest.files if with_files else ()
         return views.VersionView(
             version=version.name,
-            bytes=version.manifest.bytes,
+            bytes=self._size(version),
             gpus=version.gpus,
             files=tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files),
             published_at=version.published_at,
@@ -92,11 +93,10 @@ class Renderer:
         if machine.dead:
             return MachineState.DEAD
         telemetry = self._core.telemetry
-        report = telemetry.reports.get(machine.name)
-        if (
-            telemetry.presence(machine.name) is Presence.SILENT
-            or report is None
-            or report.incarnation != machine.incarnation
+        # Until a restarted agent has said what it holds, the copies listed for it may be gone.
+        news = telemetry.reports.get(machine.name), self._state.inventories.get(machine.name)
+        if telemetry.presence(machine.name) is Presence.SILENT or any(
+            each is None or each.incarnation != machine.incarnation for each in news
         ):
             return MachineState.SILENT
         return MachineState.READY if machine.duty is Duty.ACTIVE else MachineState(machine.duty.value)
@@ -138,3 +138,8 @@ class Renderer:
             reason=deployment.reason,
             updated_at=deployment.updated_at,
         )
+
+    def _size(self, version: Version) -> int:
+        if version.name not in self._sizes:
+            self._sizes[version.name] = version.manifest.bytes
+        return self._sizes[version.name]

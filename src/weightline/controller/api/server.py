@@ -23,6 +23,7 @@ from weightline.controller.api.routes import Lane, Role, Route, Routes
 from weightline.controller.core import Core
 from weightline.protocol.channel import split_address
 from weightline.protocol.identity import Credentials
+from weightline.protocol.listening import BACKLOG, listening_sockets
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -63,7 +64,7 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     host, port = (
         split_address(config.listen_api)
         if config.listen_api
-        else (url.hostname, url.port or (443 if secure else 80))
+        else (url.hostname or "", url.port or (443 if secure else 80))
     )
     api = Api(core)
     app = _Front(api).application(others)
@@ -72,12 +73,8 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     await runner.setup()
     try:
         tls = Credentials(config.credentials).https_context() if secure else None
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=4096).start()
-        except OSError as error:
-            raise WeightlineError(
-                Code.BAD_CONFIG, f"the API cannot listen on {host}:{port}: {error}"
-            ) from None
+        for listener in listening_sockets(host, port):
+            await web.SockSite(runner, listener, ssl_context=tls, backlog=BACKLOG).start()
         yield
     finally:
         api.close()
