@@ -37,6 +37,8 @@ class World:
         self.plans: dict[str, FetchPlan] = {}
         self.down: dict[str, float] = {}
         self.up: dict[str, float] = {}
+        self.locked_out: set[str] = set()
+        self.uplinks: dict[str, float] = {}
         self.idle: set[str] = set()
         self.now = 0.0
 
@@ -107,6 +109,12 @@ class World:
                 rate = self.down.get(name, LINK) / self.stripes
                 if parent:
                     rate = min(rate, self.up.get(parent, LINK) / max(loads[parent], 1))
+                racks = {self.peers[each].rack for each in (name, parent) if each}
+                if len(racks) > 1 or parent is None:
+                    rate = min(rate, *(self.uplinks.get(rack, LINK) / self.stripes for rack in racks))
+                if parent is None and name in self.locked_out:
+                    feeds[name].append(StripeState(round(before), origin_fails=True))
+                    continue
                 ahead = self.lacking[parent][stripe] if parent in self.lacking else 0
                 self.lacking[name][stripe] = after = min(before, max(before - rate * STEP_S, ahead, 0))
                 got = (before - after) / STEP_S
@@ -190,6 +198,24 @@ def test_a_machine_that_only_sends_slowly_stops_being_a_source(holder: bool) -> 
     assert all(parent != "m0" for parent, _ in world.edges())
     assert world.fanout.slow("m:1") == set()
     assert world.time_for(set(everyone)) < 1.1
+
+
+def test_a_rack_with_a_slow_uplink_holds_no_other_up() -> None:
+    world = World(5)
+    everyone = world.add(100)
+    world.uplinks = {"r0": LINK / 4}
+    behind = {name for name in everyone if world.peers[name].rack == "r0"}
+    assert world.time_for(set(everyone) - behind) < 1.15
+    assert world.fanout.slow("m:1") == behind
+
+
+@pytest.mark.parametrize("count", [2, 50])
+def test_machines_that_cannot_read_the_origin_are_fed_by_others(count: int) -> None:
+    world = World()
+    everyone = world.add(count)
+    world.plan()
+    world.locked_out = {child for parent, child in world.edges() if parent is None} - {everyone[-1]}
+    assert world.time_for(set(everyone)) < 1.2
 
 
 def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:

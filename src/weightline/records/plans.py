@@ -47,6 +47,7 @@ class StripeState(Data, array_like=True):
     """The share of the time for which the source had nothing to send."""
     measured_s: float = 0.0
     """The span that the rate and the share cover."""
+    origin_fails: bool = False
 
 
 class FetchDetail(Data):

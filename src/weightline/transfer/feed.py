@@ -20,7 +20,7 @@ from weightline.transfer.wire import CHUNK_LIST, Note
 
 log = logging.getLogger(__name__)
 
-MIN_WINDOW_CHUNKS = 3
+MIN_WINDOW_CHUNKS = 5
 MAX_WINDOW_PIECES = 256
 IDLE_S = 0.1
 MAX_BACKOFF_S = 4.0
@@ -70,10 +70,11 @@ class Feed:
         self._origin_wrongs = 0
 
     def steer(self, route: Route) -> None:
+        """A piece that is on its way is not given up: on a slow link that could waste every one."""
         now = time.monotonic()
         self._router.steer(route, now)
         if self._router.choose(now) != self.reading:
-            self.interrupt()
+            self._wake.set()
 
     def interrupt(self) -> None:
         self._wake.set()
@@ -92,6 +93,7 @@ class Feed:
             round(bytes_per_s),
             round(starved, 2),
             round(span_s, 2),
+            self._router.origin_failures >= ORIGIN_TRIES,
         )
 
     def run(self) -> None:
@@ -112,17 +114,18 @@ class Feed:
                 self._read_origin()
 
     def _read_peer(self, peer: Peer) -> None:
+        self.reading = peer
         try:
             source = self._connect(peer)
             self._router.connected(peer, time.monotonic())
             self._pump(source, peer)
         except SourceError as error:
-            if not self._wake.is_set():
+            if not self._stop.is_set():
                 self.last_fault = f"{peer.name}: {error}"
                 log.info("leaving source %s", self.last_fault)
                 self._router.shun(peer, error.fault, time.monotonic())
         finally:
-            self.reason = None
+            self.reading = self.reason = None
             self._router.upstream = ()
 
     def _connect(self, peer: Peer) -> PeerSource:
@@ -170,7 +173,7 @@ class Feed:
         now = time.monotonic()
         window = max(source.window_bytes(self._meter.read(now)[0]), MIN_WINDOW_CHUNKS * self._chunk_bytes, 1)
         # Asking in batches saves messages and makes long ranges.
-        if self._asked_bytes > 0.75 * window:
+        if self._asked_bytes > 0.7 * window:
             return
         pieces: list[Piece] = []
         while self._asked_bytes < window and len(self._asked) < MAX_WINDOW_PIECES:

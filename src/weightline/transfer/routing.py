@@ -43,6 +43,8 @@ class Router:
             self._planned_at = now
         if not self.route.peers:
             self._fed_at = now
+            if route.peers:
+                self.origin_failures = 0
         self.route = route
 
     def choose(self, now: float) -> Choice:

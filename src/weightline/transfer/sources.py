@@ -61,7 +61,8 @@ class PeerSource:
 
     def __init__(self, station: Station, peer: Peer, stripe: int, timeout_s: float) -> None:
         self._stripe = stripe
-        self._wire = wire = Wire(station.streams.connect(peer.address, timeout_s))
+        # A burst begins with thousands of handshakes at once, so they get longer.
+        self._wire = wire = Wire(station.streams.connect(peer.address, 2 * timeout_s))
         plain = not station.config.encrypt_transfers
         try:
             if wire.stream.peer.credential in station.revoked:
@@ -69,6 +70,7 @@ class PeerSource:
             wire.send(Hello(station.config.rack, plain))
             if plain and wire.receive()[0] == Terms(plain=True):
                 wire.stream.stop_encrypting()
+            wire.stream.set_timeout(timeout_s)
         except OSError:
             self.close()
             raise

@@ -25,8 +25,10 @@ TIER_S = 0.6
 """Or, on fast links, a little more than the age of a report."""
 YOUNG_TIERS = 3
 """How many may hang one below another before they are merged."""
-WEAK = 1
-PAUSED = 99
+SLOW = 2
+PAUSED = 1_000
+"""Standings. A machine that only sends slowly has 1."""
+SETTLE_S = 3.0
 
 
 class Burst:
@@ -88,10 +90,10 @@ class Burst:
         first: float = math.inf
         if now >= self._reviewed_at + REVIEW_EVERY_S:
             self._reviewed_at = now
-            self.pace.judge(self._receivers, link_bytes_per_s, now)
+            self.pace.judge(self.members.values(), link_bytes_per_s, now)
             moving |= {m: None for m in placed if self._standing(m) != m.standing}
             if now >= self._rewoven_at + REWEAVE_EVERY_S:
-                first = self._first_disordered_tier(placed)
+                first = self._first_disordered_tier(placed, now)
         orphans += self._unsound_edges()
         if not (moving or orphans or mended or first < math.inf):
             return
@@ -127,6 +129,7 @@ class Burst:
     def _promote(self, member: Member) -> None:
         member.detach()
         member.holder, member.tier, member.lacking = True, -1, [0.0] * self.stripes
+        member.stripes = ()
         self._routes.pop(member, None)
         self._holders_grew = True
 
@@ -162,8 +165,8 @@ class Burst:
         if name in self._paused:
             return PAUSED
         if slow := self.pace.receivers.guilty.get(name):
-            return WEAK + 1 + int(-math.log(max(slow.pace, 0.001), 3))
-        return WEAK if name in self.pace.sources.guilty else 0
+            return SLOW + int(-math.log(max(slow.pace, 0.001), 3)) + self.pace.origin_strikes[name]
+        return (name in self.pace.sources.guilty) + self.pace.origin_strikes[name]
 
     def _is_poor(self, holder: Member) -> bool:
         return holder.peer.name in self.pace.sources.guilty or holder.peer.name in self.pace.receivers.guilty
@@ -174,13 +177,13 @@ class Burst:
         self._gone.clear()
         return edges
 
-    def _first_disordered_tier(self, placed: list[Member]) -> float:
+    def _first_disordered_tier(self, placed: list[Member], now: float) -> float:
         width = self._tier_bytes
         tiers = [math.inf]
         lacking = {member: sum(member.lacking) for member in placed}
         for member in placed:
             if member.standing:
-                if self._holders_grew:
+                if self._holders_grew and now > member.placed_at + SETTLE_S:
                     tiers.append(member.tier)
                 continue
             tiers += (

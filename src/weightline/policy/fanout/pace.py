@@ -4,6 +4,7 @@ A feed that is slow although its source was not starved points at one of its two
 fault if its other feeds are slow as well; otherwise the source is, if its other children fare no better.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
@@ -62,11 +63,17 @@ class Pace:
         self.link_bytes_per_s = 0.0
         """What a healthy receiver gets in this fan-out."""
         self._stripes = stripes
+        self.origin_strikes = Counter[str]()
+        """How often each machine has been found unable to read the origin."""
+        self._rotate_at = 0.0
+        self._racks: dict[str, str] = {}
         self._proven: set[str] = set()
         self._accused: dict[str, str] = {}
 
     def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
         feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
+        self._racks = {member.peer.name: member.peer.rack for member in members}
+        self._rotate_origin_readers(members, now)
         rates = sorted(feed.bytes_per_s for found in feeds.values() for feed in found)
         usual = max(rates[len(rates) * 3 // 4], 1.0) if rates else 1.0
         # Some stripes run faster for a while when others stall, but no link is faster than its nominal rate.
@@ -92,8 +99,11 @@ class Pace:
     ) -> tuple[Shortfalls, Shortfalls]:
         receivers = {}
         uploads: dict[str, list[StripeState]] = {}
+        slow_racks = self._slow_racks(feeds, full, bar)
         for name, found in feeds.items():
-            if all(feed.bytes_per_s < bar * full for feed in found) and self._holds_itself_up(name, found):
+            if self._racks[name] in slow_racks:
+                receivers[name] = slow_racks[self._racks[name]]
+            elif all(feed.bytes_per_s < bar * full for feed in found) and self._holds_itself_up(name, found):
                 receivers[name] = _shortfall(found, len(found) * full)
             elif name not in self.receivers.guilty:
                 for feed in found:
@@ -102,9 +112,38 @@ class Pace:
         sources = {}
         for name, sent in uploads.items():
             shortfall = _shortfall(sent, min(len(sent), self._stripes) * full)
-            if shortfall[0] < bar and all(feed.starved < STARVED for feed in sent):
+            if shortfall[0] < bar and all(f.starved < STARVED and f.bytes_per_s < bar * full for f in sent):
                 sources[name] = shortfall
         return receivers, sources
+
+    def _slow_racks(self, feeds: dict[str, list[StripeState]], full: float, bar: float) -> Shortfalls:
+        """A rack is judged as a receiver is, by the feeds that enter it."""
+        entering: dict[str, list[StripeState]] = {}
+        for name, found in feeds.items():
+            rack = self._racks[name]
+            entering.setdefault(rack, []).extend(f for f in found if self._racks.get(f.source or "") != rack)
+        return {
+            rack: _shortfall(found, self._stripes * full)
+            for rack, found in entering.items()
+            if len(found) >= self._stripes
+            and sum(feed.bytes_per_s for feed in found) < bar * full * self._stripes
+            and all(feed.bytes_per_s < bar * full for feed in found)
+            and len({feed.source for feed in found if feed.starved < STARVED}) >= 2
+        }
+
+    def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
+        """The fault may be the reader's own, such as a stale credential. If not, ever less often."""
+        failing = [
+            member.peer.name
+            for member in members
+            if member.reported_at > member.placed_at
+            and any(
+                feed.origin_fails and not p for feed, p in zip(member.stripes, member.parents, strict=False)
+            )
+        ]
+        if failing and now >= self._rotate_at:
+            self.origin_strikes.update(failing)
+            self._rotate_at = now + min(self.origin_strikes.total(), 30)
 
     def _holds_itself_up(self, name: str, slow_feeds: list[StripeState]) -> bool:
         ready = {feed.source for feed in slow_feeds if feed.source and feed.starved < STARVED}
