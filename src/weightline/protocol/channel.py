@@ -8,9 +8,9 @@ from typing import Any, Generic, TypeVar, cast
 
 from msgspec import msgpack
 
+from weightline.protocol.doorway import Doorway
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Identity, Role
-from weightline.records.reasons import Code, WeightlineError
 
 In = TypeVar("In")
 
@@ -132,9 +132,5 @@ async def connect(address: str, context: ssl.SSLContext, make: Callable[[], Chan
     return channel
 
 
-async def listen(address: str, context: ssl.SSLContext, make: Callable[[], Channel[Any]]) -> asyncio.Server:
-    host, port = split_address(address)
-    try:
-        return await asyncio.get_running_loop().create_server(make, host, port, ssl=context, backlog=4096)
-    except OSError as error:
-        raise WeightlineError(Code.BAD_CONFIG, f"cannot listen on {address}: {error}") from None
+async def listen(address: str, context: ssl.SSLContext, make: Callable[[], Channel[Any]]) -> Doorway:
+    return Doorway(*split_address(address), context, make)

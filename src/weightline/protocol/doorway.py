@@ -1,0 +1,71 @@
+"""Accepting TLS connections at a pace that survives the whole fleet knocking at once."""
+
+import asyncio
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from weightline.protocol.listening import listening_sockets
+
+HANDSHAKES_A_TURN = 8
+"""Each costs over a millisecond, and heartbeats must be answered in between."""
+STALE_S = 0.4
+"""A caller that has waited this long is about to try another controller."""
+HANDSHAKE_TIMEOUT_S = 10.0
+
+
+class Doorway:
+    """Serves the newest caller first and hangs up on the stale, which costs next to nothing.
+
+    First come, first served collapses: each handshake would be for a caller that has given up and called again.
+    """
+
+    def __init__(
+        self, host: str, port: int, context: ssl.SSLContext, make: Callable[[], asyncio.Protocol]
+    ) -> None:
+        self.sockets = listening_sockets(host, port)
+        self.sockets[0].setblocking(False)
+        self._context = context
+        self._make = make
+        self._loop = asyncio.get_running_loop()
+        self._waiting: deque[tuple[float, socket.socket]] = deque()
+        self._knocked = asyncio.Event()
+        self._tasks = {asyncio.create_task(self._admit())}
+        self._loop.add_reader(self.sockets[0], self._accept_all)
+
+    def close(self) -> None:
+        while self.sockets:
+            listener = self.sockets.pop()
+            self._loop.remove_reader(listener)
+            listener.close()
+        for task in self._tasks:
+            task.cancel()
+        while self._waiting:
+            self._waiting.pop()[1].close()
+
+    def _accept_all(self) -> None:
+        with suppress(OSError):
+            while True:
+                self._waiting.append((self._loop.time(), self.sockets[0].accept()[0]))
+        self._knocked.set()
+
+    async def _admit(self) -> None:
+        while await self._knocked.wait():
+            for _ in range(min(HANDSHAKES_A_TURN, len(self._waiting))):
+                task = asyncio.create_task(self._shake_hands(self._waiting.pop()[1]))
+                self._tasks.add(task)
+                task.add_done_callback(self._tasks.discard)
+            while self._waiting and self._loop.time() - self._waiting[0][0] > STALE_S:
+                self._waiting.popleft()[1].close()
+            if not self._waiting:
+                self._knocked.clear()
+            await asyncio.sleep(0)
+
+    async def _shake_hands(self, caller: socket.socket) -> None:
+        with suppress(OSError):
+            caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._loop.connect_accepted_socket(
+                self._make, caller, ssl=self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+            )
