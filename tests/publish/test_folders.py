@@ -168,9 +168,9 @@ async def test_a_file_that_only_resembles_a_stored_one_is_sent(origin, tmp_path)
 
 
 async def test_a_cancelled_upload_leaves_no_parts(origin, tmp_path):
-    source = write_folder(tmp_path / "m", {"w": bytes(80 * MIB)})
+    source = write_folder(tmp_path / "m", {str(n): bytes(60 * MIB) for n in range(3)})
     task = asyncio.create_task(
-        upload(source, origin.writer(), on_progress=lambda now: now.done_bytes == 24 * MIB and task.cancel())
+        upload(source, origin.writer(), on_progress=lambda now: now.done_bytes == 64 * MIB and task.cancel())
     )
     with pytest.raises(asyncio.CancelledError):
         await task

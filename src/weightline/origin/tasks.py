@@ -26,9 +26,12 @@ async def together(*work: Awaitable[object]) -> None:
     """Like a TaskGroup, but raises the first failure bare."""
     tasks = [asyncio.ensure_future(one) for one in work]
     try:
-        await asyncio.gather(*tasks)
-    except BaseException:
+        # Not gather, whose cancellation would reach each task twice and so cut short its clean-up.
+        if tasks:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            for task in done:
+                task.result()
+    finally:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        raise

@@ -10,7 +10,7 @@ from contextlib import aclosing
 from weightline.chunks import Buffer, chunk_bytes_for, hash_chunks
 from weightline.records.base import Data
 
-_PARTS_BEHIND = 2
+_PARTS_BEHIND = 1
 
 
 class Hashes(Data):

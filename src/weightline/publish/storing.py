@@ -1,7 +1,7 @@
 """Getting files into the origin, unless they are there."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, suppress
 from typing import TypeVar
 
@@ -49,7 +49,7 @@ class Storing:
         self._on_bytes = on_bytes
         self._in_place = in_place
         self._repair = repair
-        self._width = _PARTS_AT_ONCE
+        self._width = 2
         self._copy_of: dict[str, Copy] = {}
 
     async def store(self, files: Sequence[SourceFile]) -> list[FileEntry]:
@@ -67,9 +67,13 @@ class Storing:
 
     async def hash(self, file: SourceFile) -> Hashes:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
-        async for _ in hasher.tap(self._source.parts(file, PART_BYTES, self._width)):
-            pass
+        async with aclosing(hasher.tap(self._read(file, PART_BYTES))) as parts:
+            async for _ in parts:
+                pass
         return _as_stated(file, await hasher.result())
+
+    def _read(self, file: SourceFile, part_bytes: int) -> AsyncGenerator[Buffer]:
+        return self._source.parts(file, part_bytes, ahead=2 if self._source.local else self._width)
 
     async def _store_small(self, files: list[SourceFile]) -> None:
         contents = await self._source.read_whole(files)
@@ -133,8 +137,7 @@ class Storing:
         key = layout.data_key(copy_id)
         part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
-        ahead = 2 if self._source.local else self._width
-        async with aclosing(hasher.tap(self._source.parts(file, part_bytes, ahead))) as parts:
+        async with aclosing(hasher.tap(self._read(file, part_bytes))) as parts:
             if file.bytes <= part_bytes:
                 await self._bucket.put(key, await anext(parts))
             else:
