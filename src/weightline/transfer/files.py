@@ -3,8 +3,7 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 
 from blake3 import blake3
@@ -47,8 +46,11 @@ class StoredFile:
             if count == len(into):
                 into[:] = chunk_list
         else:
-            with self._open(os.O_RDONLY) as descriptor:
+            descriptor = os.open(self._path, os.O_RDONLY)
+            try:
                 count = os.preadv(descriptor, (into,), index * self.entry.chunk_bytes)
+            finally:
+                os.close(descriptor)
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._path)
 
@@ -56,14 +58,6 @@ class StoredFile:
         if index == CHUNK_LIST:
             return digest_of(data) == self.entry.digest
         return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
-
-    @contextmanager
-    def _open(self, flags: int) -> Iterator[int]:
-        descriptor = os.open(self._path, flags, 0o644)
-        try:
-            yield descriptor
-        finally:
-            os.close(descriptor)
 
 
 class ArrivingFile(StoredFile):
@@ -87,7 +81,8 @@ class ArrivingFile(StoredFile):
         """Gives the file its size, and returns the chunks in which it has data already."""
         written: list[int] = []
         size, step = self.entry.bytes, self.entry.chunk_bytes
-        with self._open(os.O_RDWR | os.O_CREAT) as descriptor:
+        with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
+            descriptor = file.fileno()
             if os.fstat(descriptor).st_size != size:
                 os.ftruncate(descriptor, size)
             offset = 0
@@ -122,7 +117,8 @@ class ArrivingFile(StoredFile):
     def write(self, index: int, data: Buffer) -> None:
         offset = index * self.entry.chunk_bytes
         rest = memoryview(data)
-        with self._open(os.O_WRONLY) as descriptor:
+        descriptor = os.open(self._path, os.O_WRONLY)
+        try:
             while rest:
                 count = os.pwrite(descriptor, rest, offset)
                 offset += count
@@ -132,3 +128,5 @@ class ArrivingFile(StoredFile):
                 _sync_file_range(
                     descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE
                 )
+        finally:
+            os.close(descriptor)
