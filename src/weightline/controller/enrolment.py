@@ -42,9 +42,9 @@ class _Desk:
         name, key = read_signing_request(application.signing_request)
         check_name("machine", name)
         if bearer := request.headers.get("Authorization"):
-            await self._enrol(name, credential_of(key), bearer.removeprefix("Bearer "))
+            await self._enrol(name, credential_of(name, key), bearer.removeprefix("Bearer "))
         else:
-            await self._check_enrolled(name, credential_of(key))
+            await self._check_enrolled(name, credential_of(name, key))
         admission = self._admission(self._authority.sign(Role.AGENT, name, key).decode())
         return web.Response(body=msgspec.json.encode(admission), content_type="application/json")
 

@@ -59,6 +59,11 @@ def prepare(
             )
         admission, address = joining.join(agent.name, credentials, urls, _read_token(token_file or own_token))
         if not saved and not host:
+            if is_loopback(address) and not is_loopback(split_address(admission.controllers[0])[0]):
+                raise WeightlineError(
+                    Code.BAD_CONFIG,
+                    "the controller is on this machine; add --host to say how others reach it",
+                )
             agent = msgspec.structs.replace(agent, **_addresses(address, port or AGENT_PORT, False))
         agent = _accept(agent, admission)
     if agent != saved:

@@ -63,7 +63,7 @@ class Authority:
         hosts: Sequence[str] = (),
         days: int = RENEWED_DAYS,
     ) -> bytes:
-        identity = Identity(role, name, credential_of(key))
+        identity = Identity(role, name, credential_of(name, key))
         subject = x509.Name(
             [
                 x509.NameAttribute(NameOID.ORGANIZATION_NAME, identity.role),
@@ -92,10 +92,10 @@ class Authority:
         return credentials
 
 
-def credential_of(key: ec.EllipticCurvePublicKey) -> str:
-    """Named after the key, so that a repeated enrolment and a renewal are the same request."""
+def credential_of(name: str, key: ec.EllipticCurvePublicKey) -> str:
+    """Derived, not drawn, so that a repeated enrolment and a renewal are the same request."""
     encoded = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
-    return hashlib.sha256(encoded).hexdigest()[:32]
+    return hashlib.sha256(encoded + name.encode()).hexdigest()[:32]
 
 
 def create_key(path: Path, *, durable: bool = False) -> ec.EllipticCurvePrivateKey:

@@ -1,0 +1,67 @@
+# Who may do what, and how a machine proves it
+
+## The problem
+Weights are customers' property, and an agent's reports decide where servers start. So every node needs an identity. But 2,000
+machines are installed by a script, often hundreds at once, and nobody will carry a certificate to each. Model servers run
+other people's code under the agent's own user.
+
+## Getting a first certificate
+| Option | Why not, or why |
+|---|---|
+| One shared secret for all agents | Any machine can speak for any other, and one leak means touching every machine |
+| `init` makes each machine's key | Keys travel, and adding a machine needs the authority's key at hand. Local clusters do this, where neither matters |
+| Join token, trusting the first controller that answers | Whoever answers gets the token |
+| **Join token that carries the authority's fingerprint** | One string to hand out. The machine fetches the authority, checks it against the pin, and only then says the secret |
+
+The token is read from a file, never from an argument or the environment. At first the guide put that file in `/etc`, where any
+model server could have read it and enrolled a machine of its own. It now goes into the agent's folder and is deleted once used.
+
+## The credential is derived from the name and the key
+The catalog maps each machine name to one credential. The first draft drew it at random on the controller. Then a lost reply
+leaves the name taken by a certificate that nobody holds, and renewal needs a protocol of its own. With the credential a hash of
+the public key, and the key synced to disk before the first request:
+- asking twice is harmless;
+- a renewal is the same signing request without a token, since signing it proves the key;
+- an expired certificate is no obstacle, so a machine that was off for a year comes back by itself;
+- revoking the credential covers every certificate that the key ever got.
+
+The name went into the hash later. A machine that failed halfway through joining as `a` and then joined as `b` had one credential
+under both names, so forgetting `a` would have made peers refuse `b`.
+
+The price is that renewal does not change the key. A new key means `forget` and a new enrolment.
+
+300 enrolments at once took 0.9 s against three controllers, each committed to the catalog (one run, from 300 threads on the same
+busy machine). Twelve keys racing for one name gave one winner.
+
+## Renewal
+| Option | |
+|---|---|
+| Ten-year certificates | Simplest, but a copied key is good for ten years wherever revocation does not reach |
+| Renew when a third of the life is left | The code would first run eight months after release |
+| Restart the agent to renew | Stops no server, but fails starts that are between `placed` and launch |
+| **Renew hourly; TLS contexts reload on a changed file** | One `stat` a handshake, and under one request a second from 2,000 machines. The same reply carries the origin's token and the controllers' addresses, so those rotate for free |
+
+A context tries the new files on a spare context first, because a failed load can leave it without a key.
+etcd's certificates do last ten years: renewing them would put that authority's key on the controllers.
+
+## Two authorities, and a trap
+etcd accepts any certificate from the authority that it trusts, so it has its own; otherwise every agent could write to the catalog.
+
+Agents' certificates are also server certificates, for peer transfers, and at first they listed no host. OpenSSL clients then match
+the host against the common name, which the machine chooses. A machine enrolled as `ctl1.example.com` could have posed as the API and
+collected admin tokens. Every certificate now lists a host, a reserved `.invalid` one if it has no other, and a test holds that.
+
+## Found by running the guide
+Every test passed `--host`, to give each agent its own loopback address. Following the guide by hand, as an unprivileged user with a
+real S3 server as the origin, showed that an agent without `--host` could not start at all. A test now joins with the fewest flags.
+
+A replacement controller's folder holds no tokens. `init` could have kept copies, but they would bring back a token withdrawn since.
+
+## Not covered
+- Each controller holds the node authority's key, so that any of them can enrol. An authority cannot be replaced in a running cluster.
+- Tokens live in a file on each controller, not in the catalog. That keeps them working without a quorum and out of backups, but
+  rotation means editing three to six files.
+- A join token has no expiry and no limit on uses; the operator withdraws it.
+- A revoked machine keeps the origin's read token until that is rotated, and all machines may read all weights.
+- A restore from backup forgets revocations made after the backup.
+- The systemd units pass `systemd-analyze verify` but were never run under systemd. The tests stop nodes as the units would.
