@@ -152,7 +152,7 @@ async def failover(replicas: Replicas) -> None:
             replicas.start(leader)
         for what, seconds in zip(("write", "barrier"), zip(*waits, strict=True), strict=True):
             print(
-                f"{fault.name} {what}: median {statistics.median(seconds):.2f} s, longest {max(seconds):.2f} s"
+                f"{fault.name} {what}: median {statistics.median(seconds):.2f} s, most {max(seconds):.2f} s"
             )
 
 

@@ -15,7 +15,9 @@ from weightline.records.reasons import Code, WeightlineError
 MAX_TRANSACTION_BYTES = 256 * 1024 * 1024
 MAX_TRANSACTION_CHANGES = 1_000_000
 SLOW_CALL_S = 10.0
-_PAGE_KEYS = 5_000
+_PAGE_BYTES = 8 * 1024 * 1024
+_FIRST_PAGE_KEYS = 500
+_MAX_PAGE_KEYS = 25_000
 _SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
@@ -128,16 +130,18 @@ class Etcd:
         return found[0].value if found else None
 
     async def pages(self, keys: tuple[bytes, bytes], revision: int) -> AsyncIterator[Sequence[Any]]:
-        start, end = keys
+        """Large ones, because etcd counts all the remaining keys for each."""
+        (start, end), limit = keys, _FIRST_PAGE_KEYS
         while True:
             request = rpc.RangeRequest(
-                key=start, range_end=end, limit=_PAGE_KEYS, revision=revision, serializable=True
+                key=start, range_end=end, limit=limit, revision=revision, serializable=True
             )
             reply = await self.call(self.kv.Range, request, SLOW_CALL_S)
             yield reply.kvs
             if not reply.more:
                 return
             start = reply.kvs[-1].key + b"\0"
+            limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), _MAX_PAGE_KEYS))
 
     async def swap(self, key: bytes, old: bytes, new: bytes) -> bool:
         request = rpc.TxnRequest(
