@@ -142,6 +142,15 @@ async def test_a_changed_origin_ends_the_fetch_naming_the_file(rig: Rig, model: 
     assert caught.value.reason.code == Code.ORIGIN_CHANGED
 
 
+async def test_a_changed_origin_ends_the_fetches_downstream_too(rig: Rig, model: Model) -> None:
+    rig.origin.holding(model.content[model.digest("a.bin")]).unlink()
+    chain = [await rig.machine() for _ in range(5)]
+    fetches = [machine.fetch(model, via(chain[i - 1]) if i else ORIGIN) for i, machine in enumerate(chain)]
+    for fetch in fetches:
+        with pytest.raises(WeightlineError, match=r"a\.bin"):
+            await asyncio.wait_for(fetch.wait(), 30)
+
+
 async def test_an_origin_outage_is_explained_downstream_and_causes_no_stampede(
     rig: Rig, model: Model
 ) -> None:

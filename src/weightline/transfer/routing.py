@@ -4,6 +4,7 @@ from enum import Enum
 from typing import Literal
 
 from weightline.records.plans import Peer, Route
+from weightline.records.reasons import Code
 from weightline.transfer.wire import Note
 
 SILENCE_S = 1.2
@@ -11,6 +12,7 @@ SILENCE_S = 1.2
 LATE_PLAN_S = 1.5
 """A source may hear of the plan this much later than we did."""
 STARVED_S = 8.0
+DOUBT_S = 2.0
 MAX_SHUN_S = 60.0
 MAX_UPSTREAM = 128
 
@@ -37,6 +39,7 @@ class Router:
         self._shunned_until: dict[str, float] = {}
         self._faults: dict[str, int] = {}
         self._loops = 0
+        self._doubt_until = 0.0
 
     def steer(self, route: Route, now: float) -> None:
         if route.peers[:1] != self.route.peers[:1]:
@@ -50,6 +53,8 @@ class Router:
     def choose(self, now: float) -> Choice:
         """None means wait: a moment without a source must not send a whole burst to the origin."""
         route = self.route
+        if now < self._doubt_until:
+            return ORIGIN
         for peer in route.peers or (route.last_resort if self.origin_failures else ()):
             if now >= self._shunned_until.get(peer.name, now):
                 return peer
@@ -76,6 +81,9 @@ class Router:
         self.upstream = (peer.name, *note.upstream[:MAX_UPSTREAM])
         if note.reason and not self._loops:
             self._explained_at = self._fed_at = now
+        if note.reason and note.reason.code == Code.ORIGIN_CHANGED:
+            # Each machine sees for itself, all at once, so one faulty reader cannot fail a whole burst.
+            self._doubt_until = now + DOUBT_S
         if note.absent and now > self._planned_at + LATE_PLAN_S:
             return False
         return self._loops < 3 and now < self._explained_at + STARVED_S
