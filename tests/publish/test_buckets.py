@@ -1,18 +1,28 @@
 """A real S3 server as a source and as the origin."""
 
 import asyncio
+import json
 import secrets
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from obstore.store import from_url
 
-from tests.support.clusters import run_replicas, weightline_json
+from tests.support.clusters import (
+    eventually,
+    publish,
+    run_replicas,
+    sha256_of_files,
+    weightline,
+    weightline_json,
+)
 from tests.support.origin import noise, read_all, save, write_folder
 from tests.support.seaweed import s3_server
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
-from weightline.protocol.config import OriginAccess
+from weightline.protocol import config
+from weightline.protocol.config import AgentConfig, ControllerConfig, OriginAccess
 from weightline.protocol.gate import Gate
 from weightline.publish.sources.objects import Objects
 from weightline.publish.upload import upload
@@ -180,3 +190,21 @@ def test_agents_fetch_a_version_that_was_published_in_place(s3, versioned, up):
     run_replicas(cluster, "m:1", 2, gpus=8)
     copies = weightline_json("copies", cluster=cluster)["items"]
     assert [Path(copy["path"], "w").read_bytes() == noise(20 * MIB) for copy in copies] == [True, True]
+
+
+def test_a_cluster_runs_on_a_bucket_by_a_change_of_url(s3, bucket, up):
+    cluster = up(machines=1)
+    access = OriginAccess(url=f"s3://{bucket}/weights", options=s3.options)
+    nodes = {"c0": ControllerConfig, "c1": ControllerConfig, "c2": ControllerConfig, "m0": AgentConfig}
+    cluster.fault("kill", "origin", *nodes)
+    for name, kind in nodes.items():
+        path = cluster.layout.config(name)
+        config.save(path, replace(config.load(path, kind), origin=access))
+    described = json.loads(cluster.layout.cluster_file.read_text())
+    cluster.layout.cluster_file.write_text(json.dumps(described | {"origin": access.url}))
+    cluster.fault("restart", *nodes)
+    eventually(lambda: '"ready"' in weightline("machines", "--json", cluster=cluster).stdout)
+    source = publish(cluster, "m:1", 30_000_000, warm=0)
+    run_replicas(cluster, "m:1")
+    (copy,) = weightline_json("copies", cluster=cluster)["items"]
+    assert sha256_of_files(copy["path"]) == sha256_of_files(source)

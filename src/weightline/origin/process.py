@@ -12,6 +12,7 @@ from aiohttp import web
 from weightline.origin.server import BLOCK_BYTES, StandIn
 from weightline.protocol.config import OriginConfig
 from weightline.protocol.identity import Credentials
+from weightline.protocol.listening import BACKLOG, listening_sockets
 from weightline.protocol.node import run_until_stopped
 from weightline.records.reasons import Code, WeightlineError
 
@@ -36,16 +37,17 @@ async def _run(config: OriginConfig) -> None:
 async def serve(config: OriginConfig) -> AsyncIterator[str]:
     """Yields the URL, which has the real port if the configuration says 0."""
     address = urlsplit(f"//{config.listen}")
+    # The port first: a second process must not clear the drafts of one that is running.
+    listeners = listening_sockets(address.hostname or "", address.port or 0)
     try:
         tls = Credentials(config.credentials).https_context() if config.credentials else None
         server = web.Server(StandIn(config).handle, access_log=None, read_bufsize=BLOCK_BYTES)
-        runner = web.ServerRunner(server, shutdown_timeout=0.2)
-        await runner.setup()
-        await web.TCPSite(runner, address.hostname, address.port, ssl_context=tls, backlog=2048).start()
     except OSError as error:
-        raise WeightlineError(
-            Code.BAD_CONFIG, f"cannot serve {config.dir} on {config.listen}: {error}"
-        ) from None
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot start the origin: {error}") from None
+    runner = web.ServerRunner(server, shutdown_timeout=0.2)
+    await runner.setup()
+    for listener in listeners:
+        await web.SockSite(runner, listener, ssl_context=tls, backlog=BACKLOG).start()
     try:
         yield f"{'https' if tls else 'http'}://{config.listen.rpartition(':')[0]}:{runner.addresses[0][1]}"
     finally:
