@@ -18,13 +18,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-import msgspec
 import tomli_w
 
 from weightline.agent.processes import light_python
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
-from weightline.records.manifests import Manifest
+from weightline.policy.agent import layout
 from weightline.records.units import parse_bytes
 
 SHARDS = 4
@@ -75,9 +74,7 @@ def timed_start(client: Client, version: str, runtime: str) -> float:
 
 
 def timed_by_hand(folder: Path, runtime: str) -> float:
-    manifest = msgspec.json.decode(
-        (folder.parents[1] / "manifests" / folder.name).read_bytes(), type=Manifest
-    )
+    manifest = layout.decode_manifest((folder.parents[1] / layout.MANIFESTS / folder.name).read_bytes())
     files = marshal.dumps([(f.path, f.bytes, f.chunk_bytes, f.digest) for f in manifest.files])
     began = time.perf_counter()
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

@@ -122,6 +122,39 @@ def test_an_empty_disk_withdraws_every_copy():
     assert (scene.inventory, scene.holding(start).reason.code) == ((), Code.MACHINE_RESTARTED)
 
 
+def test_a_disk_from_another_cluster_cannot_pass_off_other_bytes_under_the_same_name():
+    scene = Scene()
+    scene.cache(manifest_of("m:1", a=300 * MB, impostor=300 * MB))
+    scene.crash()
+    scene.run(MODEL)
+    assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "impostor", "b"]
+
+
+def test_a_manifest_that_rotted_is_not_believed():
+    scene = Scene()
+    scene.cache(MODEL)
+    record = scene.agent.disk.find("manifests/m@1")
+    record.content = record.content.replace(b"w/a", b"w/x")
+    scene.crash()
+    scene.settle()
+    assert scene.inventory == ()
+    scene.run(MODEL)
+    assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "b"]
+
+
+def test_a_server_whose_copy_was_found_incomplete_at_a_restart_is_left_alone():
+    scene = Scene()
+    running = scene.run(MODEL)
+    scene.agent.disk.perform(actions.Remove("manifests/m@1"))
+    scene.crash()
+    late, large = scene.queue(MODEL), scene.queue(manifest_of("large:1", x=500 * MB))
+    scene.settle()
+    assert [scene.holding(s).reason.code for s in (late, large)] == [Code.DISK_ERROR, Code.NO_DISK_SPACE]
+    scene.stop(running)
+    scene.run(MODEL)
+    assert scene.agent.fetched == ["a", "b"]
+
+
 def test_a_failing_disk_gives_a_reason_and_is_taken_back_when_it_works():
     scene = Scene()
     scene.agent.disk_fails = lambda: True

@@ -110,6 +110,17 @@ def test_rot_while_the_agent_was_down_is_found(cluster, client, version):
     assert eventually(lambda: fetched_bytes(client)) < SIZE // 8
 
 
+def test_rot_in_every_record_on_the_disk_costs_only_time(cluster, client, version):
+    cached(cluster, client, version)
+    cluster.fault("kill", "m0")
+    for folder in ("manifests", "chunks", "logs"):
+        for path in (cluster.layout.disk("m0") / folder).iterdir():
+            if path.stat().st_size:
+                flip_byte(path)
+    restart(cluster, client)
+    cached(cluster, client, version)
+
+
 def test_verify_reports_damage_and_it_is_repaired_with_no_start(cluster, client, version):
     folder = cached(cluster, client, version)
     right = sha256_of_files(folder)
@@ -190,8 +201,8 @@ def test_an_unusable_directory_is_refused_by_name_and_left_alone(cluster, tmp_pa
     (tmp_path / "mine/logs").mkdir(parents=True)
     (tmp_path / "mine/logs/diary").touch()
     (tmp_path / "newer").mkdir()
-    (tmp_path / "newer/format").write_text("2\n")
-    for folder, words in (("file/store", "cannot keep"), ("mine", "no agent wrote"), ("newer", "format '2'")):
+    (tmp_path / "newer/format-2").touch()
+    for folder, words in (("file/store", "cannot keep"), ("mine", "no agent wrote"), ("newer", "format-2")):
         said = second_agent(cluster, tmp_path, dir=str(tmp_path / folder))
         assert words in said and str(tmp_path / folder) in said
     assert (tmp_path / "mine/logs/diary").exists()

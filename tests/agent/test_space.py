@@ -2,8 +2,9 @@
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
+from weightline.policy.agent.events import FetchFailed
 from weightline.policy.agent.layout import Budget
-from weightline.records.reasons import Code
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
 
@@ -100,6 +101,18 @@ def test_warming_yields_its_space_and_its_shared_files_to_a_start():
     start = scene.queue(manifest_of("m:2", shared=300 * MB, two=500 * MB))
     scene.settle()
     assert scene.phase(start) is Phase.PINNED and "ahead:1" not in scene.inventory
+
+
+def test_when_others_fill_the_file_system_a_start_evicts_what_it_lacks_or_gets_a_reason():
+    scene = Scene()
+    scene.cache(model("old", 100), model("new", 100))
+    for name, shortfall, phase in (("x", 50 * MB, Phase.PINNED), ("y", 150 * MB, Phase.REJECTED)):
+        start = scene.queue(model(name, 200))
+        scene.settle(scene.agent.disk_chores)
+        (job,) = scene.agent.fetches
+        scene.agent.tell(FetchFailed(job, Reason(Code.NO_DISK_SPACE, "full"), shortfall))
+        scene.settle()
+        assert (scene.phase(start), scene.inventory) == (phase, ("new:1", "x:1"))
 
 
 def test_all_the_room_that_is_advertised_can_be_used():

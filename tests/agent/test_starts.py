@@ -21,7 +21,7 @@ def test_a_start_waits_with_progress_and_runs_only_when_pinned_and_placed():
     (job,) = scene.agent.fetches
     work = CopyWork("m:1", Phase.FETCHING, 80 * MB, 200 * MB)
     scene.agent.tell(events.Tick({job: work}))
-    assert (scene.phase(start), scene.report.work, scene.inventory) == (Phase.WAITING, (work,), ())
+    assert (scene.phase(start), scene.report.work, scene.inventory) == (Phase.FETCHING, (work,), ())
     scene.settle()
     assert (scene.phase(start), scene.agent.launches) == (Phase.PINNED, [])
     scene.place(start)

@@ -5,11 +5,8 @@ from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
-import msgspec
-
 from weightline.policy.agent import actions, layout
 from weightline.policy.agent.events import Stamp, Stamps, Surveyed
-from weightline.records.manifests import Manifest
 
 
 @dataclass(frozen=True)
@@ -71,15 +68,11 @@ class FakeDisk:
         return {digest: file.stamp for digest in digests if (file := self.find(layout.blob_path(digest)))}
 
     def survey(self) -> Surveyed:
-        manifests = [
-            msgspec.json.decode(file.content, type=Manifest)
-            for file in self.files(layout.MANIFESTS).values()
-            if file.content
-        ]
+        manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
         return Surveyed(
             {path: file.stamp for path, file in self.files().items()},
             tuple(path for path, node in self.walk() if isinstance(node, Folder)),
-            tuple(manifests),
+            tuple(filter(None, manifests)),
         )
 
     def write(self, path: str, content: bytes | Weights) -> None:

@@ -38,7 +38,7 @@ class Drafter:
         credentials = Path(config.credentials).resolve()
         # Hiding the folder also hides a renewed key, but must not hide the weights.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
-        secrets = (config.origin.token_file, config_file, key)
+        secrets = (config.origin.token_file, config_file, config.runtimes_file, key)
         self._hidden = [os.path.realpath(path) for path in secrets if path]
         self._checksum = light_python("weightline.agent.checksum", "blake3")
 

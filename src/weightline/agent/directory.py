@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import time
 from pathlib import Path
 
@@ -9,7 +10,8 @@ from weightline.policy.agent import layout
 from weightline.protocol.files import write_secret
 from weightline.records.reasons import Code, WeightlineError
 
-FORMAT_FILE = "format"
+FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
+"""Empty: a name cannot be torn or rot."""
 CONTROLLERS_FILE = "controllers"
 _FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS, layout.SCRATCH)
 _LOCK_WAIT_S = 1.0
@@ -35,7 +37,7 @@ def claim(path: str) -> Path:
 def make_folders(root: Path) -> None:
     missing = [folder for folder in _FOLDERS if not (root / folder).is_dir()]
     if not (root / FORMAT_FILE).exists():
-        write_secret(root / FORMAT_FILE, b"%d\n" % layout.DISK_FORMAT, durable=True)
+        write_secret(root / FORMAT_FILE, b"", durable=True)
     for folder in missing:
         (root / folder).mkdir(mode=0o755)
     if missing:
@@ -53,7 +55,7 @@ def sync(path: str) -> None:
 def known_controllers(root: Path) -> list[str]:
     """As the cluster last named them, which matters once those in the configuration have been replaced."""
     try:
-        return (root / CONTROLLERS_FILE).read_text().split()
+        return re.findall(r"(?m)^[\w.:\[\]-]+:\d{1,5}$", (root / CONTROLLERS_FILE).read_text("ascii"))
     except (OSError, ValueError):
         return []
 
@@ -76,16 +78,14 @@ def _lock(root: Path) -> None:
 
 
 def _check_format(root: Path) -> None:
-    marker = root / FORMAT_FILE
-    if marker.exists():
-        found = marker.read_bytes()[:20].decode(errors="replace").strip()
-        if found != str(layout.DISK_FORMAT):
-            raise WeightlineError(
-                Code.BAD_CONFIG,
-                f"{root} has disk format {found!r} and this release reads format {layout.DISK_FORMAT}; "
-                "run the release that wrote it, or empty the folder",
-            )
+    if (root / FORMAT_FILE).exists():
         return
+    for marker in root.glob("format-[0-9]*"):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"{root} has disk {marker.name} and this release reads {FORMAT_FILE}; "
+            "run the release that wrote it, or empty the folder",
+        )
     # The agent deletes what it does not recognise in its folders, so it must be sure that they are its own.
     for folder in _FOLDERS:
         if (root / folder).exists() and any((root / folder).iterdir()):

@@ -8,13 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
 from weightline.agent import directory
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
 from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
 
 SYNC_THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
@@ -69,9 +67,17 @@ class Disk:
                 continue
             files[path] = stamp_of(status)
             if path.startswith(f"{layout.MANIFESTS}/"):
-                with suppress(ValueError), open(self.path(path), "rb") as file:
-                    manifests.append(msgspec.json.decode(file.read(), type=Manifest))
-        return Surveyed(files, tuple(folders), tuple(manifests))
+                manifests.append(layout.decode_manifest(Path(self.path(path)).read_bytes()))
+        return Surveyed(files, tuple(folders), tuple(filter(None, manifests)))
+
+    def shortfall_bytes(self, files: Iterable[FileEntry]) -> int:
+        """How much more these blobs need than the file system has free, whatever the cap says."""
+        needed = 0
+        for file in files:
+            needed += layout.file_cost(file)
+            with suppress(FileNotFoundError):
+                needed -= os.lstat(self.blob(file.digest)).st_blocks * 512
+        return max(0, needed - shutil.disk_usage(self.root).free)
 
     def folder_fault(self, manifest: Manifest, stamps: Stamps) -> str | None:
         """Whether a server would find anything but the blobs that `stamps` describes."""

@@ -175,6 +175,7 @@ class Servers:
             while not await self._probe(launched):
                 # Polling adds at most a twentieth to the time that the server has taken.
                 await asyncio.sleep(min(1.0, max(0.005, (time.monotonic() - began) / 20)))
+        log.info("%s is ready", launched.start.name)
         self._emit(events.ServerReady(launched.start.name))
 
     async def _probe(self, launched: Launched) -> bool:

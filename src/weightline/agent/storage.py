@@ -127,9 +127,9 @@ class Storage:
     async def _fetch(self, fetching: _Fetching) -> None:
         order = fetching.order
         targets = {digest: Path(self._disk.blob(digest)) for digest in order.digests}
+        files = order.manifest.distinct_files()
+        wanted = {path: files[digest] for digest, path in targets.items()}
         if self._import_dirs:
-            files = order.manifest.distinct_files()
-            wanted = {path: files[digest] for digest, path in targets.items()}
             fetching.imported = asyncio.get_running_loop().run_in_executor(
                 self._threads, import_files, self._import_dirs, wanted, fetching.importing
             )
@@ -141,7 +141,9 @@ class Storage:
             outcome = events.Fetched(order.job, await fetching.fetch.wait(), self._disk.stamps(targets))
             log.info("fetched %s", order.manifest.version)
         except WeightlineError as error:
-            outcome = events.FetchFailed(order.job, error.reason)
+            full = error.reason.code is Code.NO_DISK_SPACE
+            shortfall = self._disk.shortfall_bytes(wanted.values()) if full else 0
+            outcome = events.FetchFailed(order.job, error.reason, shortfall)
         except OSError as error:
             outcome = events.FetchFailed(order.job, Reason(Code.DISK_ERROR, self._explain(error)))
         if isinstance(outcome, events.FetchFailed):

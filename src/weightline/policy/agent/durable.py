@@ -2,8 +2,6 @@
 
 from collections.abc import Iterable, Sequence
 
-from msgspec import json
-
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Link, MakeFolder, Remove, Rename, Stat, Step, Sync, Write
 from weightline.records.manifests import Manifest
@@ -25,7 +23,7 @@ def commit_copy(manifest: Manifest) -> list[Step]:
     record = layout.manifest_path(manifest.version)
     contents = [*map(layout.blob_path, digests), *map(layout.chunk_list_path, digests), record]
     return [
-        Write(record, json.encode(manifest)),
+        Write(record, layout.encode_manifest(manifest)),
         *map(MakeFolder, folders),
         Stat(digests),
         *(Link(layout.blob_path(file.digest), f"{staged}/{file.path}") for file in manifest.files),

@@ -96,6 +96,8 @@ class Fetched(Data):
 class FetchFailed(Data):
     job: int
     reason: Reason
+    shortfall_bytes: int = 0
+    """If the file system itself is full: how much must be freed for this fetch to finish."""
 
 
 class Inspected(Data):

@@ -4,7 +4,7 @@ A pin is a holding in one of PINNING. It needs no record of its own: only the pr
 launch the server, and from the launch on, the server's own process carries it to the next agent.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -12,7 +12,7 @@ from weightline.policy.agent.actions import Agenda, DiscardServer, Launch, Prepa
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Phase
+from weightline.records.reports import CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
 
 ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
@@ -127,14 +127,14 @@ class Holdings:
             elif hold.phase is not Phase.EXITED:
                 self._consider(hold, incarnation, is_listed(hold.version), now)
 
-    def report(self, folder_of: Callable[[str], str]) -> Iterator[Holding]:
+    def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
+        doing = {item.version: item.phase for item in work}
         for name, hold in self.holds.items():
+            phase = doing.get(hold.version, hold.phase) if hold.phase is Phase.WAITING else hold.phase
             start, alive = hold.start, hold.phase in ALIVE
             endpoint = hold.endpoint if alive else None
             folder = folder_of(hold.version) if hold.phase in PINNING else None
-            yield Holding(
-                name, start.attempt, start.spec, start.gpus, hold.phase, endpoint, folder, hold.reason
-            )
+            yield Holding(name, start.attempt, start.spec, start.gpus, phase, endpoint, folder, hold.reason)
 
     def _watch(self, hold: Hold, now: float) -> None:
         if hold.phase is Phase.STOPPING:

@@ -2,6 +2,7 @@
 
 from posixpath import dirname
 from typing import NamedTuple
+from zlib import crc32
 
 from msgspec import json
 
@@ -65,6 +66,17 @@ def staged_path(version: str) -> str:
     return f"{STAGING}/{copy_folder(version)}"
 
 
+def encode_manifest(manifest: Manifest) -> bytes:
+    """Under a line with its checksum: a manifest that rotted would otherwise be repaired towards."""
+    text = json.encode(manifest)
+    return b"%08x\n%s" % (crc32(text), text)
+
+
+def decode_manifest(record: bytes) -> Manifest | None:
+    checksum, _, text = record.partition(b"\n")
+    return json.decode(text, type=Manifest) if checksum == b"%08x" % crc32(text) else None
+
+
 def subfolders(manifest: Manifest) -> list[str]:
     """Parents first."""
     found: set[str] = set()
@@ -90,4 +102,4 @@ def file_cost(file: FileEntry) -> int:
 
 def copy_cost(manifest: Manifest) -> int:
     """Beyond that of its files."""
-    return in_blocks(len(json.encode(manifest))) + BLOCK_BYTES * (1 + len(subfolders(manifest)))
+    return in_blocks(len(encode_manifest(manifest))) + BLOCK_BYTES * (1 + len(subfolders(manifest)))

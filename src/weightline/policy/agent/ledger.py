@@ -50,6 +50,7 @@ class Copy:
     steering: tuple[FetchPlan | None, bool] = (None, False)
     progress: CopyWork | None = None
     fault: str = ""
+    shortfall_bytes: int = 0
     checked_at: float = -inf
 
     def __post_init__(self) -> None:
@@ -103,10 +104,13 @@ class Ledger:
             raise RuntimeError(f"blob {digest} was deleted while a copy used it")
         self.used_bytes -= blob.cost
 
-    def plan_eviction(self, newcomer: Copy | None, candidates: Iterable[Copy]) -> Eviction | None:
+    def plan_eviction(
+        self, newcomer: Copy | None, candidates: Iterable[Copy], at_least_bytes: int = 0
+    ) -> Eviction | None:
         """Leftovers first, then as few of `candidates`, in their order, as will do. None if all would not."""
         spared = newcomer.files if newcomer else {}
         excess = self.used_bytes + (self.growth(newcomer) if newcomer else 0) - self.capacity_bytes
+        excess = max(excess, at_least_bytes)
         leftovers = []
         for digest, blob in self.blobs.items():
             if excess <= 0:

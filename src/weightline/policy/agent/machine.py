@@ -1,10 +1,12 @@
 """One agent's state: it routes events to the parts, and turns their state into reports."""
 
+from collections.abc import Iterable
+
 from msgspec import structs
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import Action, Agenda
-from weightline.policy.agent.holdings import PINNING, Holdings
+from weightline.policy.agent.holdings import PINNING, UNLAUNCHED, Holdings
 from weightline.policy.agent.inspector import Inspector
 from weightline.policy.agent.layout import Budget
 from weightline.policy.agent.store import Condition, Needs, Store
@@ -65,13 +67,14 @@ class AgentState:
             self._sent_versions = versions
             self._sequence += 1
             news.append(Inventory(name, self.incarnation, self._sequence, versions, self.settings.copies_dir))
+        work = (*self.store.work(), *self.inspector.work())
         report = Report(
             name,
             self.incarnation,
             0,
             *self._position,
-            holdings=tuple(self.holdings.report(self.model_dir)),
-            work=(*self.store.work(), *self.inspector.work()),
+            holdings=tuple(self.holdings.report(self.model_dir, work)),
+            work=work,
             fresh=tuple(copy.version for copy in copies if self.inspector.is_fresh(copy, now)),
             used_bytes=self.store.ledger.used_bytes,
             fetched_bytes=self._fetched_bytes,
@@ -124,7 +127,8 @@ class AgentState:
             case events.FetchFailed():
                 self.store.fetch_failed(event, now)
             case events.Inspected():
-                if version := self.inspector.inspected(event, now):
+                # With the saved manifest at hand, the store has compared it with the copy's own.
+                if (version := self.inspector.inspected(event, now)) and version in self._manifests:
                     self.holdings.checked(version)
             case events.InspectionFailed():
                 self.inspector.failed(event, now)
@@ -144,25 +148,25 @@ class AgentState:
         pinned = self.holdings.versions(PINNING)
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
+        awaited = self._manifests_of(self.holdings.versions(_WAITING))
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
-            awaited = self._manifests_of(tuple(self.holdings.versions(_WAITING)))
             needs = Needs(awaited, pinned, self._manifests_of(wants.fetch), wants, self._guidance.plans)
             self.store.advance(needs, now)
             self._reject_hopeless()
-        self.inspector.advance(self.holdings.awaited(), wants.reread, now)
+        self.inspector.advance(self._manifests_of(self.holdings.awaited()), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
         for version, reason in self.store.failures.items():
             self.holdings.reject(version, reason)
         self.store.failures.clear()
 
-    def _manifests_of(self, versions: tuple[str, ...]) -> dict[str, Manifest]:
+    def _manifests_of(self, versions: Iterable[str]) -> dict[str, Manifest]:
         return {version: self._manifests[version][0] for version in versions if version in self._manifests}
 
     def _learn(self, manifests: tuple[Manifest, ...], now: float) -> None:
         # The controller sends a manifest again only after it has stopped naming that version.
-        named = {*self._guidance.wants.fetch, *self.holdings.versions(_WAITING)}.union(
+        named = {*self._guidance.wants.fetch, *self.holdings.versions(UNLAUNCHED)}.union(
             *self._last_named.values()
         )
         self._manifests = {

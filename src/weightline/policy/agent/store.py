@@ -122,8 +122,11 @@ class Store:
 
     def fetch_failed(self, event: FetchFailed, now: float) -> None:
         if copy := self._copy_at(Stage.FETCHING, event.job):
-            self._give_up(copy)
-            self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
+            self._end_fetch(copy)
+            copy.shortfall_bytes = event.shortfall_bytes
+            if not copy.shortfall_bytes:
+                self._give_up(copy)
+                self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
 
     def progressed(self, fetches: Mapping[int, CopyWork]) -> None:
         for job, work in fetches.items():
@@ -167,17 +170,21 @@ class Store:
     def _release(self, needs: Needs) -> None:
         for copy in list(self.ledger.copies.values()):
             version = copy.version
+            saved = needs.awaited.get(version) or needs.ahead.get(version) or copy.manifest
+            if saved != copy.manifest and copy.has_folder and copy.stage is not Stage.WITHDRAWN:
+                self.withdraw(copy, "it has other files than the saved version, as from another cluster")
             if copy.stage is Stage.WITHDRAWN and version not in needs.pinned:
                 self._agenda.on_disk(durable.remove([copy.manifest]))
                 copy.stage = Stage.RESERVED
-                self._repairs[version] = copy.manifest
-            elif not copy.has_folder and not any(
+                self._repairs[version] = saved
+            if (saved != copy.manifest and not copy.has_folder) or (not copy.has_folder and not any(
                 version in wanted for wanted in (needs.awaited, needs.ahead, self._repairs)
-            ):
+            )):
                 self._give_up(copy)
 
     def _reserve_all(self, needs: Needs, now: float) -> None:
-        wanted = {**needs.awaited, **needs.ahead, **self._repairs}
+        repairs = {v: manifest for v, manifest in self._repairs.items() if v not in needs.awaited}
+        wanted = {**needs.awaited, **repairs, **needs.ahead}
         self._setbacks = {
             version: setback
             for version, setback in self._setbacks.items()
@@ -188,6 +195,8 @@ class Store:
             victims = self._victims(needs, urgent=True)
             leftovers = [digest for digest, blob in self.ledger.blobs.items() if not blob.users]
             self._evict(self.ledger.plan_eviction(None, victims) or Eviction(victims, leftovers), needs)
+        for squeezed in [copy for copy in self.ledger.copies.values() if copy.shortfall_bytes]:
+            self._free_file_system(squeezed, needs, now)
         for version, manifest in wanted.items():
             if reason := self._obstacle(manifest):
                 if (copy := self.ledger.copies.get(version)) and not copy.has_folder:
@@ -209,6 +218,21 @@ class Store:
             f"and too much of the rest is {rest}"
         )
         self._fail(copy.manifest, Reason(Code.NO_DISK_SPACE, message), now)
+
+    def _free_file_system(self, copy: Copy, needs: Needs, now: float) -> None:
+        """Others have filled it, so there is less room than the cap allows."""
+        shortfall, copy.shortfall_bytes = copy.shortfall_bytes, 0
+        if self.ledger.copies.get(copy.version) is not copy:
+            return
+        victims = [v for v in self._victims(needs, copy.version in needs.awaited) if v.has_folder]
+        if eviction := self.ledger.plan_eviction(None, victims, shortfall):
+            self._evict(eviction, needs)
+        else:
+            self._give_up(copy)
+            message = (
+                f"the file system is {format_bytes(shortfall)} short, though the agent is within its cap"
+            )
+            self._fail(copy.manifest, Reason(Code.NO_DISK_SPACE, message), now + RETRY_FETCH_S)
 
     def _victims(self, needs: Needs, urgent: bool) -> list[Copy]:
         wants, copies = needs.wants, self.ledger.copies
