@@ -21,10 +21,14 @@ It also lets TCP handshakes complete, and in a one-way cut lets acknowledgements
 machines are the check on both.
 
 etcd cannot read the gate, so the members advertise the addresses of a small forwarder (`lab/switch.py`). The hard part
-is knowing who calls: the traffic is TLS, and every caller has the same source address. The forwarder finds the
-connection's inode in `/proc/net/tcp` and looks for it among the controllers' open files. That lookup runs beside the
-connection, not before it: while no gate is closed, nothing waits for it. The first version forwarded the client ports
-too, which was needless, as a controller only ever talks to its own member.
+is knowing who calls: the traffic is TLS, and every caller has the same source address. The forwarder gets the
+connection's inode from the kernel and looks for it among the controllers' open files.
+
+The first version read `/proc/net/tcp` in a thread for each new connection. It looked harmless, since etcd's connections
+are long-lived. But that table lists every socket of the machine, so beside a 330-machine burst each forwarder, even an idle
+cluster's, took 70-180% of a core and 300-500 MB, in the path of every commit. Now it asks `sock_diag` for the one socket,
+and only once some gate is closed. The first version also forwarded the client ports, which was needless, as a
+controller only ever talks to its own member.
 
 ## Finding a node's processes
 `kill` must reach a server whose agent crashed an hour ago, and that server's children.
@@ -46,3 +50,18 @@ Probing for a free port and then using it is a race, and a killed node's port is
 each cluster takes a random address in 127/8 for its inner traffic, with ports below the ephemeral range. The API and
 the origin stay on 127.0.0.1, because `no_proxy` settings and port forwards name that address. Those few ports are held
 by a bound socket that never listens: other clusters' probes fail on it, while the node, which sets `SO_REUSEADDR`, can bind.
+
+## What a cut shows
+Nine machines, one controller faulted, then one warm start sent to the other two at once; the seconds until it is answered.
+Two runs on a shared machine, each hitting the leading controller and then a standby. etcd's own leader may be either.
+
+| Fault | Leader | Standby |
+|---|---|---|
+| `kill` | 0.57, 0.82 | 0.01, 0.01 |
+| `pause` | 0.78, 0.79 | 0.00, 0.85 |
+| `cut` | 0.72, 0.69 | 0.83, 0.01 |
+| `cut-out` | 0.71, 1.60 | 0.01, 0.77 |
+| `cut-in` | 0.91, 2.01 | 0.01, 2.82 |
+
+One-way cuts gave the worst figures. The likely cause, not confirmed, is an etcd leader that cannot hear but still sends
+heartbeats, so that nobody stands for election until it steps down by itself.

@@ -6,13 +6,12 @@ bytes that either node's gate forbids.
 
 import asyncio
 import os
-import re
 import socket
+import struct
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from functools import partial
-from pathlib import Path
+from functools import cache, partial
 
 import uvloop
 
@@ -23,6 +22,12 @@ from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 
 _READ_BYTES = 1 << 20
+
+_NETLINK_SOCK_DIAG = 4
+_SOCK_DIAG_BY_FAMILY = 20
+_NLM_F_REQUEST = 1
+_ANY_STATE = _ANY_COOKIE = -1
+_INODE_OFFSET = 84
 
 
 class Switch:
@@ -53,13 +58,14 @@ class Switch:
             to_caller.transport.abort()
             return
         ends = to_caller.get_extra_info("peername"), to_caller.get_extra_info("sockname")
-        caller = asyncio.create_task(asyncio.to_thread(self._find_caller, *ends))
+        caller = cache(partial(self._find_caller, *ends))
 
         def is_open(towards_callee: bool) -> bool:
-            name = caller.result() if caller.done() else None
-            if name is None:
-                # Not known yet, or gone already: no cut may leak.
-                return all(gate.can_send and gate.can_receive for gate in self._gates.values())
+            if all(gate.can_send and gate.can_receive for gate in self._gates.values()):
+                return True
+            # A caller that has hung up cannot be found, and may be the one that is cut off.
+            if (name := caller()) is None:
+                return False
             sender, receiver = (name, callee) if towards_callee else (callee, name)
             return self._gates[sender].can_send and self._gates[receiver].can_receive
 
@@ -69,14 +75,9 @@ class Switch:
         )
 
     def _find_caller(self, source: tuple[str, int] | None, target: tuple[str, int]) -> str | None:
-        if source is None:
+        if source is None or not (inode := _socket_inode(source, target)):
             return None
-        pattern = rf"{_in_proc(source)} {_in_proc(target)} (?:\S+ +){{6}}(\d+)"
-        # The table is not a snapshot: a row can be skipped while other sockets come and go.
-        rows = (re.search(pattern, Path("/proc/net/tcp").read_text()) for _ in range(3))
-        if (row := next(filter(None, rows), None)) is None:
-            return None
-        link = f"socket:[{row[1]}]"
+        link = f"socket:[{inode}]"
         if (name := self._owner(link)) is None:
             self._known = self._processes.find(self._gates)
             name = self._owner(link)
@@ -105,8 +106,18 @@ async def _pump(
             await writer.drain()
 
 
-def _in_proc(address: tuple[str, int]) -> str:
-    return f"{int.from_bytes(socket.inet_aton(address[0]), sys.byteorder):08X}:{address[1]:04X}"
+def _socket_inode(source: tuple[str, int], target: tuple[str, int]) -> int:
+    """Asks the kernel for that one TCP socket, as in sock_diag(7). 0 if nobody has it open."""
+    hosts = (socket.inet_aton(host) for host, _ in (source, target))
+    identity = struct.pack("!HH16s16sIq", source[1], target[1], *hosts, 0, _ANY_COOKIE)
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, _ANY_STATE) + identity
+    header = struct.pack("=IHH8x", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(header + request)
+        reply = kernel.recv(4096)
+    if struct.unpack_from("=4xH", reply)[0] != _SOCK_DIAG_BY_FAMILY:
+        return 0
+    return int(struct.unpack_from("=I", reply, _INODE_OFFSET)[0])
 
 
 def _has_open(pid: int, link: str) -> bool:
