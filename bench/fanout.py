@@ -299,7 +299,7 @@ def run(name: str, options: argparse.Namespace) -> dict[str, object]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("workloads", nargs="+", help="names of cold bursts, as in `weightline workload`")
+    add("workload", help="the name of a cold burst, as in `weightline workload`")
     add("--set", action="append", default=[], metavar="FIELD=VALUE", help="changes a field of ColdBurst")
     add("--seed", type=int, default=0)
     add("--holders", type=int, default=0, help="machines that have the version already")
@@ -315,8 +315,7 @@ def main() -> None:
     add("--trace", action="store_true", help="print percentiles of pace and progress as it goes")
     add("--verbose", action="store_true", help="show the machines' logs")
     options = parser.parse_args()
-    for name in options.workloads:
-        print(json.dumps(run(name, options)), flush=True)
+    print(json.dumps(run(options.workload, options)))
 
 
 if __name__ == "__main__":
