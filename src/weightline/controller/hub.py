@@ -106,13 +106,13 @@ class Hub:
             session.channel.close()
 
     def catalog_changed(self, transitions: Iterable[Transition]) -> None:
-        touched: set[str | None] = set()
+        touched: dict[str | None, None] = {}
         for transition in transitions:
             for record in transition:
                 if isinstance(record, Start):
-                    touched.add(record.machine)
+                    touched[record.machine] = None
                 elif isinstance(record, Machine):
-                    touched.add(record.name)
+                    touched[record.name] = None
                 elif isinstance(record, Enrolment):
                     self._revoked |= dict.fromkeys(record.revoked)
         for machine, guidance in list(self._early_guidance.items()):

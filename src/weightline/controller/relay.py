@@ -27,7 +27,7 @@ class Relay:
         self._reports: dict[str, Report] = {}
         self._flush_due = False
         self._flushed_at = 0.0
-        self._senders: set[str] = set()
+        self._senders: dict[str, None] = {}
         telemetry.set_relaying(mesh.name, True, clock.awake_s)
 
     def pass_presence(self, machine: str, presence: Presence) -> None:
@@ -53,7 +53,7 @@ class Relay:
 
     def receive(self, controller: str, news: AgentNews) -> None:
         telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.now()
-        self._senders.add(controller)
+        self._senders[controller] = None
         left = news.left
         if news.whole:
             staying = set(news.arrived)

@@ -1,0 +1,41 @@
+"""Runs many seeds of the fault simulation, and prints those that fail."""
+
+import argparse
+import json
+import os
+import sys
+import traceback
+import warnings
+from collections import Counter
+from multiprocessing import Pool
+
+from tests.simulation.world import simulate
+
+
+def attempt(seed: int) -> Counter[str]:
+    # Killed processes leave coroutines behind, whose finalisers complain.
+    sys.unraisablehook = lambda _: None
+    warnings.simplefilter("ignore")
+    try:
+        return simulate(seed) + Counter(seeds=1)
+    except Exception as error:
+        traceback.print_exception(error, limit=-4)
+        return Counter(seeds=1, failures=1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=200)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    with Pool(options.jobs, maxtasksperchild=20) as pool:
+        totals = sum(
+            pool.imap_unordered(attempt, range(options.first, options.first + options.seeds)), Counter()
+        )
+    print(json.dumps(totals, sort_keys=True))
+    sys.exit(bool(totals["failures"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,115 @@
+"""Ordered connections with random delays, which a partition holds up without breaking."""
+
+import asyncio
+import contextvars
+from collections import deque
+from collections.abc import Callable
+from random import Random
+
+from tests.simulation.clockwork import PROCESS, Process
+from weightline.protocol.identity import Role
+
+RETRY_S = 0.1
+
+
+class Network:
+    def __init__(self, rng: Random) -> None:
+        self.rng = rng
+        self.severed: set[tuple[str, str]] = set()
+        self.listeners: dict[str, tuple[Process, Callable[[], asyncio.Protocol]]] = {}
+        self._ends: list[_End] = []
+
+    def delay_s(self) -> float:
+        return self.rng.expovariate(500) if self.rng.random() < 0.995 else self.rng.uniform(0.05, 0.6)
+
+    def passes(self, sender: Process, receiver: Process) -> bool:
+        return sender.can_send and receiver.can_receive and (sender.node, receiver.node) not in self.severed
+
+    async def listen(self, address: str, context: object, make: Callable[[], asyncio.Protocol]) -> "Network":
+        self.listeners[address.partition(":")[0]] = PROCESS.get(), make
+        return self
+
+    def close(self) -> None:
+        pass
+
+    async def create_connection(self, make, host: str, port: int, ssl: object) -> None:
+        caller = PROCESS.get()
+        while True:
+            await asyncio.sleep(self.delay_s())
+            server, accept = self.listeners.get(host, (None, None))
+            if server is None or server.dead:
+                raise ConnectionRefusedError
+            if self.passes(caller, server) and self.passes(server, caller) and not server.paused:
+                break
+            await asyncio.sleep(RETRY_S)
+        near, far = _End(self, caller, make()), _End(self, server, accept())
+        near.other, far.other = far, near
+        self._ends = [end for end in self._ends if not end.closing] + [near, far]
+        server.call_soon(far.protocol.connection_made, far)
+        near.protocol.connection_made(near)
+
+    def kill(self, process: Process, with_goodbye: bool) -> None:
+        """The kernel closes a dead process's connections; a machine that loses power says nothing."""
+        process.dead = True
+        for end in self._ends if with_goodbye else ():
+            if end.process is process:
+                end.close()
+
+    def reset_one(self) -> None:
+        if live := [end for end in self._ends if not end.closing]:
+            end = self.rng.choice(live)
+            end.in_flight.clear()
+            end.close()
+
+
+class _End:
+    other: "_End"
+
+    def __init__(self, network: Network, process: Process, protocol: asyncio.Protocol) -> None:
+        self.process = process
+        self.protocol = protocol
+        self.closing = False
+        self.in_flight: deque[bytes | None] = deque()
+        self._network = network
+        self._moving = False
+
+    def get_extra_info(self, name: str) -> dict:
+        node = self.other.process.node
+        role = Role.CONTROLLER if node.startswith("c") else Role.AGENT
+        subject = {"organizationName": role, "commonName": node, "organizationalUnitName": node}
+        return {"subject": [(pair,) for pair in subject.items()]}
+
+    def get_write_buffer_size(self) -> int:
+        return 0
+
+    def is_closing(self) -> bool:
+        return self.closing
+
+    def write(self, data: bytes | None) -> None:
+        self.in_flight.append(data)
+        if not self._moving:
+            self._deliver_after(self._network.delay_s())
+
+    def close(self) -> None:
+        if not self.closing:
+            self.closing = True
+            self.write(None)
+            self.process.call_soon(self.protocol.connection_lost, None)
+
+    def _deliver_after(self, seconds: float) -> None:
+        self._moving = True
+        asyncio.get_running_loop().call_later(seconds, self._deliver, context=contextvars.Context())
+
+    def _deliver(self) -> None:
+        other = self.other
+        self._moving = False
+        if other.closing or other.process.dead:
+            return
+        if not self._network.passes(self.process, other.process):
+            self._deliver_after(RETRY_S)
+            return
+        while self.in_flight:
+            if (data := self.in_flight.popleft()) is None:
+                other.close()
+            else:
+                other.process.call_soon(other.protocol.data_received, data)

@@ -1,0 +1,171 @@
+"""The real controller and the real agent logic, each as a process of the simulation."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from copy import deepcopy
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from tests.simulation.catalog import Consensus, FakeCatalog
+from tests.simulation.clockwork import PROCESS, Process
+from tests.simulation.referee import Referee
+from tests.support.fake_agent import FakeAgent
+from tests.support.fake_disk import FakeDisk
+from weightline.catalog.news import Membership, ReplicaNews
+from weightline.catalog.news import Phase as ReplicaPhase
+from weightline.controller.core import Core
+from weightline.policy.agent import events
+from weightline.policy.agent.layout import Budget
+from weightline.protocol.config import ControllerConfig, MemberConfig, OriginAccess
+from weightline.protocol.link import Link
+from weightline.protocol.messages import Manifests, ToAgent, Welcome
+from weightline.records.machines import Inventory, MachineSpec
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Report
+
+EPOCH_S = 1_800_000_000.0
+DEAD_AFTER_S = 6.0
+GPUS = 2
+DISK_BYTES = 400_000_000
+MEMBERS = tuple(
+    MemberConfig(name=name, api="https://api", address=f"{name}:1", etcd_client="etcd:1", etcd_peer="etcd:2")
+    for name in ("c0", "c1", "c2")
+)
+
+
+@contextmanager
+def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
+    """Replaces everything through which a controller touches the world."""
+    loop = asyncio.get_running_loop()
+    loop.create_connection = consensus.network.create_connection
+    news = ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
+    replica = {
+        "members": MEMBERS,
+        "run": asyncio.Event().wait,
+        "describe": lambda: news,
+        "hear": lambda *_: None,
+    }
+    secrets = SimpleNamespace(randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex())
+    stand_ins = {
+        "core.Replica": lambda config: SimpleNamespace(**replica),
+        "core.Catalog": lambda replica: FakeCatalog(consensus, replica),
+        "core.Origin": lambda *_: None,
+        "core.Gate": lambda _: PROCESS.get(),
+        "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
+        "core.listen": consensus.network.listen,
+        "clock.time": SimpleNamespace(
+            monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2)
+        ),
+        "leadership.Random": lambda: Random(rng.random()),
+        "submitter.secrets": secrets,
+        "questions.secrets": secrets,
+    }
+    with ExitStack() as stack:
+        for name, stand_in in stand_ins.items():
+            stack.enter_context(patch(f"weightline.controller.{name}", stand_in))
+        yield
+
+
+class Controller:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.boot()
+
+    def boot(self) -> None:
+        config = ControllerConfig(
+            name=self.name,
+            dir="-",
+            credentials="-",
+            etcd_credentials="-",
+            members=MEMBERS,
+            tokens_file="-",
+            origin=OriginAccess(url="https://origin"),
+            dead_after_s=DEAD_AFTER_S,
+            stall_timeout_s=20.0,
+            link_bytes_per_s=200_000_000,
+        )
+        self.process = Process(self.name)
+        self.core = self.process.context.run(Core, config)
+        self.process.spawn(self.core.run()).add_done_callback(asyncio.Task.result)
+
+
+class Machine:
+    def __init__(self, name: str, rng: Random, referee: Referee) -> None:
+        self.name = name
+        self.link: Link | None = None
+        self._rng = rng
+        self._referee = referee
+        self._working = False
+        self._loop = asyncio.get_running_loop()
+        self._old_disk = FakeDisk()
+        self.agent = FakeAgent(name, DISK_BYTES, lambda: EPOCH_S + self._loop.time(), self._send)
+        referee.agents[name] = self.agent
+        self.boot()
+
+    def boot(self) -> None:
+        self.process, self.link, self._working = Process(self.name), None, False
+        self.agent.restart()
+        room = Budget.of_cap(DISK_BYTES).store_bytes
+        spec = MachineSpec(
+            f"r{self.name[-1] in '024'}", GPUS, room, DISK_BYTES, "-", {"checksum": ()}, "checksum"
+        )
+        addresses = [member.address for member in MEMBERS]
+        self.link = Link(
+            addresses, None, self.process, spec, self._hear, Random(self._rng.random()), self._beat
+        )
+        self.process.spawn(self._run(self.link)).add_done_callback(asyncio.Task.result)
+
+    def lose_power(self) -> None:
+        self.link = None
+        self.agent.lose_power(self._rng)
+        match self._rng.choice(["same", "same", "old", "empty"]):
+            case "same":
+                self._old_disk = deepcopy(self.agent.disk)
+            case "old":
+                self.agent.disk = deepcopy(self._old_disk)
+            case "empty":
+                self.agent.disk = FakeDisk()
+
+    def tell(self, event: events.Event) -> None:
+        self.agent.tell(event)
+        self._keep_working()
+
+    async def _run(self, link: Link) -> None:
+        try:
+            await link.run()
+        except WeightlineError:
+            # As its service manager would.
+            self.process.dead = True
+            self._loop.call_soon(self.boot, context=Process(self.name).context)
+
+    def _hear(self, message: ToAgent) -> None:
+        match message:
+            case Welcome():
+                self.tell(events.Welcomed(message.generation, message.incarnation))
+            case Manifests():
+                self.tell(events.ManifestsArrived(message.manifests))
+            case _:
+                self.tell(message)
+
+    def _beat(self) -> None:
+        self.tell(events.Tick({}, {}, 0))
+
+    def _send(self, message: Inventory | Report) -> None:
+        if isinstance(message, Report):
+            self._referee.reported(message)
+        if self.link:
+            self.link.send(message)
+
+    def _keep_working(self) -> None:
+        self._referee.check_servers(self.name)
+        if not self._working and self.agent.chores():
+            self._working = True
+            self._loop.call_later(self._rng.expovariate(60), self._work)
+
+    def _work(self) -> None:
+        self._working = False
+        if chores := self.agent.chores():
+            self._rng.choice(chores)()
+        self._keep_working()

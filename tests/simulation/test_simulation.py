@@ -1,0 +1,57 @@
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+SEEDS = 240
+
+BREAKAGES = {
+    "the fence is not compared": """
+from tests.simulation.catalog import Consensus
+transact = Consensus.transact
+Consensus.transact = lambda self, expected, new, changes: transact(self, self.fence, new, changes)
+""",
+    "a start is placed before its pin": """
+from msgspec.structs import replace
+from weightline.policy.scheduler.lifecycle import Lifecycle, Phase
+follow = Lifecycle._follow_queued
+Lifecycle._follow_queued = lambda self, machine, start, held: follow(self, machine, start, replace(held, phase=Phase.PINNED))
+""",
+    "keys are forgotten": """
+from weightline.controller.term import Term
+apply_once = Term._apply_once
+Term._apply_once = lambda self, submit, used, changes: apply_once(self, submit, {}, [])
+""",
+}
+
+
+def run(*options: object, before: str = "", hash_seed: int = 0) -> tuple[dict[str, int], str]:
+    """In processes of their own, since killed nodes leave suspended coroutines behind."""
+    program = f"{before}\nfrom tests.simulation.__main__ import main\nmain()"
+    command = [sys.executable, "-c", program, "--jobs", str(max(2, os.cpu_count() // 4)), *map(str, options)]
+    result = subprocess.run(
+        command, capture_output=True, text=True, env=os.environ | {"PYTHONHASHSEED": str(hash_seed)}
+    )
+    assert result.stdout, result.stderr
+    return json.loads(result.stdout), result.stderr
+
+
+def test_no_invariant_breaks_and_every_run_converges():
+    counts, failures = run("--seeds", SEEDS)
+    assert "failures" not in counts, failures
+    assert counts["seeds"] == SEEDS
+    # The runs reach the rare paths that they are meant for.
+    assert min(counts["lost"], counts["failed"], counts["terms"] - SEEDS) > SEEDS / 2
+
+
+def test_a_seed_repeats_exactly():
+    assert run("--seeds", 6, hash_seed=1)[0] == run("--seeds", 6, hash_seed=2)[0]
+
+
+@pytest.mark.parametrize("breakage", BREAKAGES)
+def test_the_simulation_notices(breakage):
+    counts, failures = run("--seeds", 8, before=BREAKAGES[breakage])
+    assert counts["failures"]
+    assert "--first" in failures
