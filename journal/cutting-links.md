@@ -45,6 +45,9 @@ controller only ever talks to its own member.
 The mark is the soft `RLIMIT_LOCKS`, which Linux no longer enforces. Its value is a hash of the cluster's folder plus the
 node's number. A process could shed it on purpose; this is a test tool, not a sandbox.
 
+With 1,000 agents (one run, shared 32-core machine, whole commands): `kill` of one node 0.27 s, `pause` of 300 0.39 s,
+`kill` of 300 0.67 s, `restart` of 300 4.7 s, `down` 1.8 s, `up` 17.9 s when new and 17.1 s on the used folder.
+
 ## Addresses
 Probing for a free port and then using it is a race, and a killed node's port is free for anyone until it returns. So
 each cluster takes a random address in 127/8 for its inner traffic, with ports below the ephemeral range. The API and
