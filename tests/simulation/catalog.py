@@ -1,4 +1,4 @@
-"""A stand-in for etcd that keeps its guarantees and nothing more: calls are late, lost, or land after timing out."""
+"""A stand-in for etcd with its guarantees and no more: calls are late, lost, or land after timing out."""
 
 import asyncio
 import contextvars

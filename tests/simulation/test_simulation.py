@@ -17,7 +17,7 @@ Consensus.transact = lambda self, expected, new, changes: transact(self, self.fe
 from msgspec.structs import replace
 from weightline.policy.scheduler.lifecycle import Lifecycle, Phase
 follow = Lifecycle._follow_queued
-Lifecycle._follow_queued = lambda self, machine, start, held: follow(self, machine, start, replace(held, phase=Phase.PINNED))
+Lifecycle._follow_queued = lambda *args: follow(*args[:3], replace(args[3], phase=Phase.PINNED))
 """,
     "keys are forgotten": """
 from weightline.controller.term import Term

@@ -65,7 +65,7 @@ class World:
             await asyncio.sleep(min(gap_s, STORM_S))
 
     async def _insist(self, command: commands.Command) -> commands.Outcome | None:
-        """As the client does: the same key to another controller each second, earlier tries still under way."""
+        """As the client does: the same key to another controller each second, leaving earlier tries open."""
         key, answer = self.rng.randbytes(8).hex(), asyncio.get_running_loop().create_future()
 
         async def attempt(controller: Controller) -> None:
