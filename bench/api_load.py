@@ -79,18 +79,27 @@ def failover(cluster: LocalCluster, _: argparse.Namespace) -> None:
 
 
 async def hammer(url: str, request: bytes, connections: int, seconds: float) -> dict[str, list[float]]:
-    """Each connection asks again as soon as it has an answer, ignoring Retry-After."""
+    """Each connection asks again as soon as it has an answer, ignoring Retry-After. `---` is no answer."""
     taken = defaultdict(list)
-    until = time.monotonic() + seconds
+    address, until = urlsplit(url), time.monotonic() + seconds
 
     async def keep_asking() -> None:
-        reader, writer = await asyncio.open_connection(urlsplit(url).hostname, urlsplit(url).port)
+        writer = None
         while (began := time.monotonic()) < until:
-            writer.write(request)
-            head = await reader.readuntil(b"\r\n\r\n")
-            await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+            try:
+                async with asyncio.timeout(10):
+                    if writer is None or writer.is_closing():
+                        reader, writer = await asyncio.open_connection(address.hostname, address.port)
+                    writer.write(request)
+                    head = await reader.readuntil(b"\r\n\r\n")
+                    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+            except (OSError, EOFError):
+                head = b"HTTP/1.1 ---\r\nConnection: close"
             taken[head[9:12].decode()].append(time.monotonic() - began)
-        writer.close()
+            if writer and b"Connection: close" in head:
+                writer.close()
+        if writer:
+            writer.close()
 
     await asyncio.gather(*(keep_asking() for _ in range(connections)))
     return taken
