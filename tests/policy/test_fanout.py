@@ -279,6 +279,16 @@ def test_starts_that_trickle_in_do_not_form_a_chain() -> None:
     assert world.check() <= 12
 
 
+def test_a_steady_ramp_does_not_choke_narrow_uplinks() -> None:
+    world = World(fanout=Fanout(Random(0), LINK, 4 * LINK))
+    for _ in range(40):
+        world.add(5)
+        world.step()
+    world.run(1.5)
+    assert max(world.crossings()[0].values()) <= 4 * world.stripes
+    assert world.time_for(set(world.lacking)) < 1.6
+
+
 def test_machines_that_have_most_of_it_do_not_wait_on_those_that_have_none() -> None:
     world = World()
     world.add(20)

@@ -24,7 +24,7 @@ class Fault(Enum):
     """The value is how long a peer is first left alone for it. Each repeat doubles that."""
 
     UNREACHABLE = 2.0
-    SILENT = 6.0
+    SILENT = 4.0
     NOT_AHEAD = 1.5
     WRONG_BYTES = MAX_SHUN_S
 
@@ -37,6 +37,7 @@ class Router:
         self._machine = machine
         self._planned_at = self._fed_at = self._explained_at = now
         self._shunned_until: dict[str, float] = {}
+        self._silent: set[str] = set()
         self._faults: dict[str, int] = {}
         self._loops = 0
         self._doubt_until = 0.0
@@ -44,6 +45,7 @@ class Router:
     def steer(self, route: Route, now: float) -> None:
         if route.peers[:1] != self.route.peers[:1]:
             self._planned_at = now
+            self._silent.difference_update(peer.name for peer in route.peers[:1])
         if not self.route.peers:
             self._fed_at = now
             if route.peers:
@@ -55,9 +57,15 @@ class Router:
         route = self.route
         if now < self._doubt_until:
             return ORIGIN
+        silent = None
         for peer in route.peers or (route.last_resort if self.origin_failures else ()):
             if now >= self._shunned_until.get(peer.name, now):
-                return peer
+                if peer.name not in self._silent:
+                    return peer
+                silent = silent or peer
+        # Asking a silent peer again costs a timeout, so any other comes first.
+        if silent:
+            return silent
         return ORIGIN if now >= self._fed_at + route.origin_after_s else None
 
     def timeout_s(self, peer: Peer) -> float:
@@ -72,6 +80,7 @@ class Router:
     def fed(self, peer: Peer, now: float) -> None:
         self._fed_at = now
         self._faults.pop(peer.name, None)
+        self._silent.discard(peer.name)
         self.connected(peer, now)
 
     def heard(self, peer: Peer, note: Note, now: float) -> bool:
@@ -89,6 +98,8 @@ class Router:
         return self._loops < 3 and now < self._explained_at + STARVED_S
 
     def shun(self, peer: Peer, fault: Fault, now: float) -> None:
+        if fault is Fault.SILENT:
+            self._silent.add(peer.name)
         repeats = self._faults.get(peer.name, 0)
         self._faults[peer.name] = repeats + 1
         self._shunned_until[peer.name] = now + min(fault.value * 2 ** min(repeats, 8), MAX_SHUN_S)

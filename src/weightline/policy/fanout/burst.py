@@ -29,10 +29,13 @@ SLOW = 2
 PAUSED = 1_000
 """Standings. A machine that only sends slowly has 1."""
 SETTLE_S = 3.0
+USUAL_UPLINK_LINKS = 4.0
 
 
 class Burst:
-    def __init__(self, manifest: Manifest, uplink_links: float, load_elsewhere: Callable[[str], int]) -> None:
+    def __init__(
+        self, manifest: Manifest, uplink_links: float | None, load_elsewhere: Callable[[str], int]
+    ) -> None:
         """`load_elsewhere` gives the slots that other versions take of a machine."""
         self.stripes = stripe_count(manifest.bytes)
         self.members: dict[str, Member] = {}
@@ -40,7 +43,9 @@ class Burst:
         files = manifest.distinct_files().values()
         self._bytes = sum(file.bytes for file in files)
         self._chunk_bytes = max((file.chunk_bytes for file in files), default=0)
-        self._uplink_slots = math.ceil(uplink_links * self.stripes)
+        self._uplink_known = uplink_links is not None
+        self._uplink_links = uplink_links or USUAL_UPLINK_LINKS
+        self._crowded = False
         self._load_elsewhere = load_elsewhere
         self._receivers: list[Member] = []
         self._gone: list[Member] = []
@@ -179,21 +184,34 @@ class Burst:
 
     def _first_disordered_tier(self, placed: list[Member], now: float) -> float:
         width = self._tier_bytes
+        fit = {member: sum(member.lacking) for member in placed if not member.standing}
         tiers = [math.inf]
-        lacking = {member: sum(member.lacking) for member in placed}
-        for member in placed:
-            if member.standing:
-                if self._holders_grew and now > member.placed_at + SETTLE_S:
-                    tiers.append(member.tier)
-                continue
-            tiers += (
-                p.tier for p in member.parents if p in lacking and lacking[p] > lacking[member] + 2 * width
-            )
+        if self._holders_grew:
+            tiers += (m.tier for m in placed if m.standing and now > m.placed_at + SETTLE_S)
+        if self._crowds_an_uplink(fit):
+            self._crowded = True
+            tiers += (member.tier for member in fit)
+        if not self._crowded:
+            tiers += (p.tier for m in fit for p in m.parents if p in fit and fit[p] > fit[m] + 2 * width)
         # Starts that trickle in would otherwise form one long chain, each waiting for the one before.
-        young = {m.tier for m in placed if not m.standing and lacking[m] > self._bytes - width / 4}
+        young = {member.tier for member, lacking in fit.items() if lacking > self._bytes - width / 4}
         if len(young) > YOUNG_TIERS:
             tiers.append(min(young))
         return min(tiers)
+
+    def _crowds_an_uplink(self, members: Collection[Member]) -> bool:
+        """Each tier brings a copy into a rack. Past what the uplink carries, waiting for stragglers is faster."""
+        if not (self._uplink_known or self.pace.strained):
+            return False
+        entering: dict[str, list[int]] = {}
+        for member in members:
+            rack = member.peer.rack
+            crossing = (p for p in member.parents if p is None or p.peer.rack != rack)
+            entering.setdefault(rack, []).extend(member.tier for _ in crossing)
+        return any(
+            len(tiers) > self._uplink_links * self.stripes and len(set(tiers)) > max(self._uplink_links, 1)
+            for tiers in entering.values()
+        )
 
     def _graft(self, orphans: list[Edge], staying: list[Member], now: float) -> float:
         """Returns the first tier that could not be mended."""
@@ -218,18 +236,22 @@ class Burst:
             member.standing, member.placed_at = self._standing(member), now
         ahead = [member for member in self.members.values() if member not in moving]
         for tier in self._tiers(moving):
-            weave(tier, self._free_slots(ahead), self.stripes, self._uplink_slots)
+            weave(tier, self._free_slots(ahead), self.stripes, round(self._uplink_links / 2 * self.stripes))
             self._last_tier += 1
             for member in tier:
                 member.tier = self._last_tier
             ahead += tier
 
     def _tiers(self, members: Iterable[Member]) -> list[list[Member]]:
+        ordered = sorted(members, key=lambda member: (member.standing, sum(member.lacking)))
+        width = self._tier_bytes
+        if self._crowded and (fit := [sum(member.lacking) for member in ordered if not member.standing]):
+            width = max(width, (fit[-1] - fit[0]) / max(self._uplink_links // 2, 1) + 1)
         tiers: list[list[Member]] = []
         standing, limit = -1, 0.0
-        for member in sorted(members, key=lambda member: (member.standing, sum(member.lacking))):
+        for member in ordered:
             if member.standing != standing or sum(member.lacking) > limit:
-                standing, limit = member.standing, sum(member.lacking) + self._tier_bytes
+                standing, limit = member.standing, sum(member.lacking) + width
                 tiers.append([])
             tiers[-1].append(member)
         return tiers

@@ -63,6 +63,8 @@ class Pace:
         self.link_bytes_per_s = 0.0
         """What a healthy receiver gets in this fan-out."""
         self._stripes = stripes
+        self.strained = False
+        """Most feeds are well below that of a healthy link."""
         self.origin_strikes = Counter[str]()
         """How often each machine has been found unable to read the origin."""
         self._rotate_at = 0.0
@@ -79,6 +81,7 @@ class Pace:
         # Some stripes run faster for a while when others stall, but no link is faster than its nominal rate.
         totals = sorted(sum(feed.bytes_per_s for feed in found) for found in feeds.values())
         full = max(nominal_bytes_per_s, totals[len(totals) * 9 // 10] if totals else 0, 1.0) / self._stripes
+        self.strained = bool(rates) and rates[len(rates) // 2] < STRAINED_PACE * full
         bar = FULL_PACE if usual >= FULL_PACE * full else STRAINED_PACE
         receivers, sources = self._blame(feeds, full, bar)
         if len(receivers) + len(sources) > max(1, len(feeds) / 3):

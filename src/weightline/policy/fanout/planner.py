@@ -9,9 +9,6 @@ from weightline.policy.fanout.members import Receiver
 from weightline.records.plans import FetchPlan, Peer
 from weightline.records.versions import Version
 
-UPLINK_LINKS = 2.0
-"""How many links' worth one version may send out of a rack whose uplink is not known."""
-
 
 class Fanout:
     def __init__(
@@ -23,9 +20,9 @@ class Fanout:
     ) -> None:
         """The rates are hints. The origin sends one copy of a version, however fast it is."""
         self._link_bytes_per_s = link_bytes_per_s
-        self._uplink_links = UPLINK_LINKS
-        if link_bytes_per_s and rack_bytes_per_s:
-            self._uplink_links = max(1.0, rack_bytes_per_s / link_bytes_per_s / 2)
+        self._uplink_links = (
+            rack_bytes_per_s / link_bytes_per_s if rack_bytes_per_s and link_bytes_per_s else None
+        )
         self._bursts: dict[str, Burst] = {}
         self._urgent: dict[str, set[str]] = {}
 
