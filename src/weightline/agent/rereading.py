@@ -2,37 +2,38 @@
 
 import asyncio
 import errno
+import marshal
 import os
+import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from typing import NamedTuple
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import IO, cast
 
 from weightline.agent.disk import Disk
-from weightline.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of, hash_chunks
+from weightline.agent.hasher import Span, hash_span, new_buffer
+from weightline.agent.processes import light_python
+from weightline.chunks import digest_of
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
 from weightline.policy.agent.events import Inspected, Stamps
 from weightline.protocol.limiter import Limiter
 from weightline.records.manifests import FileEntry
 
-READERS = min(16, max(4, len(os.sched_getaffinity(0))))
-"""At least four, so that a small machine still keeps its disk busy while it hashes."""
-MIN_SHARE_BYTES = 8 * 1024 * 1024
-MAX_SHARE_BYTES = 256 * 1024 * 1024
+_MIB = 1024 * 1024
+THREADS = 4
+WORKERS = min(16, len(os.sched_getaffinity(0)))
+BYTES_PER_WORKER = 128 * _MIB
+"""Enough to be worth a process's start-up."""
+SPAN_BYTES = (4 * _MIB, 64 * _MIB)
+"""The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
 SCRUB_BYTES_PER_S = 200e6
 _FAULTS_OF_THE_FILE = (errno.ENOENT, errno.EIO, errno.EISDIR, errno.ELOOP, errno.EBADMSG, errno.EUCLEAN)
+_WORKER = light_python("weightline.agent.hasher", "blake3")
 
-
-class _Share(NamedTuple):
-    """A run of one file that one thread reads in order, so that the kernel reads ahead of it."""
-
-    path: str
-    file: FileEntry
-    offsets: range
-    chunk_list: bytearray
+_Hasher = Callable[[Span], bytes | int]
 
 
 class Pass:
@@ -53,61 +54,72 @@ class Pass:
         self._cancelled.set()
 
     def chunk_lists(self, files: Sequence[tuple[str, FileEntry]]) -> dict[str, bytes]:
-        """By digest, for those of the files at these paths that match it. Blocks."""
+        """By digest, for those of the files at these paths that match it. Blocks, and raises OSError."""
         total = sum(file.bytes for _, file in files)
-        share_bytes = min(MAX_SHARE_BYTES, max(MIN_SHARE_BYTES, total // (READERS * 2)))
-        lists = {file.digest: bytearray(layout.chunk_list_bytes(file)) for _, file in files}
-        shares = [share for path, f in files for share in _shares(path, f, share_bytes, lists[f.digest])]
-        queue = iter(shares)
-        helpers = 0 if self._gently else min(READERS, total // MIN_SHARE_BYTES + len(files) // 64) - 1
-        with ThreadPoolExecutor(READERS, "reread") as pool:
-            helping = [pool.submit(self._read_all, queue) for _ in range(helpers)]
-            self._read_all(queue)
-        for helper in helping:
+        spans = {file.digest: self._spans(path, file, total) for path, file in files}
+        work = [span for of_file in spans.values() for span in of_file]
+        workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
+        threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(files) // 64)
+        hashers = [_in_worker] * workers if workers > threads else [_in_thread] * threads
+        queue = iter(work)
+        results: dict[Span, bytes] = {}
+        with ThreadPoolExecutor(len(hashers), "reread") as pool:
+            helpers = [pool.submit(self._drain, queue, hasher, results) for hasher in hashers[1:]]
+            self._drain(queue, hashers[0], results)
+        for helper in helpers:
             helper.result()
-        return {digest: bytes(hashes) for digest, hashes in lists.items() if digest_of(hashes) == digest}
+        lists = {digest: b"".join(results.get(span, b"") for span in spans[digest]) for digest in spans}
+        return {digest: hashes for digest, hashes in lists.items() if digest_of(hashes) == digest}
 
-    def _read_all(self, queue: Iterator[_Share]) -> None:
-        buffer = memoryview(bytearray(MAX_CHUNK_BYTES))
-        for share in queue:
-            try:
-                self._read(share, buffer)
-            except OSError as error:
-                # A file that cannot be read is left with a wrong chunk list, and so counts as damaged.
-                if error.errno not in _FAULTS_OF_THE_FILE:
-                    self.cancel()
-                    raise
+    def _spans(self, path: str, file: FileEntry, total_bytes: int) -> list[Span]:
+        step = (
+            min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1]) // file.chunk_bytes * file.chunk_bytes
+        )
+        return [
+            (path, start, min(start + step, file.bytes), file.chunk_bytes, self._from_disk, self._gently)
+            for start in range(0, file.bytes, step)
+        ]
 
-    def _read(self, share: _Share, buffer: memoryview) -> None:
-        path, file, offsets, chunk_list = share
-        descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-        try:
-            span = (descriptor, offsets.start, offsets.stop - offsets.start)
-            if self._from_disk:
-                os.posix_fadvise(*span, os.POSIX_FADV_DONTNEED)
-            os.posix_fadvise(*span, os.POSIX_FADV_SEQUENTIAL)
-            for offset in offsets:
-                piece = buffer[: min(offsets.step, offsets.stop - offset)]
-                due = max(limiter.reserve(len(piece)) for limiter in self._limiters)
+    def _drain(
+        self,
+        queue: Iterator[Span],
+        hasher: Callable[[], AbstractContextManager[_Hasher]],
+        results: dict[Span, bytes],
+    ) -> None:
+        with hasher() as hash_one:
+            for span in queue:
+                path, start, stop = span[:3]
+                due = max(limiter.reserve(stop - start) for limiter in self._limiters)
                 if self.cancelled or (due and self._cancelled.wait(due - time.monotonic())):
                     return
-                if os.preadv(descriptor, [piece], offset) != len(piece):
-                    return
-                hashes = hash_chunks(piece, file.chunk_bytes)
-                at = offset // file.chunk_bytes * HASH_BYTES
-                chunk_list[at : at + len(hashes)] = hashes
-                self.done_bytes += len(piece)
-            if self._gently:
-                os.posix_fadvise(*span, os.POSIX_FADV_DONTNEED)
-        finally:
-            os.close(descriptor)
+                result = hash_one(span)
+                if isinstance(result, bytes):
+                    results[span] = result
+                elif result not in _FAULTS_OF_THE_FILE:
+                    raise OSError(result, os.strerror(result), path)
+                self.done_bytes += stop - start
 
 
-def _shares(path: str, file: FileEntry, share_bytes: int, chunk_list: bytearray) -> Iterator[_Share]:
-    piece_bytes = MAX_CHUNK_BYTES // file.chunk_bytes * file.chunk_bytes
-    share_bytes -= share_bytes % piece_bytes
-    for start in range(0, file.bytes, share_bytes):
-        yield _Share(path, file, range(start, min(file.bytes, start + share_bytes), piece_bytes), chunk_list)
+@contextmanager
+def _in_thread() -> Iterator[_Hasher]:
+    buffer = new_buffer()
+    yield lambda span: hash_span(span, buffer)
+
+
+@contextmanager
+def _in_worker() -> Iterator[_Hasher]:
+    with subprocess.Popen(_WORKER, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+        requests, replies = cast(IO[bytes], worker.stdin), cast(IO[bytes], worker.stdout)
+
+        def ask(span: Span) -> bytes | int:
+            marshal.dump(span, requests)
+            requests.flush()
+            try:
+                return cast(bytes | int, marshal.load(replies))
+            except EOFError:
+                raise ChildProcessError(errno.ECHILD, "the process that hashed it died", span[0]) from None
+
+        yield ask
 
 
 async def inspect(disk: Disk, order: Inspect, reading: Pass, threads: ThreadPoolExecutor) -> Inspected:

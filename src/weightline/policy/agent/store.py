@@ -177,9 +177,10 @@ class Store:
                 self._agenda.on_disk(durable.remove([copy.manifest]))
                 copy.stage = Stage.RESERVED
                 self._repairs[version] = saved
-            if (saved != copy.manifest and not copy.has_folder) or (not copy.has_folder and not any(
-                version in wanted for wanted in (needs.awaited, needs.ahead, self._repairs)
-            )):
+            if (saved != copy.manifest and not copy.has_folder) or (
+                not copy.has_folder
+                and not any(version in wanted for wanted in (needs.awaited, needs.ahead, self._repairs))
+            ):
                 self._give_up(copy)
 
     def _reserve_all(self, needs: Needs, now: float) -> None:

@@ -1,0 +1,52 @@
+"""Hashes a span of a file, in the agent or in a worker process that does nothing else.
+
+Threads trade the interpreter lock twice for each piece, and beyond about four of them that costs more than
+it gains. Workers start in milliseconds because this module imports next to nothing.
+"""
+
+import marshal
+import os
+import sys
+
+from weightline.chunks import MAX_CHUNK_BYTES, hash_chunks
+
+Span = tuple[str, int, int, int, bool, bool]
+"""Path, start, stop and chunk size; then whether to drop it from the page cache before, and after."""
+
+
+def hash_span(span: Span, buffer: memoryview) -> bytes | int:
+    """Its part of the chunk list, which is wrong if the file is short; or an error number."""
+    path, start, stop, chunk_bytes, drop_before, drop_after = span
+    piece_bytes = len(buffer) // chunk_bytes * chunk_bytes
+    hashes = []
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        try:
+            if drop_before:
+                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
+            os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
+            for offset in range(start, stop, piece_bytes):
+                count = os.preadv(descriptor, [buffer[: min(piece_bytes, stop - offset)]], offset)
+                hashes.append(hash_chunks(buffer[:count], chunk_bytes))
+            if drop_after:
+                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        return error.errno or 0
+    return b"".join(hashes)
+
+
+def new_buffer() -> memoryview:
+    return memoryview(bytearray(MAX_CHUNK_BYTES))
+
+
+def main() -> None:
+    """Answers spans until the agent closes the pipe or dies."""
+    buffer = new_buffer()
+    try:
+        while True:
+            marshal.dump(hash_span(marshal.load(sys.stdin.buffer), buffer), sys.stdout.buffer)
+            sys.stdout.buffer.flush()
+    except (EOFError, BrokenPipeError):
+        os._exit(0)
