@@ -1,0 +1,80 @@
+# Publishing and the origin's layout
+
+Every figure here was taken on a shared 32-core machine with other work running (load 30 to 90), so only ratios
+within one run mean much.
+
+## Storing a file under a hash that is not known yet
+
+A file is stored under its content hash, and the hash must be of the very buffers that are uploaded. But the hash is
+known only after the last byte. These options were weighed on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Hash, then upload | For one large file the two times add up: 0.53 s + 1.14 s for 1 GiB, or 1.5x, against a target of 1.3x. A remote source is downloaded twice |
+| Upload under a scratch name, then rename | A bucket's rename is a copy, and S3's plain copy stops at 5 GB |
+| Content-addressed blocks of 16-64 MiB | It would resume inside a file, but the origin would no longer hold files that an operator can copy out, and shared blocks make purging harder |
+| **Bytes under a fresh id, and a small record under the hash** | Chosen. One pass, no rename. `--in-place` is the same record pointing elsewhere |
+
+The record's key spells out the size, chunk size and digest, so one listing turns a SHA-256 into a manifest entry.
+Only an upload that hashed the bytes writes such a key, so a `PUT` with a wrong hash finds nothing and leaves nothing.
+A file of one chunk is the record itself, and costs one write. More than 48 hashes are looked up by paging through
+the listing and jumping over the gaps.
+
+Streaming at once loses the chance to skip a file that the origin has. Hints give it back. For a bucket, the key,
+ETag, date and size lead to the hash. For a local file, four samples say "probably seen", and then it is hashed
+before anything is sent. The samples are from deep inside, since fine-tunes share their size and header.
+
+The price: a half-sent file starts over, because obstore does not expose multipart upload ids. A publisher killed
+between a large file's last part and its record leaves an object under `data/` that nothing collects.
+
+## Purge against publish
+
+A publisher sees that a file is there, a purge deletes it, and the publisher commits: a saved version with no bytes.
+Asking the catalog again just before the delete only narrows the gap, and a lease fails when the purger pauses.
+
+Instead, each side writes before it looks (holds and marks; see `origin/purge.py`), and no key is used twice, so a late
+delete hits only the copy that was marked. No clock is involved. Holds also protect versions that a restored catalog
+has forgotten.
+
+`tests/origin/test_purge.py` pauses both sides at seeded requests. With marks ignored, 3 of its 60 cases fail; with holds
+ignored, 24. `tests/publish/test_faults.py` runs the race on a live cluster while the origin and controllers are killed,
+paused and cut off: in the one run that was counted, 200 versions were published, read back and purged, and none lost a byte.
+
+Reading the API's code turned up a hole: publishing a purged version's bytes again revived it, and a paused purge would
+then have deleted the new hold and the bytes. A revived version stayed retired anyway, so a purge is now final.
+
+## One client for the stand-in and for buckets
+
+The stand-in speaks the part of S3 that obstore uses, so every local test runs the code that a real bucket gets. Parts go
+straight to their offsets in one file. Running against SeaweedFS still found a difference: told to list after a folder's
+exact name, it skips that folder, and a file that had been uploaded was reported missing.
+
+## Speed
+
+`python -m bench.publish`, median of three, in seconds. The ratio is to the slowest of the three stages alone, run by run.
+
+| Case | Read | Hash | Upload | Publish | Ratio (range) |
+|---|---|---|---|---|---|
+| 4 x 512 MiB | 0.05 | 0.27 | 1.13 | 1.03 | 0.95 (0.81-0.96) |
+| 1 x 1 GiB | 0.05 | 0.53 | 1.14 | 1.03 | 0.94 (0.90-0.98) |
+| 4 x 32 MiB | 0.005 | 0.018 | 0.083 | 0.096 | 1.17 (0.98-1.28) |
+| 4 x 32 MiB from SeaweedFS (`--bucket`, a later run) | 0.066 | 0.033 | 0.208 | 0.280 | 1.15 (1.08-1.41) |
+| 5,000 x 2 kB | 0.04 | 0.007 | 3.05 | 3.21 | 1.05 (1.02-1.11) |
+| 200 versions of 2 MiB, in a row | 0.23 | 0.29 | 1.45 | 5.58 | **3.85** (3.46-4.19) |
+
+**Small versions miss the target.** A trace of one took 30 ms: 2 to ask whether the name is taken, 16 to upload, and 11 to
+commit (a hold, a claim and the catalog, each a durable write that must follow the last). The commit alone takes longer than
+the bare upload's 7 ms. Local files of up to 8 MiB now skip the hint and write data and record together, which removes one
+round of writes. The gain is not shown: the only later run was under heavier load, at 6.1 (3.6-8.6, two runs).
+
+The stand-in syncs after each part. Syncing only at the end gave 1.18 s against 1.48 s for one file, but 3.04 s against 2.02 s
+for four, and a run with `posix_fadvise` did not finish in the time allowed. The noise was as large as the differences, so this is
+not settled.
+
+Memory is bounded by the parts in flight, not by the model: the command peaked at 577-729 MiB for ten files of 200 MiB.
+
+## What failed along the way
+
+- aiohttp's `iter_chunks` looped for ever on an empty body, which a purge's marks have. The stand-in now reads until a piece is empty.
+- Ctrl-C left parts at the origin. obstore aborts an upload whose input fails, but not one that is dropped, and `asyncio.gather`
+  plus our own clean-up cancelled each task twice, cutting short the wait for that abort.
