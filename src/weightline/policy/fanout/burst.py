@@ -200,7 +200,7 @@ class Burst:
         return min(tiers)
 
     def _crowds_an_uplink(self, members: Collection[Member]) -> bool:
-        """Each tier brings a copy into a rack. Past what the uplink carries, waiting for stragglers is faster."""
+        """Each tier brings a copy into a rack. Beyond what the uplink carries, merging them is faster."""
         if not (self._uplink_known or self.pace.strained):
             return False
         entering: dict[str, list[int]] = {}
