@@ -41,7 +41,11 @@ busy machine). Twelve keys racing for one name gave one winner.
 | Restart the agent to renew | Stops no server, but fails starts that are between `placed` and launch |
 | **Renew hourly; TLS contexts reload on a changed file** | One `stat` a handshake, and under one request a second from 2,000 machines. The same reply carries the origin's token and the controllers' addresses, so those rotate for free |
 
-A context tries the new files on a spare context first, because a failed load can leave it without a key.
+The first version loaded the new certificate into the live TLS context, on the guess that a clash with another thread was too rare to
+matter. It was not: a fetch opens several connections at once, and each of their threads saw the changed file. The rolling-upgrade test
+lost an agent to it, and 16 threads of handshakes then crashed the interpreter on the first try. A context is now never changed, only
+replaced whole, and that stress is a test.
+
 etcd's certificates do last ten years: renewing them would put that authority's key on the controllers.
 
 ## Two authorities, and a trap

@@ -1,5 +1,6 @@
 import json
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -64,8 +65,9 @@ def test_a_machine_named_like_a_controller_cannot_serve_its_api(setup, tmp_path)
 
 def test_a_machines_certificate_does_not_open_the_catalog(setup, tmp_path):
     machine = Authority(setup / "authorities/nodes").issue(tmp_path / "m", Role.AGENT, "m")
+    # It trusts the server, so any refusal is the server's.
+    machine.authority.write_bytes((setup / "authorities/etcd/ca.pem").read_bytes())
     client = machine.client_context()
-    client.verify_mode = ssl.CERT_NONE
     with pytest.raises(ssl.SSLCertVerificationError):
         handshake(client, Credentials(setup / "c0/etcd-credentials").server_context())
 
@@ -122,3 +124,17 @@ def test_a_replacement_is_trusted_but_gets_no_old_token_and_may_not_found_a_cata
     peer = Credentials(setup / "c0/etcd-credentials")
     assert handshake(peer.client_context(), Credentials(controller.etcd_credentials).server_context())
     assert not {"tokens.toml", "bootstrap"} & {path.name for path in home.rglob("*")}
+
+
+def test_renewals_disturb_no_handshake_on_other_threads(setup):
+    controller = config.load(setup / "c0/config.toml", ControllerConfig)
+    credentials = Credentials(controller.credentials)
+    client, server = credentials.client_context(), credentials.server_context()
+
+    def connect(turn):
+        if turn % 20 == 0:
+            renew_controller(controller)
+        return handshake(client, server)["serialNumber"]
+
+    with ThreadPoolExecutor(16) as pool:
+        assert len(set(pool.map(connect, range(1000)))) > 1

@@ -41,37 +41,29 @@ class Credentials:
         self.key = self.folder / "key.pem"
 
     def server_context(self) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_SERVER)
+        return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=True)
 
     def client_context(self) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+        return _RenewingContext(ssl.PROTOCOL_TLS_CLIENT, self, mutual=True)
 
     def https_context(self) -> ssl.SSLContext:
         """For people and programs, which show a token instead of a certificate."""
-        context = _RenewingContext(ssl.PROTOCOL_TLS_SERVER)
-        context.follow(self)
-        return context
-
-    def _context(self, protocol: int) -> ssl.SSLContext:
-        context = _RenewingContext(protocol)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        # Nodes are known by role and name, not by address; callers check the Identity.
-        context.check_hostname = False
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.follow(self)
-        if protocol == ssl.PROTOCOL_TLS_SERVER:
-            context.num_tickets = 0
-        return context
+        return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=False)
 
 
 class _RenewingContext(ssl.SSLContext):
-    """Each new connection uses the certificate that is on disk now, so a renewal needs no restart."""
+    """Each new connection uses the certificate that is on disk now, so a renewal needs no restart.
 
-    def follow(self, credentials: Credentials) -> None:
+    It hands connections to an inner context, which is replaced whole: OpenSSL does not allow changing one
+    that other threads are using. Settings made on this outer one have no effect.
+    """
+
+    def __init__(self, protocol: int, credentials: Credentials, *, mutual: bool) -> None:
+        self.check_hostname = False
         self._credentials = credentials
-        self._loaded_ns = 0
+        self._mutual = mutual
         try:
-            self._load()
+            self._loaded = credentials.certificate.stat().st_ctime_ns, self._load()
         except OSError as error:
             raise WeightlineError(
                 Code.BAD_CONFIG,
@@ -79,22 +71,27 @@ class _RenewingContext(ssl.SSLContext):
             ) from None
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
-        with suppress(OSError):
-            self._load()
-        return super().wrap_bio(*args, **kwargs)
+        return self._current().wrap_bio(*args, **kwargs)
 
     def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
-        with suppress(OSError):
-            self._load()
-        return super().wrap_socket(*args, **kwargs)
+        return self._current().wrap_socket(*args, **kwargs)
 
-    def _load(self) -> None:
-        files = self._credentials
-        changed_ns = files.certificate.stat().st_ctime_ns
-        if changed_ns != self._loaded_ns:
-            # A failed load can leave a context without a key, so try the files on a spare one first.
-            if self._loaded_ns:
-                ssl.SSLContext(self.protocol).load_cert_chain(files.certificate, files.key)
-            self.load_verify_locations(files.authority)
-            self.load_cert_chain(files.certificate, files.key)
-            self._loaded_ns = changed_ns
+    def _current(self) -> ssl.SSLContext:
+        with suppress(OSError):
+            changed_ns = self._credentials.certificate.stat().st_ctime_ns
+            if changed_ns != self._loaded[0]:
+                self._loaded = changed_ns, self._load()
+        return self._loaded[1]
+
+    def _load(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(self.protocol)
+        context.load_cert_chain(self._credentials.certificate, self._credentials.key)
+        if self._mutual:
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            # Nodes are known by role and name, not by address; callers check the Identity.
+            context.check_hostname = False
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_verify_locations(self._credentials.authority)
+            if self.protocol == ssl.PROTOCOL_TLS_SERVER:
+                context.num_tickets = 0
+        return context
