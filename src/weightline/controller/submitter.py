@@ -6,10 +6,10 @@ import secrets
 from contextlib import suppress
 
 from weightline.catalog.store import Catalog
-from weightline.controller.history import ONCE_KEY_PREFIX, START_KEY_PREFIX
+from weightline.controller.history import ONCE_KEY_PREFIX
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
-from weightline.records.commands import Command, CreateStarts, Outcome
+from weightline.records.commands import Command, Outcome
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Start
 
@@ -29,10 +29,7 @@ class Submitter:
 
     async def submit(self, command: Command, key: str | None = None) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
-        if isinstance(command, CreateStarts):
-            key = START_KEY_PREFIX + command.key
-        else:
-            key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
+        key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
         try:
             async with asyncio.timeout(GIVE_UP_S):
                 decided = await self._ask_leader(Submit(next(self._ids), key, command))

@@ -15,7 +15,7 @@ from prometheus_client import Histogram
 
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
-from weightline.controller.history import History
+from weightline.controller.history import START_KEY_PREFIX, History
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import Change, Fence
@@ -86,7 +86,7 @@ class Term:
         while True:
             self._woken.clear()
             taken = self._take_commands()
-            keys = list(dict.fromkeys(waiting.submit.key for waiting in taken))
+            keys = list(dict.fromkeys(key for waiting in taken for key in _keys_of(waiting.submit)))
             used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
             with DECIDING.time():
                 outcomes, changes = self._decide(taken, used)
@@ -136,15 +136,18 @@ class Term:
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
         digest = blake3(_canonical(submit.command)).hexdigest(16)
-        if earlier := used.get(submit.key):
+        keys = _keys_of(submit)
+        if earlier := next(filter(None, map(used.get, keys)), None):
             if earlier.body_digest == digest:
-                return Outcome(repeated=earlier.start_ids)
+                return Outcome(repeated=earlier.start_ids, refusal=earlier.refusal)
             message = "this key was already used for a different request; choose a new key"
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
         outcome = self._scheduler.submit(submit.command, self._clock.now())
-        if outcome.refusal is None:
-            used[submit.key] = Request(submit.key, digest, tuple(start.name for start in outcome.starts))
-            changes.append(used[submit.key])
+        refusal = outcome.refusal
+        if refusal is None or refusal.code is not Code.OVERLOADED:
+            key = keys[-1] if refusal else keys[0]
+            used[key] = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            changes.append(used[key])
         return outcome
 
     async def _commit(self, changes: list[Change]) -> int:
@@ -172,3 +175,13 @@ class Term:
                     raise
                 await asyncio.sleep(0.02)
         raise DeposedError
+
+
+def _keys_of(submit: Submit) -> list[str]:
+    """A refusal is kept under the call's key, the last, so that a late copy of the call is refused too.
+
+    It leaves a start's own key free: the same request can be made again once the cause is mended.
+    """
+    if isinstance(submit.command, CreateStarts):
+        return [START_KEY_PREFIX + submit.command.key, submit.key]
+    return [submit.key]

@@ -71,3 +71,4 @@ class Request(Data, tag="request"):
     name: str
     body_digest: str
     start_ids: tuple[str, ...]
+    refusal: Reason | None = None

@@ -51,13 +51,8 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Pa
     All are committed together, each as `queued` or `refused`. After a 503 the outcome is unknown: retry
     with the same key.
     """
-    spec = spec_of(body)
-    if body.version not in api.state.versions:
-        await api.catch_up()
-        api.version(body.version)
-    outcome = await api.core.submit(
-        CreateStarts(body.key or key or secrets.token_hex(16), spec, body.replicas)
-    )
+    command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
+    outcome = await api.core.submit(command, key)
     return await _rendered(api, outcome.starts)
 
 

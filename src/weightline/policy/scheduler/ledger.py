@@ -80,7 +80,9 @@ class Ledger:
 
     def version(self, name: str) -> Version:
         if name not in self.state.versions:
-            raise WeightlineError(Code.UNKNOWN_VERSION, f"version {name} has not been published")
+            raise WeightlineError(
+                Code.UNKNOWN_VERSION, f"version {name} has not been published; see `weightline versions`"
+            )
         return self.state.versions[name]
 
     def machines(self, names: tuple[str, ...]) -> list[Machine]:
