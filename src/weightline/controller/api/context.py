@@ -65,10 +65,7 @@ class Api:
     def version(self, name: str) -> Version:
         if version := self.state.versions.get(name):
             return version
-        try:
-            check_version(name)
-        except WeightlineError as error:
-            raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version: {error}") from None
+        check_could_exist(name)
         raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
 
     def machine(self, name: str) -> Machine:
@@ -158,3 +155,10 @@ class Api:
 def _starts_among(records: Sequence[Record]) -> list[Start]:
     starts = (record.start if isinstance(record, EndedStart) else record for record in records)
     return [start for start in starts if isinstance(start, Start)]
+
+
+def check_could_exist(version: str) -> None:
+    try:
+        check_version(version)
+    except WeightlineError as error:
+        raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version: {error}") from None

@@ -8,7 +8,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from weightline.controller.api.context import Api
+from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
@@ -51,6 +51,7 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Pa
     All are committed together, each as `queued` or `refused`. After a 503 the outcome is unknown: retry
     with the same key.
     """
+    check_could_exist(body.version)
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
     outcome = await api.core.submit(command, key)
     return await _rendered(api, outcome.starts)

@@ -81,7 +81,7 @@ class Ledger:
     def version(self, name: str) -> Version:
         if name not in self.state.versions:
             raise WeightlineError(
-                Code.UNKNOWN_VERSION, f"version {name} has not been published; see `weightline versions`"
+                Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first"
             )
         return self.state.versions[name]
 
