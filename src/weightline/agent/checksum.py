@@ -4,6 +4,7 @@ Hundreds start at once, so it imports next to nothing. Its standard input has th
 """
 
 import marshal
+import mmap
 import os
 import time
 
@@ -34,13 +35,18 @@ def main() -> None:
 
 
 def _fault(entry: Entry) -> str | None:
-    path, _, chunk_bytes, digest = entry
+    path, size, chunk_bytes, digest = entry
     chunk_list = blake3()
-    buffer = memoryview(bytearray(chunk_bytes))
     try:
-        with open(path, "rb") as file:
-            while count := file.readinto(buffer):
-                chunk_list.update(blake3(buffer[:count]).digest())
+        with open(path, "rb", buffering=0) as file:
+            if os.fstat(file.fileno()).st_size != size:
+                return f"checksum mismatch: {path} has the wrong size"
+            if size:
+                with mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ) as pages, memoryview(pages) as view:
+                    # Unlike a read, this moves no page between the kernel's LRU lists, under their one lock.
+                    pages.madvise(mmap.MADV_SEQUENTIAL)
+                    for start in range(0, size, chunk_bytes):
+                        chunk_list.update(blake3(view[start : start + chunk_bytes]).digest())
     except OSError as error:
         return f"checksum mismatch: cannot read {path}: {error.strerror}"
     return None if chunk_list.hexdigest() == digest else f"checksum mismatch in {path}"
