@@ -1,4 +1,7 @@
-"""The history of demand, saved now and then so that it survives a change of scheduler."""
+"""The history of demand, saved now and then so that it survives a change of scheduler.
+
+Counts are of waves (a version's starts within one fetch time), and fade as later waves arrive.
+"""
 
 from weightline.records.base import Data
 
@@ -6,15 +9,16 @@ DEMAND_NAME = "demand"
 
 
 class Demand(Data, tag="demand"):
-    """Counts are of waves (a version's starts within one fetch time), and fade as later waves arrive."""
-
     name: str
     at: float
     waves: dict[str, float] = {}
-    """By model."""
+    """By model, as are `large_waves`."""
+    large_waves: dict[str, float] = {}
     shares: dict[str, float] = {}
     """Each version's part of its model's waves."""
     wave_sizes: tuple[float, ...] = ()
     """Entry `i` counts waves of at least 2**i starts and fewer than twice that."""
+    launch_sizes: tuple[float, ...] = ()
+    """Likewise, for the largest early wave of each recent release."""
     releases: float = 0.0
-    releases_started: float = 0.0
+    """Recent releases, started or not."""

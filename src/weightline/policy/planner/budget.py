@@ -1,5 +1,7 @@
 """How many bytes warming may risk."""
 
+import math
+
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.settings import PlannerSettings
@@ -7,7 +9,7 @@ from weightline.policy.planner.settings import PlannerSettings
 _DAY_S = 86_400
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
-_RISK_PER_NEEDED_BYTE = 1.2
+_RISK_PER_NEEDED_BYTE = 1.4
 _SAVED_COPIES_PER_MACHINE = 1.0
 
 
@@ -40,5 +42,5 @@ class Budget:
         daily = self._writes_per_day * max(self._fleet.disk_bytes, self._fleet.size * _LEAST_DRIVE_BYTES)
         self._wear = max(0.0, self._wear - daily * max(0.0, now - self._wear_at) / _DAY_S)
         self._wear_at = now
-        savings = _SAVED_COPIES_PER_MACHINE * self._fleet.size * max(size, self._popularity.typical_bytes)
-        return 1 - max(self._wear / daily, self._risk / savings) if daily and savings else 0.0
+        savings = _SAVED_COPIES_PER_MACHINE * self._fleet.size * (self._popularity.typical_bytes or size)
+        return 1 - max(self._wear / (0.25 * daily), self._risk / savings) if daily and savings else -math.inf

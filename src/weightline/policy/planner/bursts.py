@@ -27,6 +27,9 @@ class Arrivals:
         else:
             self._clumps.append((now, count))
 
+    def latest(self, clumps: int) -> int:
+        return sum(count for _, count in list(self._clumps)[-clumps:])
+
     def forecast(self, horizon_s: float, memory_s: float, now: float) -> float:
         """Starts to expect within the horizon: the most that any run of the latest clumps suggests."""
         best = 0.0

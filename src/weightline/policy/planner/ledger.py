@@ -29,6 +29,7 @@ class Ledger:
         self.stocks: dict[str, Stock] = {}
         self.leading = False
         self.fetching: Mask = 0
+        self.background: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
         self.in_flight: dict[Stock, None] = {}
@@ -163,6 +164,8 @@ class Ledger:
 
     def _reindex_fetches(self, host: Host) -> None:
         self.fetching = without(self.fetching, host.bit) | (host.bit if host.fetches else 0)
+        background = host.fetches and all(f.purpose is Purpose.STANDING for f in host.fetches.values())
+        self.background = without(self.background, host.bit) | (host.bit if background else 0)
         awaited = any(fetch.waiting for fetch in host.fetches.values())
         self.awaited = without(self.awaited, host.bit) | (host.bit if awaited else 0)
         self.redirected[host] = None

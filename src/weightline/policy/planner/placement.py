@@ -6,12 +6,13 @@ from typing import NamedTuple
 
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, any_member, prefer, shun, without
+from weightline.policy.planner.masks import Mask, any_member, lowest, prefer, shun, without
 from weightline.records.base import Data
 
 NEGLIGIBLE_SHARE = 0.05
 """Times that differ by less than this share of a fetch are equal, and packing decides."""
 _SAMPLED_DISKS = 3
+ORDERED = True
 
 
 class Spot(Data):
@@ -41,7 +42,8 @@ class SoonestReady:
         machines = shun(machines, without(ledger.fetching, stock.incoming))
         if stock.spread:
             machines = stock.spread.emptiest(machines)
-        host = self._any_host(prefer(shun(machines, stock.untouched), stock.fresh))
+        machines2 = prefer(shun(machines, stock.untouched), stock.fresh)
+        host = self._fleet.hosts[lowest(machines2)] if ORDERED else self._any_host(machines2)
         if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.bytes:
             others = [self._any_host(machines) for _ in range(_SAMPLED_DISKS - 1)]
             host = next((other for other in others if other.free_bytes() >= stock.bytes), host)

@@ -102,7 +102,7 @@ class Planner:
                 stock.gpus
             ):
                 self._budget.needed(stock.bytes, warmed=True)
-            stock.untouched ^= host.bit
+                stock.untouched ^= host.bit
         elif stock not in host.held and stock not in host.fetches:
             self._budget.needed(stock.bytes, warmed=False)
         ledger.set_start(old, new, now)

@@ -6,9 +6,11 @@ at once. History fades by the number of waves since, not by the clock, so it sui
 
 import math
 from collections import defaultdict
+from dataclasses import dataclass, field
 from heapq import nlargest
 
 from weightline.policy.planner.entities import Stock
+from weightline.policy.planner.sizes import Sizes
 from weightline.records.demand import DEMAND_NAME, Demand
 
 _HALF_LIFE_WAVES_PER_MACHINE = 8
@@ -17,109 +19,191 @@ _SHARE_STEP = 0.08
 """How far one wave moves its version's share of the model."""
 _FORGOTTEN = 0.002
 _SAVED_MODELS = 2_000
-_SIZE_CLASSES = 14
+_LARGE_WAVE = 4
+_PRIOR_LARGE_WAVES = 1.0
+_LAUNCH_WAVES = 8
+"""A release is being launched until it has had this many waves."""
+_LAUNCH_HALF_LIVES = 0.25
+_PRIOR_LAUNCHES = 2.0
+_LAUNCH_MEMORY = 0.97
+_UNIFORM = 0.3
+
+
+@dataclass(slots=True)
+class _Wave:
+    ends_at: float
+    rank: int
+    """Its place in an unbroken run of waves. Later ones count for less, as fetching ahead can serve them."""
+    weight: float
+    size: int = 0
+
+
+@dataclass(slots=True)
+class _Model:
+    waves: float = 0.0
+    large_waves: float = 0.0
+    shares: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _Launch:
+    at_wave: int
+    waves: int = 0
+    largest: int = 0
 
 
 class Popularity:
     def __init__(self) -> None:
         self._unit = 1.0
         """What one wave adds. It grows, so that old counts fade without being touched."""
-        self._waves: defaultdict[str, float] = defaultdict(float)
-        self._shares: defaultdict[str, dict[str, float]] = defaultdict(dict)
-        self._sizes = [0.0] * _SIZE_CLASSES
-        self._tail: list[float] | None = None
-        self._open: dict[Stock, tuple[float, int]] = {}
-        self._unstarted: set[str] = set()
+        self._half_life_waves = _LEAST_HALF_LIFE_WAVES
+        self._models: defaultdict[str, _Model] = defaultdict(_Model)
+        self._sizes = Sizes()
+        self._open: dict[Stock, _Wave] = {}
+        self._launches: dict[Stock, _Launch] = {}
+        self._launch_sizes = Sizes()
+        """Each recent release's largest wave."""
+        self._burst_sizes = Sizes()
         self._releases = 0.0
-        self._releases_started = 0.0
         self.wave_count = 0
         self.typical_bytes = 0.0
 
     def record(self, stock: Stock, count: int, fetch_s: float, machines: int, now: float) -> None:
-        ends_at, size = self._open.get(stock, (-math.inf, 0))
-        if now > ends_at:
-            ends_at, size = now + fetch_s, 0
-            self._count_wave(stock, machines)
-        self._open[stock] = ends_at, size + count
-        before, after = (min(n.bit_length(), _SIZE_CLASSES) - 1 for n in (size, size + count))
-        if before != after:
-            if size:
-                self._sizes[before] = max(0.0, self._sizes[before] - self._unit)
-            self._sizes[after] += self._unit
-            if after or self.wave_count % 16 == 1:
-                self._tail = None
+        wave = self._open.get(stock)
+        if wave is None or now > wave.ends_at:
+            self._half_life_waves = max(_LEAST_HALF_LIFE_WAVES, _HALF_LIFE_WAVES_PER_MACHINE * machines)
+            length_s = fetch_s * max(1.0, self.typical_bytes / max(1, stock.bytes))
+            rank = wave.rank + 1 if wave and wave.size >= _LARGE_WAVE and now < wave.ends_at + length_s else 1
+            wave = self._open[stock] = _Wave(now + length_s, rank, 1 / rank**_RANK)
+            self._count_wave(stock, wave.weight)
+        size, weight = wave.size, wave.weight * self._unit
+        wave.size += count
+        self._sizes.grow(size, wave.size, weight)
+        if size < _LARGE_WAVE <= wave.size:
+            self._models[stock.model].large_waves += weight
+        if launch := self._launches.get(stock):
+            launch.waves += not size
+            if launch.waves > _LAUNCH_WAVES:
+                del self._launches[stock]
+            elif size + count > launch.largest:
+                self._launch_sizes.grow(launch.largest, size + count, 1.0)
+                launch.largest = size + count
 
-    def _count_wave(self, stock: Stock, machines: int) -> None:
+    def _count_wave(self, stock: Stock, weight: float) -> None:
         self.wave_count += 1
         self.typical_bytes += (stock.bytes - self.typical_bytes) / min(self.wave_count, 100)
-        self._unit *= 2 ** (1 / max(_LEAST_HALF_LIFE_WAVES, _HALF_LIFE_WAVES_PER_MACHINE * machines))
+        self._unit *= 2 ** (1 / self._half_life_waves)
         if self._unit > 1e6:
             self._rescale()
-        self._waves[stock.model] += self._unit
-        step = max(_SHARE_STEP, self._unit / self._waves[stock.model])
-        shares = {name: s * (1 - step) for name, s in self._shares[stock.model].items() if s > _FORGOTTEN}
-        shares[stock.name] = shares.get(stock.name, 0.0) + step
-        self._shares[stock.model] = shares
-        if stock.name in self._unstarted:
-            self._unstarted.remove(stock.name)
-            self._releases_started += 1
+        model = self._models[stock.model]
+        model.waves += weight * self._unit
+        step = max(_SHARE_STEP, weight * self._unit / model.waves)
+        model.shares = {
+            name: share * (1 - step) for name, share in model.shares.items() if share > _FORGOTTEN
+        }
+        model.shares[stock.name] = model.shares.get(stock.name, 0.0) + step
 
     def _rescale(self) -> None:
-        unit, self._unit = self._unit, 1.0
-        self._waves = defaultdict(float, {model: waves / unit for model, waves in self._waves.items()})
-        self._sizes = [count / unit for count in self._sizes]
+        for model in self._models.values():
+            model.waves /= self._unit
+            model.large_waves /= self._unit
+        self._sizes.fade(1 / self._unit)
+        self._unit = 1.0
 
     def released(self, stock: Stock) -> None:
         """A new version inherits its model's demand, as far as earlier releases were taken up."""
-        if stock.model in self._waves and stock.name not in self._shares[stock.model]:
-            uptake = (self._releases_started + 1) / (self._releases + 1)
-            self._shares[stock.model][stock.name] = min(1.0, uptake) ** 2
-            self._unstarted.add(stock.name)
-            self._releases = 0.97 * self._releases + 1
-            self._releases_started *= 0.97
+        model = self._models.get(stock.model)
+        if model and stock.name not in model.shares:
+            uptake = (self._launch_sizes.larger_than(0) + 1) / (self._releases + 1)
+            model.shares[stock.name] = min(1.0, uptake) ** 2
+            self._launches = {
+                other: launch for other, launch in self._launches.items() if self._youth(launch) > _FORGOTTEN
+            }
+            self._launches[stock] = _Launch(self.wave_count)
+            self._launch_sizes.fade(_LAUNCH_MEMORY)
+            self._releases = _LAUNCH_MEMORY * self._releases + 1
+
+    def _youth(self, launch: _Launch) -> float:
+        return math.pow(
+            0.5, (self.wave_count - launch.at_wave) / (_LAUNCH_HALF_LIVES * self._half_life_waves)
+        )
 
     def was_started(self, stock: Stock) -> bool:
         return stock in self._open
 
+    def recurs(self, stock: Stock) -> bool:
+        """Whether its model has been wanted more than once, which is the least that a forecast can rest on."""
+        return stock.model in self._models and self._models[stock.model].waves > 1.1 * self._unit
+
     def waves(self, stock: Stock) -> float:
         """Recent waves, and so about as many as are to come before the history has turned over."""
-        if stock.model not in self._waves:
-            return 0.0
-        return self._waves[stock.model] / self._unit * self._shares[stock.model].get(stock.name, 0.0)
+        model = self._models.get(stock.model)
+        return model.waves / self._unit * model.shares.get(stock.name, 0.0) if model else 0.0
 
-    def larger_than(self, slots: float) -> float:
-        """The share of waves with more starts than this."""
-        if self._tail is None:
-            total = sum(self._sizes) + self._unit
-            self._tail = [sum(self._sizes[index:]) / total for index in range(_SIZE_CLASSES + 1)]
-        position = math.log2(slots + 1)
-        index = int(position)
-        if index >= _SIZE_CLASSES:
+    def waves_larger_than(self, stock: Stock, starts: float) -> float:
+        """How many of its coming waves can be expected to have more starts than this."""
+        model, sizes = self._models.get(stock.model), self._sizes
+        if model is None or stock.name not in model.shares:
             return 0.0
-        return self._tail[index] + (self._tail[index + 1] - self._tail[index]) * (position - index)
+        total, large = sizes.larger_than(0) + self._unit, sizes.larger_than(_LARGE_WAVE - 1)
+        expected = model.waves / self._unit * sizes.larger_than(starts) / total
+        if large and starts >= _LARGE_WAVE - 1:
+            # Bursts follow popularity only loosely, and then a model's own record counts: a Gamma-Poisson estimate.
+            usual = large * ((1 - _UNIFORM) * model.waves / total + _UNIFORM / len(self._models))
+            prior = _PRIOR_LARGE_WAVES * self._unit
+            bursts = usual * (model.large_waves + prior) / (usual + prior) / self._unit
+            expected = bursts * sizes.larger_than(starts) / large
+        expected *= model.shares[stock.name]
+        if (launch := self._launches.get(stock)) and launch.largest < _LARGE_WAVE:
+            like_a_burst = min(1.0, sizes.larger_than(starts) / large) if large else 0.0
+            launches = self._launch_sizes.larger_than(starts) + _PRIOR_LAUNCHES * like_a_burst
+            expected += _LAUNCH_WEIGHT * self._youth(launch) * launches / (self._releases + _PRIOR_LAUNCHES)
+        return expected
+
+    def burst_ended(self, starts: int) -> None:
+        self._burst_sizes.fade(0.995)
+        self._burst_sizes.grow(0, starts, 1.0)
+
+    def burst_may_grow_by(self, starts: int) -> float:
+        """How many more starts a burst that has had this many is still fairly likely to bring."""
+        sizes = self._burst_sizes
+        reached = sizes.larger_than(starts - 1) + 2
+        for factor in (4.0, 3.4, 2.8, 2.4, 2.0, 1.7, 1.4, 1.2):
+            if sizes.larger_than(factor * starts) + 2 / factor >= _LIKELY * reached:
+                return (factor - 1) * starts
+        return 0.1 * starts
+
+    def _busiest(self, count: int) -> list[tuple[str, _Model]]:
+        return nlargest(count, self._models.items(), key=lambda item: item[1].waves)
 
     def busiest(self, models: int) -> list[str]:
         """The versions in use of the busiest models."""
-        busiest = nlargest(models, self._waves, key=self._waves.__getitem__)
-        return [name for model in busiest for name in self._shares[model]]
+        return [name for _, model in self._busiest(models) for name in model.shares]
 
     def save(self, now: float) -> Demand:
-        models = nlargest(_SAVED_MODELS, self._waves, key=self._waves.__getitem__)
+        models = self._busiest(_SAVED_MODELS)
         return Demand(
             DEMAND_NAME,
             now,
-            waves={model: round(self._waves[model] / self._unit, 3) for model in models},
-            shares={name: round(s, 3) for model in models for name, s in self._shares[model].items()},
-            wave_sizes=tuple(round(count / self._unit, 3) for count in self._sizes),
+            waves={name: round(model.waves / self._unit, 3) for name, model in models},
+            large_waves={name: round(model.large_waves / self._unit, 3) for name, model in models},
+            shares={name: round(share, 3) for _, model in models for name, share in model.shares.items()},
+            wave_sizes=tuple(count / self._unit for count in self._sizes.counts),
+            launch_sizes=tuple(self._launch_sizes.counts),
             releases=self._releases,
-            releases_started=self._releases_started,
         )
 
     def restore(self, demand: Demand) -> None:
-        self._unit, self._tail = 1.0, None
-        self._waves = defaultdict(float, {model: waves for model, waves in demand.waves.items() if waves > 0})
-        self._shares.clear()
+        self._unit = 1.0
+        self._models.clear()
+        for name, waves in demand.waves.items():
+            self._models[name] = _Model(waves, demand.large_waves.get(name, 0.0))
         for name, share in demand.shares.items():
-            self._shares[name.rpartition(":")[0]][name] = share
-        self._sizes = [*demand.wave_sizes, *[0.0] * _SIZE_CLASSES][:_SIZE_CLASSES]
-        self._releases, self._releases_started = demand.releases, demand.releases_started
+            self._models[name.rpartition(":")[0]].shares[name] = share
+        self._sizes, self._launch_sizes = Sizes(demand.wave_sizes), Sizes(demand.launch_sizes)
+        self._releases = demand.releases
+
+
+_LAUNCH_WEIGHT = 2.0
+_RANK = 2
+_LIKELY = 0.2

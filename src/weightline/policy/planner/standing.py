@@ -10,11 +10,11 @@ from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
 _CONSIDERED_MODELS = 500
-_LEAST_GAIN = 0.3
+_LEAST_GAIN = 0.03
 """Starts that a copy must be expected to spare a fetch. The bar rises as the budget runs down."""
 _MARGIN = 3.0
 """A new copy must be worth this many times what it evicts, so that the two never swap back."""
-_RESERVED_FOR_BURSTS = 0.3
+_STEEP = 30
 _MOST_TRIED_AT_ONCE = 100
 
 
@@ -44,7 +44,7 @@ class Standing:
         gains = [
             (-gain, stock.name)
             for stock in stocks
-            if self._may_warm(stock) and (gain := self._values.marginal(stock, 0)) > _LEAST_GAIN
+            if self._may_warm(stock) and (gain := self._values.marginal(stock)) > _LEAST_GAIN
         ]
         heapq.heapify(gains)
         for _ in range(_MOST_TRIED_AT_ONCE):
@@ -54,20 +54,20 @@ class Standing:
                 return True
             negated, name = heapq.heappop(gains)
             stock = ledger.stocks[name]
-            left = (self._budget.left(stock.bytes, now) - _RESERVED_FOR_BURSTS) / (1 - _RESERVED_FOR_BURSTS)
-            if -negated * left < _LEAST_GAIN:
+            left = self._budget.left(stock.bytes, now)
+            if left <= -1 or -negated < _LEAST_GAIN * _STEEP ** (1 - left):
                 return False
             candidates = warmer.candidates(stock) & warmer.suited(stock) & fleet.with_free_gpus(stock.gpus)
             if warmer.origin_has_room(stock) and warmer.begin(
                 stock, fleet.emptiest(candidates), Purpose.STANDING, -negated / _MARGIN, now
             ):
                 ledger.stirred[stock] = None
-                heapq.heappush(gains, (-self._values.marginal(stock, 0), name))
+                heapq.heappush(gains, (-self._values.marginal(stock), name))
         return True
 
     def _may_warm(self, stock: Stock) -> bool:
         """An explicit `--warm` settles how many copies there are until the version is first started."""
         version = stock.version
-        if version is None or version.retired or self._popularity.waves(stock) * 10 < _LEAST_GAIN:
+        if version is None or version.retired or not self._popularity.recurs(stock):
             return False
         return version.warm is None or self._popularity.was_started(stock)

@@ -14,7 +14,10 @@ from weightline.policy.planner.settings import Lever
 from weightline.policy.planner.warming import Warmer
 
 _SPARE_SHARE = 0.1
-_HORIZON_FETCH_TIMES = 1.4
+_OVERDRAFT = 1.0
+_SAFETY = 1.0
+_KEEP = 0.25
+_HORIZON_FETCH_TIMES = 1.25
 _MEMORY_FETCH_TIMES = 2.0
 _LAGGING_FETCH_TIMES = 1.5
 _MOST_BEGUN_AT_ONCE = 200
@@ -38,26 +41,31 @@ class Surges:
         self._levers = levers
         self._rng = rng
         self._arrivals: dict[Stock, Arrivals] = {}
-        self._bursting: set[Stock] = set()
+        self._bursting: dict[Stock, int] = {}
         self.kept_fresh: dict[Stock, None] = {}
         """Versions so busy that one copy is always kept freshly verified."""
 
     def record(self, stock: Stock, count: int, now: float) -> None:
         if stock not in self._arrivals:
             self._arrivals[stock] = Arrivals()
+        if stock in self._bursting:
+            self._bursting[stock] += count
         self._arrivals[stock].add(count, self._ledger.fetch_s(stock), now)
 
     def steer(self, stock: Stock, now: float) -> bool:
         """Returns whether it must be steered again soon."""
         fetch_s = self._ledger.fetch_s(stock)
         expected = self._forecast(stock, _HORIZON_FETCH_TIMES * fetch_s, now)
-        self._steer_fetches(stock, round(expected) if Lever.AHEAD in self._levers else 0, now)
+        if expected:
+            so_far = self._bursting.setdefault(stock, self._arrivals[stock].latest(3))
+            expected = min(expected, self._popularity.burst_may_grow_by(so_far))
+        self._steer_fetches(
+            stock, round(expected + _SAFETY * math.sqrt(expected)) if Lever.AHEAD in self._levers else 0, now
+        )
         if Lever.REREAD in self._levers:
             self._steer_rereads(stock, now)
-        if expected >= 1:
-            self._bursting.add(stock)
-        else:
-            self._bursting.discard(stock)
+        if not expected and stock in self._bursting:
+            self._popularity.burst_ended(self._bursting.pop(stock))
         return bool(expected or stock.fetches)
 
     def _forecast(self, stock: Stock, horizon_s: float, now: float) -> float:
@@ -78,9 +86,12 @@ class Surges:
         supply = fleet.slots(without(stock.holders | stock.incoming, stock.slow) & suited, stock.gpus)
         wanted = max(expected, late_spares)
         for _ in range(_MOST_BEGUN_AT_ONCE):
-            if supply >= wanted or self._budget.left(stock.bytes, now) <= 0:
+            if supply >= wanted or self._budget.left(stock.bytes, now) <= -_OVERDRAFT:
                 break
-            candidates = fleet.emptiest(warmer.candidates(stock) & suited & fleet.with_free_gpus(stock.gpus))
+            fitting = suited & fleet.with_free_gpus(stock.gpus)
+            candidates = fleet.emptiest(
+                warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
+            )
             for other in self._bursting:
                 candidates = shun(candidates, other.holders & other.untouched)
             host = warmer.begin(stock, candidates, Purpose.BURST, math.inf, now)
@@ -112,7 +123,12 @@ class Surges:
             unneeded = not fetch.waiting and fetch.purpose in (Purpose.START, Purpose.BURST)
             # A machine that is not usable may only be between controllers, and may be needed as a spare.
             judged = fetch.host.usable or not stock.live
-            if unneeded and judged and slots <= max(0, surplus) and self._warmer.share_left(fetch, now) > 0.5:
+            if (
+                unneeded
+                and judged
+                and slots <= max(0, surplus)
+                and self._warmer.share_left(fetch, now) > _KEEP
+            ):
                 surplus -= slots
                 self._warmer.call_off(fetch, now)
 

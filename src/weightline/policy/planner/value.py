@@ -12,6 +12,7 @@ from weightline.policy.planner.popularity import Popularity
 _UNSEEN_WAVES = 0.05
 """What a version with no history is credited with, so that rarity alone orders such copies."""
 _LEAST_FREE_SHARE = 0.05
+_NOW = 0.5
 
 
 class Values:
@@ -25,27 +26,26 @@ class Values:
     def of_copy(self, stock: Stock, now: float) -> float:
         """What is lost with one of its copies."""
         if now >= stock.value_until:
-            stock.value = self.marginal(stock, -1)
+            stock.value = self.marginal(stock, existing=True)
             stock.value_until = now + self._ledger.fetch_s(stock)
         return max(stock.value, self.expected.get(stock, 0.0)) if self.expected else stock.value
 
-    def marginal(self, stock: Stock, extra_copies: int) -> float:
-        """What one more copy on an idle machine would add, if there were `extra_copies` more than now."""
+    def marginal(self, stock: Stock, existing: bool = False) -> float:
+        """What one more copy on an idle machine would add, or what the last existing one does."""
         if not stock.startable:
             return 0.0
         fleet = self._fleet
         copies = without(stock.holders | stock.incoming, stock.leaving) & fleet.staying
         slots_per_copy = max(1.0, fleet.gpus / max(1, fleet.size) // stock.gpus)
-        # Copies on busy machines count for what they will offer once today's starts have ended.
-        free_share = max(_LEAST_FREE_SHARE, fleet.free_gpus / max(1, fleet.gpus))
-        later = copies.bit_count() * slots_per_copy * free_share
-        supply = (fleet.slots(copies, stock.gpus) + later) / 2 + extra_copies * slots_per_copy * (
-            1 + free_share
-        ) / 2
-        supply = max(0.0, supply)
-        in_large_wave = slots_per_copy * self._popularity.larger_than(supply + slots_per_copy / 2)
+        # Half the supply is what is free now, and half what the copies will offer once today's starts have ended.
+        count, free_share = copies.bit_count(), max(_LEAST_FREE_SHARE, fleet.free_gpus / max(1, fleet.gpus))
+        supply = _NOW * fleet.slots(copies, stock.gpus) + (1 - _NOW) * count * slots_per_copy * free_share
+        if existing and count:
+            supply *= (count - 1) / count
+        popularity = self._popularity
+        in_large_waves = slots_per_copy * popularity.waves_larger_than(stock, supply + slots_per_copy / 2)
         others_taken = 1 / (1 + supply / slots_per_copy) ** 3
-        return (self._popularity.waves(stock) + _UNSEEN_WAVES) * (in_large_wave + others_taken)
+        return in_large_waves + (popularity.waves(stock) + _UNSEEN_WAVES) * others_taken
 
     def eviction_order(self, host: Host, now: float) -> list[Stock]:
         copies = [stock for stock in host.held if stock not in host.protected]

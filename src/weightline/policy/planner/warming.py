@@ -6,11 +6,13 @@ from random import Random
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.entities import Fetch, Host, Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, any_member, prefer, without
+from weightline.policy.planner.masks import Mask, any_member, lowest, prefer, without
 from weightline.policy.planner.value import Values
 from weightline.records.starts import StartSpec
 
 _TRIED_MACHINES = 4
+HIGH = True
+LOW = False
 _STALLED_FETCH_TIMES = 2.0
 _LEAST_STALL_S = 10.0
 _BUDGETED = (Purpose.BURST, Purpose.STANDING)
@@ -36,6 +38,14 @@ class Warmer:
         taken = stock.holders | self._ledger.fetching | self._stalled.get(stock, 0)
         return without(self._fleet.usable, taken if even_slow else taken | self._fleet.slow)
 
+    def yielding(self, stock: Stock) -> Mask:
+        """Machines that lack it and whose link is busy only with background warming."""
+        ledger = self._ledger
+        taken = (
+            stock.holders | stock.incoming | ledger.awaited | self._fleet.slow | self._stalled.get(stock, 0)
+        )
+        return without(self._fleet.usable & ledger.background, taken)
+
     def begin(
         self, stock: Stock, candidates: Mask, purpose: Purpose, worth: float, now: float
     ) -> Host | None:
@@ -45,10 +55,19 @@ class Warmer:
             if size > shared and candidates & other.holders:
                 candidates, shared = prefer(candidates, other.holders), size
         best: tuple[float, Host, list[Stock]] | None = None
-        for _ in range(_TRIED_MACHINES):
+        for attempt in range(_TRIED_MACHINES):
             if not candidates:
                 break
-            host = self._fleet.hosts[any_member(candidates, self._rng)]
+            if purpose is Purpose.STANDING and HIGH:
+                keep = max(
+                    1,
+                    int(candidates.bit_length() * (1 - self._rng.random() ** 2 * attempt / _TRIED_MACHINES)),
+                )
+                host = self._fleet.hosts[((candidates & ((1 << keep) - 1)) or candidates).bit_length() - 1]
+            elif purpose is Purpose.BURST and LOW:
+                host = self._fleet.hosts[lowest(candidates)]
+            else:
+                host = self._fleet.hosts[any_member(candidates, self._rng)]
             candidates ^= host.bit
             victims = self._values.victims(host, self._values.eviction_order(host, now), stock.bytes - shared)
             if victims is None:
@@ -61,6 +80,7 @@ class Warmer:
         if best is None:
             return None
         _, host, victims = best
+        self.make_way(host, now)
         self._ledger.begin_fetch(host, stock, purpose, worth, now)
         self._values.expect_to_lose(host, victims)
         if purpose in _BUDGETED:

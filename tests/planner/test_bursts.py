@@ -1,0 +1,152 @@
+from tests.support.planning import GB, Bench
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Phase, Report
+
+
+def cold_burst(replicas, machines=60, **settings):
+    bench = Bench(machines, **settings)
+    bench.publish("a:1", warm=0)
+    used = {start.machine for start in bench.start("a:1", replicas)}
+    bench.step()
+    return bench, used, bench.fetching("a:1") - used
+
+
+def test_a_lone_cold_start_fetches_one_copy():
+    bench, used, _ = cold_burst(1)
+    for second in range(1, 10):
+        bench.progress(*used, "a:1", second / 10)
+        bench.step(1.0)
+        assert bench.fetching("a:1") == used
+
+
+def test_a_burst_gets_a_tenth_more_receivers_and_keeps_them_to_the_end():
+    bench, used, spares = cold_burst(40)
+    assert len(spares) == 4
+    for second in range(1, 10):
+        bench.now += 1
+        for machine in used | spares:
+            bench.progress(machine, "a:1", second / 10)
+        assert bench.step() == []
+        assert bench.fetching("a:1") == used | spares
+
+
+def test_the_start_that_is_furthest_behind_takes_a_finished_spare():
+    bench, used, spares = cold_burst(10)
+    (spare,), laggard = spares, min(used)
+    bench.now += 10
+    for machine in used:
+        bench.progress(machine, "a:1", 0.6 if machine == laggard else 0.99)
+    bench.hold(spare, "a:1")
+    assert bench.step() == [(laggard, spare)]
+
+
+def test_a_start_leaves_a_slow_machine_which_is_then_left_alone():
+    bench, used, spares = cold_burst(10)
+    (spare,), slow = spares, min(used)
+    bench.now += 2
+    for machine in used | spares:
+        bench.progress(machine, "a:1", 0.05 if machine == slow else 0.2)
+    bench.planner.set_slow("a:1", {slow})
+    assert bench.step() == [(slow, spare)]
+    bench.planner.set_slow("a:1", set())
+    assert bench.start("a:1")[0].machine != slow
+    bench.step(1.0)
+    assert slow not in bench.fetching("a:1")
+
+
+def test_a_lone_start_that_lags_gets_one_spare():
+    bench, (slow,), _ = cold_burst(1)
+    for second in range(1, 6):
+        bench.now += 1
+        bench.progress(slow, "a:1", second / 100, rate=GB / 10)
+        bench.step()
+    assert len(bench.fetching("a:1") - {slow}) == 1
+
+
+def test_a_move_respects_machines_that_the_scheduler_rules_out():
+    bench, _, (spare,) = cold_burst(10)
+    bench.hold(spare, "a:1")
+    assert list(bench.planner.moves(bench.now, lambda start: [spare])) == []
+
+
+def ramp(bench, starts):
+    for _ in range(starts):
+        bench.start("a:1")
+        bench.step(0.5)
+
+
+def test_a_ramp_is_fetched_ahead_and_the_fetches_end_when_it_does():
+    bench = Bench(200)
+    bench.publish("a:1", 30 * GB, warm=0)
+    ramp(bench, 16)
+    assert 40 <= len(bench.fetching("a:1")) <= 80
+    for _ in range(4):
+        bench.step(3.0)
+    assert len(bench.fetching("a:1")) <= 18
+
+
+def test_the_link_rate_is_learnt_when_it_is_not_configured():
+    bench = Bench(200, link_bytes_per_s=None)
+    bench.publish("a:1", 30_000, warm=0)
+    (first,) = bench.start("a:1")
+    bench.progress(first.machine, "a:1", 0.0, rate=0)
+    bench.now += 3
+    bench.progress(first.machine, "a:1", 0.1, rate=1_000)
+    ramp(bench, 16)
+    assert 40 <= len(bench.fetching("a:1")) <= 90
+
+
+def test_a_budget_of_nothing_turns_fetching_ahead_off():
+    bench = Bench(200, warming_writes_per_day=0.0)
+    bench.publish("a:1", 30 * GB)
+    ramp(bench, 16)
+    assert len(bench.fetching("a:1")) == 16
+
+
+def test_copies_are_reread_ahead_of_a_ramp_and_released_after_it():
+    bench = Bench(100)
+    bench.publish("a:1", 30 * GB)
+    for name in bench.state.machines:
+        bench.hold(name, "a:1")
+    bench.planner.heard(Report("m0", 1, 1, 0, 0, read_bytes_per_s=2 * GB), bench.now)
+    ramp(bench, 10)
+    rereading = {name for name, wants in bench.wants.items() if wants.reread}
+    assert len(rereading) >= 15
+    assert bench.start("a:1")[0].machine in rereading
+    for _ in range(5):
+        bench.step(3.0)
+    assert sum(bool(wants.reread) for wants in bench.wants.values()) <= 2
+
+
+def test_a_new_leader_keeps_the_spares_that_reports_show():
+    leader, used, spares = cold_burst(20)
+    standby = Bench(60, lead=False)
+    for record in (*leader.state.versions.values(), *leader.state.starts.values()):
+        standby.apply(record)
+    standby.now += 3
+    for machine in used | spares:
+        standby.progress(machine, "a:1", 0.3)
+    standby.planner.lead(standby.now)
+    standby.step()
+    assert standby.fetching("a:1") == used | spares
+
+
+def test_a_deposed_leader_forgets_fetches_that_have_ended():
+    bench, used, spares = cold_burst(20)
+    bench.planner.follow()
+    for machine in spares:
+        bench.planner.heard(Report(machine, 1, 2, 0, 0), bench.now)
+    bench.now += 5
+    bench.planner.lead(bench.now)
+    bench.wants.clear()
+    bench.step()
+    assert bench.fetching("a:1") == used
+
+
+def test_a_spare_that_its_agent_declines_is_replaced():
+    bench, used, (spare,) = cold_burst(10)
+    declined = CopyWork("a:1", Phase.WAITING, 0, 1, reason=Reason(Code.NO_DISK_SPACE, "full"))
+    bench.planner.heard(Report(spare, 1, 2, 0, 0, work=(declined,)), bench.now)
+    bench.step(0.1)
+    (replacement,) = bench.fetching("a:1") - used
+    assert replacement != spare

@@ -1,0 +1,193 @@
+from collections import Counter
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.support.planning import GB, Bench
+from weightline.policy.planner import Spot, explain
+from weightline.records.catalog import Deletion
+from weightline.records.machines import Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Report
+from weightline.records.starts import Start, StartSpec
+
+
+def test_a_copy_beats_a_tighter_fit_and_the_tightest_copy_wins():
+    bench = Bench(4)
+    bench.publish("a:1", gpus=2)
+    bench.publish("other:1")
+    bench.occupy("m0", "other:1", 6)
+    bench.occupy("m2", "other:1", 4)
+    bench.hold("m1", "a:1")
+    bench.hold("m2", "a:1")
+    placed = bench.start("a:1", 7)
+    assert [start.machine for start in placed] == ["m2"] * 2 + ["m1"] * 4 + ["m0"]
+    assert [start.gpus for start in placed[:2]] == [(4, 5), (6, 7)]
+
+
+def test_replicas_spread_over_racks():
+    bench = Bench(40, racks=4)
+    bench.publish("a:1")
+    racks = Counter(bench.state.machines[start.machine].spec.rack for start in bench.start("a:1", 12))
+    assert set(racks.values()) == {3}
+
+
+def test_a_start_joins_the_fetch_that_began_first():
+    bench = Bench(3, lead=False)
+    bench.publish("a:1")
+    bench.progress("m2", "a:1", 0.0)
+    bench.now += 5
+    bench.progress("m1", "a:1", 0.0)
+    assert [start.machine for start in bench.start("a:1", 3)] == ["m2", "m1", "m0"]
+
+
+def test_shared_files_draw_a_start_and_count_once_against_the_disk():
+    bench = Bench(5, disk=12 * GB)
+    bench.publish("a:1", gpus=1, files={"weights": 10 * GB, "config": 100})
+    bench.publish("a:2", gpus=1, files={"weights": 10 * GB, "new-config": 100})
+    bench.hold("m3", "a:1")
+    bench.occupy("m3", "a:1", 1)
+    assert bench.start("a:2")[0].machine == "m3"
+
+
+def test_a_fresh_copy_wins_only_where_rereading_takes_time():
+    for read_bytes_per_s, expected in ((2 * GB, "m1"), (1000 * GB, "m0")):
+        bench = Bench(2)
+        bench.publish("a:1", gpus=1)
+        bench.hold("m0", "a:1")
+        bench.hold("m1", "a:1")
+        bench.occupy("m0", "a:1", 1)
+        bench.planner.heard(
+            Report("m1", 1, 1, 0, 0, fresh=("a:1",), read_bytes_per_s=read_bytes_per_s), bench.now
+        )
+        assert bench.start("a:1")[0].machine == expected
+
+
+def test_two_cold_versions_do_not_share_a_link_while_another_is_idle():
+    bench = Bench(2)
+    bench.publish("a:1", gpus=1)
+    bench.publish("b:1", gpus=1)
+    assert bench.start("a:1")[0].machine != bench.start("b:1")[0].machine
+
+
+@pytest.mark.parametrize(
+    ("spec", "code"),
+    [
+        (StartSpec("small:1", 9), Code.NO_CAPACITY),
+        (StartSpec("small:1", 8), Code.NO_CAPACITY),
+        (StartSpec("small:1", 1, labels={"gpu": "h200"}), Code.NO_CAPACITY),
+        (StartSpec("large:1", 1), Code.NO_DISK_SPACE),
+        (StartSpec("huge:1", 8), Code.MODEL_TOO_LARGE),
+        (StartSpec("small:1", 8, "vllm"), Code.UNKNOWN_RUNTIME),
+        (StartSpec("small:1", 8, params={"temperature": "1"}), Code.UNKNOWN_PARAM),
+        (StartSpec("missing:1", 1), Code.UNKNOWN_VERSION),
+    ],
+)
+def test_refusals_name_their_cause(spec, code):
+    bench = Bench(1)
+    for name, size in (("small:1", 10), ("pinned:1", 50), ("large:1", 60), ("huge:1", 101)):
+        bench.publish(name, size * GB)
+    bench.occupy("m0", "pinned:1", 1)
+    assert bench.planner.place(spec, bench.now).code is code
+    assert "has free GPUs" not in explain(bench.state, lambda name: True, spec)["m0"]
+
+
+def test_the_baseline_prefers_copies_and_packs_but_never_warms():
+    bench = Bench(30, policy="kubernetes")
+    bench.publish("a:1", gpus=4)
+    bench.hold("m7", "a:1")
+    placed = [start.machine for start in bench.start("a:1", 22)]
+    bench.step()
+    assert placed[:2] == ["m7", "m7"]
+    assert set(Counter(placed).values()) == {2}
+    assert bench.fetching("a:1") == set(placed) - {"m7"}
+    assert not any(wants.evict for wants in bench.wants.values())
+
+
+_FILES = {"w": 40 * GB, "x": 30 * GB, "y": 20 * GB, "z": 5 * GB}
+_VERSIONS = {"a:1": "wz", "a:2": "wy", "b:1": "x", "c:1": "z", "d:1": "wxyz"}
+_machine = st.sampled_from(["m0", "m1", "m2", "m3"])
+_version = st.sampled_from(list(_VERSIONS))
+_action = st.one_of(
+    st.tuples(st.just("start"), _version, st.integers(0, 5), st.booleans()),
+    st.tuples(st.just("start"), _version, st.just(1), st.just(False)),
+    st.tuples(st.just("stop"), st.integers(0, 20)),
+    st.tuples(
+        st.just("describe"), _machine, st.integers(1, 4), st.sampled_from([50, 70, 100]), st.booleans()
+    ),
+    st.tuples(st.just("usable"), _machine, st.booleans()),
+    st.tuples(st.just("forget"), _machine),
+    st.tuples(st.just("finish"), _version),
+    st.tuples(st.just("drop"), _machine, _version),
+    st.tuples(st.just("step"), st.sampled_from([0.0, 2.0, 500.0])),
+)
+
+
+def _has_room(bench, usable, machine, spec):
+    starts = bench.state.starts_on[machine.name].values()
+    busy = {gpu for start in starts for gpu in start.gpus}
+    files = {file for name in (spec.version, *(s.spec.version for s in starts)) for file in _VERSIONS[name]}
+    return (
+        machine.name in usable
+        and spec.labels.items() <= machine.spec.labels.items()
+        and len(set(range(machine.spec.gpus)) - busy) >= spec.gpus
+        and (
+            spec.version in bench.held(machine.name) or sum(map(_FILES.get, files)) <= machine.spec.disk_bytes
+        )
+    )
+
+
+@settings(max_examples=300, deadline=None, derandomize=True)
+@given(st.sampled_from(["weightline", "kubernetes"]), st.lists(_action, min_size=10, max_size=60))
+def test_a_start_is_refused_exactly_when_a_scan_of_the_fleet_finds_no_room(policy, actions):
+    bench = Bench(4, racks=2, disk=70 * GB, policy=policy)
+    usable = set(bench.state.machines)
+    for name, files in _VERSIONS.items():
+        bench.publish(name, gpus=1, files={file: _FILES[file] for file in files})
+    for action in actions:
+        match action:
+            case "start", version, gpus, labelled:
+                spec = StartSpec(version, gpus, labels={"zone": "a"} if labelled else {})
+                roomy = {m.name for m in bench.state.machines.values() if _has_room(bench, usable, m, spec)}
+                (placed,) = bench.start(version, gpus=gpus, labels=spec.labels)
+                assert placed.machine in roomy if roomy else isinstance(placed, Reason)
+            case "stop", index if bench.state.starts:
+                bench.stop(list(bench.state.starts.values())[index % len(bench.state.starts)])
+            case "describe", name, gpus, disk, labelled:
+                bench.add_machine(name, f"r{gpus}", gpus, disk * GB, {"zone": "a"} if labelled else {})
+                usable.add(name)
+            case "usable", name, flag:
+                bench.planner.set_usable(name, flag)
+                (usable.add if flag else usable.discard)(name)
+            case "forget", name:
+                bench.apply(Deletion(Machine, name))
+            case "finish", version:
+                bench.finish(version)
+            case "drop", name, version:
+                bench.drop(name, version)
+            case "step", after_s:
+                bench.step(after_s)
+        taken = [(start.machine, gpu) for start in bench.state.starts.values() for gpu in start.gpus]
+        assert len(taken) == len(set(taken))
+    bench.step()
+    for start in bench.state.starts.values():
+        version = start.spec.version
+        assert version in bench.held(start.machine) or start.machine in bench.fetching(version)
+
+
+def test_records_may_arrive_in_any_order():
+    source = Bench(2)
+    source.publish("a:1")
+    source.hold("m0", "a:1")
+    source.hold("m1", "a:1")
+    (running,) = source.start("a:1")
+    bench = Bench()
+    for table in reversed(source.state.tables.values()):
+        for record in table.values():
+            bench.apply(record)
+    for name in source.state.machines:
+        bench.planner.set_usable(name, True)
+    spot = bench.planner.place(running.spec, bench.now)
+    assert isinstance(running, Start) and isinstance(spot, Spot)
+    assert spot.machine != running.machine and not spot.fetch

@@ -1,0 +1,170 @@
+import msgspec
+
+from tests.support.planning import GB, Bench
+from weightline.records.demand import Demand
+from weightline.records.reasons import Code
+
+
+def busy_model(machines=40, **settings):
+    bench = Bench(machines, **settings)
+    bench.publish("a:1")
+    for name in bench.state.machines:
+        bench.hold(name, "a:1")
+    bench.make_popular("a:1", 30, replicas=4)
+    bench.step()
+    return bench
+
+
+def test_a_release_of_a_busy_model_is_warmed_and_one_of_an_idle_model_is_not():
+    bench = busy_model()
+    bench.publish("a:2")
+    bench.publish("b:1")
+    bench.step(10)
+    assert len(bench.fetching("a:2")) >= 4
+    assert not bench.fetching("b:1")
+
+
+def test_warm_0_makes_no_copies_ahead_of_the_first_start():
+    bench = busy_model()
+    bench.publish("a:2", warm=0)
+    for _ in range(10):
+        bench.make_popular("a:1", 3)
+        bench.step()
+        assert not bench.fetching("a:2")
+
+
+def test_releases_that_nobody_starts_stop_being_warmed():
+    bench = busy_model(disk=10_000 * GB, warming_writes_per_day=100.0)
+    made = []
+    for tag in range(2, 40):
+        bench.publish(f"a:{tag}")
+        bench.step(10)
+        made.append(len(bench.fetching(f"a:{tag}")))
+        bench.finish(f"a:{tag}")
+        bench.make_popular("a:1", 3)
+    assert made[0] >= 4
+    assert sum(made[-10:]) == 0
+
+
+def test_warming_never_evicts_something_worth_more():
+    bench = Bench(6, disk=10 * GB)
+    bench.publish("a:1")
+    bench.publish("b:1")
+    for name in bench.state.machines:
+        bench.hold(name, "a:1")
+    bench.make_popular("a:1", 200, replicas=6)
+    bench.make_popular("b:1", 2)
+    bench.step()
+    assert not bench.fetching("b:1")
+
+
+def test_warming_gives_up_its_link_to_a_start():
+    bench = Bench(1)
+    bench.publish("a:1", warm=1)
+    bench.publish("b:1")
+    bench.step()
+    assert bench.wants["m0"].fetch == ("a:1",)
+    bench.start("b:1")
+    bench.step()
+    assert bench.wants["m0"].fetch == ("b:1",)
+    bench.finish("b:1")
+    bench.step(2)
+    assert bench.wants["m0"].fetch == ("a:1",)
+
+
+def test_eviction_takes_retired_then_unwanted_then_common_copies_first():
+    bench = Bench(10)
+    versions = ("rare:1", "common:1", "unwanted:1", "retired:1")
+    for version in versions:
+        bench.publish(version)
+    for name in bench.state.machines:
+        bench.hold(name, "common:1", "unwanted:1")
+    bench.hold("m0", *versions)
+    for version in ("rare:1", "common:1", "retired:1"):
+        bench.make_popular(version, 5)
+    bench.amend("retired:1", retired=True)
+    bench.step()
+    assert bench.wants["m0"].evict == versions[::-1]
+
+
+def test_a_burst_does_not_evict_every_copy_of_one_version():
+    bench = Bench(20, disk=20 * GB)
+    for version in ("old-a:1", "old-b:1", "new:1"):
+        bench.publish(version)
+    for name in bench.state.machines:
+        bench.hold(name, "old-a:1", "old-b:1")
+    bench.step()
+    bench.start("new:1", 20)
+    bench.step()
+    assert 8 <= sum(wants.evict[0] == "old-a:1" for wants in bench.wants.values()) <= 12
+
+
+def test_history_survives_a_restart():
+    before = Bench(4)
+    after = Bench(4, lead=False)
+    for bench in (before, after):
+        bench.publish("busy:1")
+        bench.publish("idle:1")
+        bench.hold("m0", "busy:1", "idle:1")
+    before.make_popular("busy:1", 20)
+    after.apply(msgspec.json.decode(msgspec.json.encode(before.planner.demand(before.now)), type=Demand))
+    after.planner.lead(after.now)
+    after.step()
+    assert after.wants["m0"].evict == ("idle:1", "busy:1")
+
+
+def test_an_operators_request_is_met_once_across_racks():
+    bench = Bench(12, racks=3)
+    bench.publish("a:1", warm=3)
+    bench.step()
+    chosen = bench.fetching("a:1")
+    assert len({bench.state.machines[name].spec.rack for name in chosen}) == len(chosen) == 3
+    bench.finish("a:1")
+    bench.drop(min(chosen), "a:1")
+    bench.step(100)
+    assert not bench.fetching("a:1")
+
+
+def test_kept_copies_are_protected_replaced_and_released():
+    bench = Bench(3, disk=15 * GB)
+    bench.publish("a:1", keep=2)
+    bench.publish("b:1")
+    bench.step()
+    bench.finish("a:1")
+    kept = {name for name, wants in bench.wants.items() if wants.protect == ("a:1",)}
+    assert len(kept) == 2
+    first, second = bench.start("b:1", 2)
+    assert first.machine not in kept and second.code is Code.NO_DISK_SPACE
+    bench.stop(first)
+    bench.drop(min(kept), "a:1")
+    bench.step()
+    bench.step(2)
+    assert len(bench.fetching("a:1")) == 1
+    bench.amend("a:1", keep=0)
+    bench.step()
+    assert not any(wants.protect or wants.fetch for wants in bench.wants.values())
+
+
+def test_the_last_copies_of_a_broken_origin_are_protected():
+    bench = Bench(6)
+    bench.publish("a:1")
+    for name in bench.state.machines:
+        bench.hold(name, "a:1")
+    bench.amend("a:1", origin_broken=True)
+    bench.step()
+    protected = [wants for wants in bench.wants.values() if "a:1" in wants.protect]
+    assert len(protected) == 3
+    assert not any("a:1" in wants.evict for wants in protected)
+
+
+def test_a_roll_warms_the_machines_that_it_names():
+    bench = Bench(4)
+    bench.publish("a:1")
+    bench.publish("a:2")
+    bench.occupy("m1", "a:1", 8)
+    bench.planner.warm_on("a:2", ["m1", "m2"])
+    bench.step()
+    assert bench.fetching("a:2") == {"m1", "m2"}
+    bench.planner.warm_on("a:2", [])
+    bench.step()
+    assert not bench.fetching("a:2")

@@ -1,0 +1,146 @@
+import json
+import subprocess
+import sys
+from dataclasses import replace
+from random import Random
+
+import msgspec
+import pytest
+
+from weightline.lab.simulator import simulate
+from weightline.lab.workloads.model import FaultEvent, Fleet, PublishEvent, StartEvent, Workload, load
+from weightline.lab.workloads.named import RECIPES, generate
+from weightline.lab.workloads.parts import make_model
+from weightline.policy.planner import PlannerSettings
+from weightline.records.reasons import WeightlineError
+
+MB = 10**6
+OURS, BASELINE = PlannerSettings(), PlannerSettings("kubernetes")
+
+
+def small(*events, machines=2, **fleet):
+    """Versions a:1 and b:1 each take 10 s over a link."""
+    sizes = {"disk_bytes": 1000 * MB, "link_bytes_per_s": 10 * MB, "origin_bytes_per_s": 100 * MB} | fleet
+    models = tuple(make_model(name, 100 * MB, 8, Random(name)) for name in ("a:1", "b:1"))
+    return Workload("small", Fleet(machines, 1, 8, **sizes), models, events)
+
+
+def waits(workload, settings=OURS):
+    samples = sorted(simulate(workload, settings).samples, key=lambda sample: sample.at_s)
+    return [sample.wait_s for sample in samples]
+
+
+def test_a_cold_start_takes_a_fetch_and_a_warm_one_does_not():
+    workload = small(StartEvent(0, "a:1", 1, 5), StartEvent(100, "a:1", 1, 5))
+    summary = simulate(workload, BASELINE).summary
+    cold, warm = waits(workload)
+    assert 10 < cold < 11 and warm < 0.5
+    assert (summary.starts, summary.waited_share, summary.violations) == (2, 0.5, 0)
+    assert summary.fetched_bytes == summary.origin_bytes == 100 * MB
+
+
+@pytest.mark.parametrize("cap", ["origin_bytes_per_s", "rack_bytes_per_s"])
+def test_two_cold_versions_share_the_origin_or_an_uplink(cap):
+    workload = small(StartEvent(0, "a:1", 1, 5), StartEvent(0, "b:1", 1, 5), **{cap: 10 * MB})
+    assert waits(workload) == pytest.approx([21, 21], abs=0.5)
+
+
+def test_we_pay_for_the_reread_unless_it_is_fresh():
+    events = [StartEvent(at_s, "a:1", 1, 1) for at_s in (0, 30, 1000)]
+    workload = small(*events, machines=1, disk_bytes_per_s=20 * MB, page_cache_bytes_per_s=100 * MB)
+    without_rereads = PlannerSettings(without=frozenset({"reread"}))
+    assert waits(workload, without_rereads)[1:] == pytest.approx([1.1, 2.1], abs=0.11)
+    assert waits(workload, BASELINE)[1:] == pytest.approx([1.1, 1.1], abs=0.11)
+
+
+def test_a_start_waits_for_its_publish_and_refusals_are_counted():
+    workload = small(StartEvent(0, "a:1", 3, 5), PublishEvent(20, "a:1"))
+    summary = simulate(workload, OURS).summary
+    assert (summary.starts, summary.refused) == (3, 1)
+    assert 30 < summary.wait_mean_s < 31
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause", "cut", "wipe", "corrupt"])
+@pytest.mark.parametrize("target", ["machine:0", "rack:0", "origin", "catalog:leader", "catalog:1"])
+def test_every_fault_costs_at_most_time(kind, target):
+    workload = small(
+        StartEvent(0, "a:1", 2, 50), FaultEvent(5, kind, target, 20), StartEvent(200, "a:1", 2, 1)
+    )
+    summary = simulate(workload, OURS).summary
+    assert (summary.starts, summary.refused, summary.failed, summary.violations) == (4, 0, 0, 0)
+    assert (summary.wait_max_s > 30) == (kind != "corrupt" and not target.startswith("catalog"))
+
+
+@pytest.mark.parametrize("name", ["standard-burst", "slow-machines", "killed-halfway", "three-bursts"])
+def test_cold_bursts_finish_near_the_floor(name):
+    summary = simulate(generate(name), OURS).summary
+    assert summary.refused == summary.failed == summary.violations == 0
+    assert 1.0 < summary.wait_max_s / summary.floor_s < 1.15
+
+
+def test_the_warm_up_fills_every_disk():
+    workload = generate("standard-burst", machines=33)
+    filling = tuple(event for event in workload.events if event.at_s < workload.prepared_by_s)
+    summary = simulate(msgspec.structs.replace(workload, events=filling, measure_from_s=0), OURS).summary
+    assert summary.fetched_bytes == pytest.approx(0.9 * 33 * workload.fleet.disk_bytes, rel=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_ramp_waits_little_and_a_stopped_one_wastes_little(seed):
+    ramp = simulate(generate("ramp", seed), OURS).summary
+    assert ramp.wait_mean_s < 0.25 * ramp.floor_s
+    stopped = simulate(generate("stopped-ramp", seed), OURS)
+    assert stopped.summary.starts == 20 and stopped.unused_copies <= 100
+
+
+@pytest.mark.parametrize(
+    ("changes", "share_of_baseline"),
+    [
+        ({}, 0.5),
+        ({"false_bursts_per_day": 6}, 1.1),
+        ({"releases_per_day": 6, "release_uptake": 0}, 1.1),
+        ({"disk_bytes": 120 * MB}, 1.1),
+        ({"drift": 4.0}, 1.1),
+    ],
+)
+def test_mixed_traffic_beats_the_baseline_even_when_forecasts_mislead(changes, share_of_baseline):
+    workload = replace(RECIPES["mixed-lab"], days=10, **changes).generate("mixed", Random(5))
+    ours, baseline = (simulate(workload, settings).summary for settings in (OURS, BASELINE))
+    assert ours.violations == baseline.violations == 0
+    assert ours.fetch_wait_mean_s < share_of_baseline * baseline.fetch_wait_mean_s
+    assert ours.fetched_bytes < 2.5 * baseline.fetched_bytes
+
+
+def test_runs_repeat_exactly():
+    assert generate("mixed-lab", 1) == generate("mixed-lab", 1) != generate("mixed-lab", 2)
+    assert simulate(generate("mixed-lab"), OURS) == simulate(generate("mixed-lab"), OURS)
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"events": [{"at_s": 0, "do": "start", "version": "x:1", "replicas": 1, "hold_s": 1}]}, "x:1"),
+        ({"events": [{"at_s": 0, "do": "fault", "kind": "kill", "target": "machine:9"}]}, "machine:9"),
+        ({"events": [{"at_s": 0, "do": "dance"}]}, "dance"),
+        ({"fleet": {"machines": 0}}, "machines"),
+    ],
+)
+def test_a_bad_workload_names_its_fault(tmp_path, change, cause):
+    path = tmp_path / "workload.json"
+    path.write_text(json.dumps(msgspec.to_builtins(small()) | change))
+    with pytest.raises(WeightlineError, match=cause):
+        load(path)
+
+
+def test_the_commands_write_a_workload_and_compare_policies(tmp_path):
+    def weightline(*words):
+        command = [sys.executable, "-m", "weightline", *words]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, check=True, text=True).stdout
+
+    (tmp_path / "w.json").write_text(weightline("workload", "ramp", "--machines", "110"))
+    ours, baseline = map(
+        json.loads, weightline("simulate", "w.json", "--compare", "--json", "--plot", "p.png").splitlines()
+    )
+    assert (ours["policy"], ours["starts"], baseline["policy"]) == ("weightline", 100, "kubernetes")
+    assert ours["wait_mean_s"] < baseline["wait_mean_s"] / 2
+    assert (tmp_path / "p.png").read_bytes().startswith(b"\x89PNG")
