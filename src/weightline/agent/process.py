@@ -130,7 +130,7 @@ class Agent:
                     messages.Answer(action.question, "", action.checked, action.damaged, action.refusal)
                 )
             case actions.Note():
-                log.warning("%s", action.text)
+                log.log(logging.WARNING if action.alarming else logging.INFO, "%s", action.text)
             case _:
                 self._storage.enqueue(action)
 

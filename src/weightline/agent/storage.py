@@ -129,6 +129,7 @@ class Storage:
         targets = {digest: Path(self._disk.blob(digest)) for digest in order.digests}
         files = order.manifest.distinct_files()
         wanted = {path: files[digest] for digest, path in targets.items()}
+        log.info("fetching %d of the files of %s", len(targets), order.manifest.version)
         if self._import_dirs:
             fetching.imported = asyncio.get_running_loop().run_in_executor(
                 self._threads, import_files, self._import_dirs, wanted, fetching.importing

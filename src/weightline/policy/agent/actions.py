@@ -149,6 +149,7 @@ class Note(Data):
     """For the agent's log."""
 
     text: str
+    alarming: bool = False
 
 
 Action = (

@@ -144,7 +144,7 @@ class Store:
 
     def withdraw(self, copy: Copy, fault: str) -> None:
         copy.stage, copy.fault = Stage.WITHDRAWN, fault
-        self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}"))
+        self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
 
     def advance(self, needs: Needs, now: float) -> None:
         if self.condition is Condition.BROKEN:
@@ -253,6 +253,8 @@ class Store:
             raise RuntimeError(f"{pinned} were chosen for eviction while pinned")
         folders = [copy.manifest for copy in eviction.copies if copy.has_folder]
         self.evictions += len(folders)
+        for manifest in folders:
+            self._agenda.add(Note(f"evicting {manifest.version}"))
         for copy in eviction.copies:
             self._give_up(copy)
         for digest in eviction.digests:
