@@ -1,6 +1,6 @@
 """How long a local cluster takes to accept a write, and to be whole, after faults on its controllers.
 
-    python -m bench.catalog_recovery DIR [CONTROLLERS] [ROUNDS]
+python -m bench.catalog_recovery DIR [CONTROLLERS] [ROUNDS]
 """
 
 import statistics

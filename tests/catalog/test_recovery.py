@@ -6,10 +6,12 @@ import signal
 from pathlib import Path
 
 import pytest
+from aetcd import rpc
 
 from tests.support.catalog import Replicas, note, running_replicas, until
-from weightline.catalog import wal
+from weightline.catalog import roster, wal
 from weightline.catalog.news import Phase
+from weightline.catalog.replica import Replica
 from weightline.records.reasons import WeightlineError
 
 
@@ -87,6 +89,36 @@ async def test_a_crash_during_recovery_loses_nothing(replicas: Replicas, phase: 
     assert await replicas.notes(victim) == {"w"}
 
 
+async def test_a_learner_with_the_freshest_log_can_found(replicas: Replicas, monkeypatch) -> None:
+    def never_promote(*view):
+        change = next_change(*view)
+        return None if isinstance(change, roster.Promote) else change
+
+    next_change = roster.next_change
+    with monkeypatch.context() as patch:
+        patch.setattr(roster, "next_change", never_promote)
+        await replicas.kill("c2")
+        replicas.start("c2")
+        await until(lambda: replicas.catalogs["c2"].replica.describe().phase == Phase.CAUGHT_UP)
+        # Enough entries for a snapshot, which then lists it as a learner.
+        etcd = replicas.catalogs["c0"].connection()
+        for _ in range(22):
+            request = rpc.DeleteRangeRequest(key=b"nothing")
+            await asyncio.gather(*(etcd.propose(etcd.kv.DeleteRange, request, 60) for _ in range(100)))
+        await replicas.write(note("w"), through="c0")
+        learner = replicas.catalogs["c2"].replica.member.etcd
+        while await learner.get(b"demand/w") is None:
+            await asyncio.sleep(0.02)
+        await asyncio.sleep(0.5)
+        await replicas.kill(*replicas.names)
+    wal.commit_tail(wal.read_tail(copy_of(replicas, "c2")), 1_000)
+    founders = set()
+    replicas.on_news = lambda name, news: news.phase == Phase.FOUNDING and founders.add(name)
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c0") == {"w"}
+    assert founders == {"c2"}
+
+
 async def test_torn_logs_lose_only_their_torn_ends(replicas: Replicas) -> None:
     await replicas.write(note("w"))
     await replicas.kill(*replicas.names)
@@ -130,6 +162,11 @@ async def test_of_five_one_can_return_while_another_is_gone(tmp_path: Path) -> N
         replicas.start("c0")
         await replicas.settled()
         await until(lambda: len(replicas.catalogs["c3"].replica.rejoin.seats) == 5)
+
+
+async def test_a_second_supervisor_on_the_same_folder_is_refused(replicas: Replicas) -> None:
+    with pytest.raises(WeightlineError, match="another controller is using"):
+        await Replica(replicas.configs["c0"]).run()
 
 
 async def test_a_single_replica_restarts_from_its_own_disk(tmp_path: Path) -> None:

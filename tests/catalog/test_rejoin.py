@@ -5,7 +5,8 @@ import pytest
 
 from tests.support.catalog_model import Model
 from weightline.catalog.news import EMPTY, Membership, Phase, Position
-from weightline.catalog.rejoin import Action, Found, Rejoin, Survey
+from weightline.catalog.rejoin import LEADERLESS_S, Action, Found, Rejoin, Stop, Survey
+from weightline.catalog.roster import Seat
 
 SEEDS = int(os.environ.get("WEIGHTLINE_SEEDS", "40"))
 
@@ -39,6 +40,8 @@ class Stopped:
             for i in range(len(positions))
         }
         self.positions = dict(zip(self.nodes, positions, strict=True))
+        for name, position in self.positions.items():
+            self.nodes[name].update(generation=position.generation)
 
     def settle(self) -> dict[str, Action]:
         actions = {}
@@ -51,6 +54,21 @@ class Stopped:
                 for other in self.nodes.values():
                     other.hear(name, node.own, 0.0)
         return actions
+
+
+def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
+    nodes = Stopped(EMPTY, EMPTY, EMPTY).nodes
+    for id, node in enumerate(nodes.values(), 1):
+        node.update(phase=Phase.VOTING, member_id=id)
+        node.seats = [Seat(id, "") for id in (1, 2, 3)]
+
+    def step(now: float, heard: bool) -> Action | None:
+        for name in nodes if heard else ():
+            nodes["c0"].hear(name, nodes[name].own, now)
+        return nodes["c0"].step(now, 0.0)
+
+    assert [step(600.0, False), step(600.1, True)] == [None, None]
+    assert step(601.0 + LEADERLESS_S, True) == Stop("no leader was elected")
 
 
 def test_a_later_term_beats_a_longer_log() -> None:

@@ -68,6 +68,12 @@ def unseal(key: bytes, value: bytes) -> bytes:
     return body
 
 
+def check(key: bytes, value: bytes) -> None:
+    """Passes over keys that someone else has put."""
+    if key in (HEADER_KEY, FENCE_KEY) or key.partition(b"/")[0] in _KINDS_BY_TAG:
+        unseal(key, value)
+
+
 def decode(kind: type[Any], key: bytes, value: bytes) -> Any:
     return _DECODERS[kind](unseal(key, value))
 

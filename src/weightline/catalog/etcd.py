@@ -1,12 +1,15 @@
 """A connection to this controller's own etcd member, for as long as that process lives."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, Self
 
 import grpc
 from aetcd import rpc
 
+from weightline.catalog import codec
 from weightline.protocol.channel import split_address
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.identity import Credentials
@@ -22,6 +25,7 @@ _SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
 _LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+log = logging.getLogger(__name__)
 
 
 class UnavailableError(WeightlineError):
@@ -54,7 +58,7 @@ class Etcd:
         self.maintenance = rpc.MaintenanceStub(self._channel)
         self.closed = False
         self.damaged = False
-        """Set by whoever reads a value that fails its checksum."""
+        """A value failed its checksum, so the supervisor will fetch a new copy."""
         self.revision = 0
         """The member's revision when it was last asked."""
         self._leader = (0, 0)
@@ -142,6 +146,25 @@ class Etcd:
                 return
             start = reply.kvs[-1].key + b"\0"
             limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), _MAX_PAGE_KEYS))
+
+    async def checked_pairs(self, revision: int) -> AsyncIterator[list[tuple[bytes, bytes]]]:
+        """Every key and value. Raises DamagedError."""
+        async for page in self.pages(codec.ALL_KEYS, revision):
+            async for part in slices(page):
+                pairs = [(pair.key, pair.value) for pair in part]
+                with self.noting_damage():
+                    for key, value in pairs:
+                        codec.check(key, value)
+                yield pairs
+
+    @contextmanager
+    def noting_damage(self) -> Iterator[Self]:
+        try:
+            yield self
+        except codec.DamagedError as error:
+            log.error("%s", error)
+            self.damaged = True
+            raise
 
     async def swap(self, key: bytes, old: bytes, new: bytes) -> bool:
         request = rpc.TxnRequest(

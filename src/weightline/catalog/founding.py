@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from weightline.catalog import codec
 from weightline.catalog.backup import read_backup
-from weightline.catalog.etcd import SLOW_CALL_S, Etcd, add_put, slices
+from weightline.catalog.etcd import SLOW_CALL_S, Etcd, add_put
 from weightline.catalog.rejoin import Found, Rejoin
 from weightline.records.catalog import CATALOG_FORMAT
 from weightline.records.starts import Start, State
@@ -25,10 +25,8 @@ async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None
         for key, value in pairs:
             add_put(request, key, value)
         await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
-    async for page in etcd.pages(codec.ALL_KEYS, 0):
-        async for part in slices(page):
-            for pair in part:
-                codec.unseal(pair.key, pair.value)
+    async for _ in etcd.checked_pairs(0):
+        pass
 
     request = rpc.TxnRequest()
     if founding.after_loss:

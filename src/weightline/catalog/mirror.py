@@ -14,7 +14,8 @@ from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
-_STUCK_S = 2.0
+_TURN_S = 0.5
+_STUCK_TURNS = 6
 
 
 class Mirror:
@@ -143,11 +144,12 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
         await stream.write(rpc.WatchRequest(create_request=create))
         while True:
             reading = asyncio.ensure_future(stream.read())
+            # Counted in turns, since a pause of this process says nothing about the watch.
+            turns_behind = 0
             while not reading.done():
-                behind = etcd.revision > after
-                await asyncio.wait([reading], timeout=_STUCK_S)
-                if behind and not reading.done():
+                if (turns_behind := turns_behind + (etcd.revision > after)) > _STUCK_TURNS:
                     raise UnavailableError(f"the watch is stuck at revision {after}")
+                await asyncio.wait([reading], timeout=_TURN_S)
             reply = reading.result()
             if not reply or reply.canceled:
                 raise UnavailableError(f"the watch ended at revision {after}")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from weightline.catalog import codec
 from weightline.catalog.backup import BackupInfo, Pairs, check_backup, write_backup
-from weightline.catalog.etcd import Etcd, UnavailableError, slices
+from weightline.catalog.etcd import Etcd, UnavailableError
 from weightline.catalog.news import Membership, Override
 from weightline.catalog.store import Catalog
 from weightline.protocol.config import MemberConfig
@@ -27,12 +27,8 @@ async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
 
 
 async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:
-    async for page in etcd.pages(codec.ALL_KEYS, revision):
-        async for part in slices(page):
-            pairs = [(pair.key, pair.value) for pair in part if pair.key != codec.HEADER_KEY]
-            for key, value in pairs:
-                codec.unseal(key, value)
-            yield pairs
+    async for pairs in etcd.checked_pairs(revision):
+        yield [(key, value) for key, value in pairs if key != codec.HEADER_KEY]
 
 
 async def restore(catalog: Catalog, backup: Path, discard: int | None, without: Collection[str]) -> None:

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from weightline.catalog.binary import etcd_version
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
 from weightline.catalog.news import Invitation
@@ -87,7 +88,6 @@ class EtcdProcess:
             "quota-backend-bytes": quota_bytes,
             # Entries stay in memory until a snapshot, and one entry can be megabytes.
             "snapshot-count": 2_000,
-            "max-snapshots": 2,
             "max-wals": 2,
             "enable-grpc-gateway": False,
             "logger": "zap",
@@ -98,6 +98,9 @@ class EtcdProcess:
             flags[f"{side}key-file"] = files.key
             flags[f"{side}trusted-ca-file"] = files.authority
             flags[f"{side}client-cert-auth"] = True
+        # Only controllers hold this authority's certificates, and behind NAT none calls from its address.
+        trial = "experimental-" if etcd_version(binary) < (3, 7) else ""
+        flags[f"{trial}peer-skip-client-san-verification"] = True
         self.log = disk.folder / "etcd.log"
         tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
         with open(self.log, "ab") as log:

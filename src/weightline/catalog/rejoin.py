@@ -128,13 +128,13 @@ class Rejoin:
             # The absent came back in time, so there is no loss to accept.
             override = None
             self.update(override=None)
-        if leaders or self.own.phase in (Phase.STOPPED, Phase.FOUNDING):
-            self._led_at = now
         if not leaders or self.own.phase == Phase.STOPPED or any(self._is_listed(news) for news in leaders):
             self._listed_at = now
         excused = override.absent if override else ()
         self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
         self.lost_disks = ()
+        if leaders or self.waiting_for or self.own.phase in (Phase.STOPPED, Phase.FOUNDING):
+            self._led_at = now
 
         if self.own.phase == Phase.FOUNDING:
             return None

@@ -18,7 +18,7 @@ from weightline.catalog.member import Member, WrongMemberError
 from weightline.catalog.news import EMPTY, Membership, Phase, Position, ReplicaNews
 from weightline.catalog.process import EtcdProcess, listen_urls
 from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Rejoin, Stop, Survey
-from weightline.catalog.upkeep import Limits, keep_small
+from weightline.catalog.upkeep import Limits, keep_up
 from weightline.protocol.config import ControllerConfig, MemberConfig
 from weightline.protocol.files import write_secret
 from weightline.records.reasons import WeightlineError
@@ -198,7 +198,7 @@ class Replica:
         )
         member = Member(etcd, self.rejoin, self.disk, copy)
         self.process, self.member = process, member
-        upkeep = asyncio.create_task(keep_small(etcd, self._limits, self._place))
+        upkeep = asyncio.create_task(keep_up(etcd, self._limits, self._place))
         try:
             why = await self._supervise(process, member, action if isinstance(action, Found) else None)
             return why, (process.exit_status or 0) > 0
@@ -221,7 +221,7 @@ class Replica:
         backup = self.backup if founding and founding.restore else None
         if founding and founding.restore and backup is None:
             return "the restore was given up"
-        # Counted in ticks, since time that this process spent paused says nothing about etcd.
+        # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
         while process.exit_status is None:
             began, changed = monotonic(), False
@@ -254,8 +254,13 @@ class Replica:
     def _note_success(self) -> None:
         self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
         if self.rejoin.own.may_bootstrap:
-            _bootstrap_marker(self.config).unlink(missing_ok=True)
             self.rejoin.update(may_bootstrap=False)
+            try:
+                _bootstrap_marker(self.config).unlink(missing_ok=True)
+            except OSError as error:
+                log.error(
+                    "delete %s, or empty disks may start a new catalog: %s", error.filename, error.strerror
+                )
 
     def _place(self) -> tuple[int, int] | None:
         states = self.states()

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import os
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import aclosing, contextmanager
+from collections.abc import Iterable, Sequence
+from contextlib import aclosing
 from typing import Any, TypeVar
 
 from aetcd import rpc
@@ -46,11 +46,9 @@ class Catalog(Mirror):
                 self._etcd = etcd
                 loads = self.loads
                 try:
-                    await self._follow(etcd)
-                except codec.DamagedError as error:
-                    log.error("%s", error)
-                    etcd.damaged = True
-                except UnavailableError as error:
+                    with etcd.noting_damage():
+                        await self._follow(etcd)
+                except (UnavailableError, codec.DamagedError) as error:
                     if self.loads > loads:
                         log.warning("reloading the mirror: %s", error)
             await asyncio.sleep(_POLL_S)
@@ -102,7 +100,7 @@ class Catalog(Mirror):
 
     async def read(self, kind: type[R], names: Iterable[str], *, revision: int = 0) -> dict[str, R]:
         """At `revision`, or else no older than the mirror. Call `barrier` first for the latest."""
-        with self._reading() as etcd:
+        with self.connection().noting_damage() as etcd:
             return await read_records(etcd, kind, names, revision, self.revision)
 
     async def scan(
@@ -123,7 +121,7 @@ class Catalog(Mirror):
         request = rpc.RangeRequest(
             key=start, range_end=end, limit=limit, revision=revision, serializable=True
         )
-        with self._reading() as etcd:
+        with self.connection().noting_damage() as etcd:
             reply = await etcd.read(etcd.kv.Range, request, self.revision)
             return [codec.decode(kind, pair.key, pair.value) for pair in reply.kvs]
 
@@ -144,7 +142,7 @@ class Catalog(Mirror):
                     )
                     if revision == upto:
                         return replayed
-        except (UnavailableError, TimeoutError):
+        except (UnavailableError, codec.DamagedError, TimeoutError):
             pass
         return None
 
@@ -152,15 +150,6 @@ class Catalog(Mirror):
         if self._etcd is None or self._etcd.closed or not self.loaded:
             raise UnavailableError(self.replica.trouble() or "this controller's replica is catching up")
         return self._etcd
-
-    @contextmanager
-    def _reading(self) -> Iterator[Etcd]:
-        etcd = self.connection()
-        try:
-            yield etcd
-        except codec.DamagedError:
-            etcd.damaged = True
-            raise
 
     async def _round(self) -> int | UnavailableError:
         async with self._one_round:

@@ -1,4 +1,4 @@
-"""Keeping etcd's file small, so that its quota never fills."""
+"""Keeping etcd's file small, so that its quota never fills, and checking what it holds."""
 
 import asyncio
 import logging
@@ -9,9 +9,12 @@ from dataclasses import dataclass
 from time import monotonic, time
 
 from aetcd import rpc
+from prometheus_client import Gauge
 
+from weightline.catalog.codec import DamagedError
 from weightline.catalog.etcd import SLOW_CALL_S, Etcd, UnavailableError
 
+FILE_SHARE = Gauge("weightline_catalog_quota_used_ratio", "This replica's file size over its quota")
 _DEFRAGMENT_TIMEOUT_S = 600.0
 log = logging.getLogger(__name__)
 
@@ -22,17 +25,25 @@ class Limits:
     history_s: float = 120.0
     """How long a backup, a load or a cut-off watch may take before its revision is compacted."""
     every_s: float = 10.0
+    scrub_s: float = 3600.0
+    """The leader's file is copied to every replica that returns, so damage must not lie unnoticed."""
     turn_s: float = 120.0
     """Members take turns to defragment, since one that does so answers nothing."""
 
 
-async def keep_small(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int] | None]) -> None:
+async def keep_up(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int] | None]) -> None:
     """`place` gives this member's rank and the number of members, while all of them vote."""
     revisions: deque[tuple[float, int]] = deque()
+    scrubbed_at = monotonic()
     while True:
         await asyncio.sleep(limits.every_s)
-        with suppress(UnavailableError):
+        with suppress(UnavailableError, DamagedError):
+            if monotonic() - scrubbed_at > limits.scrub_s:
+                scrubbed_at = monotonic()
+                async for _ in etcd.checked_pairs(0):
+                    pass
             status = await etcd.status()
+            FILE_SHARE.set(status.dbSize / limits.quota_bytes)
             own_id, now = status.header.member_id, monotonic()
             full = any("NOSPACE" in error for error in status.errors)
             pressed = full or status.dbSizeInUse > limits.quota_bytes / 2
