@@ -1,0 +1,84 @@
+"""The fault suite. docs/promises.md says what it checks and how to run it."""
+
+import asyncio
+import functools
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from cyclopts import App
+
+from tests.faults.checks import judge
+from tests.faults.local import Local
+from tests.faults.models import runtimes_toml
+from tests.faults.nemesis import disturb
+from tests.faults.record import read_record
+from tests.faults.scenario import play
+
+app = App(name="python -m tests.faults", help=__doc__)
+PRIVATE = "WEIGHTLINE_FAULTS_HAVE_OWN_MOUNTS"
+
+
+@app.command
+def run(
+    *,
+    seed: int = 1,
+    seconds: float = 60,
+    machines: int = 8,
+    controllers: int = 3,
+    only: list[str] = [],  # noqa: B006
+    dir: Path | None = None,
+) -> int:
+    """Start a local cluster, load it under random faults, and judge the record.
+
+    Args:
+        only: Draw only this kind of fault, as nemesis.py names it. Repeats.
+        dir: A new folder for the record and the logs. Without it they are kept only after a violation.
+    """
+    if PRIVATE not in os.environ:
+        command = ["unshare", "--map-root-user", "--mount", sys.executable, "-m", "tests.faults"]
+        os.execvpe("unshare", command + sys.argv[1:], os.environ | {PRIVATE: "1"})
+    folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix="weightline-faults-"))
+    (folder / "record").mkdir(parents=True)
+    print(f"seed {seed}, in {folder}", flush=True)
+    local = Local(folder, machines, controllers)
+
+    async def live() -> None:
+        try:
+            await local.up()
+            faults = functools.partial(disturb, local, seed=seed, seconds=seconds, only=only)
+            await play(local.cluster_file, folder, seed, faults, local.inspect)
+        finally:
+            await local.down()
+
+    asyncio.run(live())
+    status = check(folder / "record")
+    if status == 0 and dir is None:
+        shutil.rmtree(folder, ignore_errors=True)  # Mount points stay until this process exits.
+    return status
+
+
+@app.command
+def load(*, cluster: Path, dir: Path, seed: int = 1, seconds: float = 1200) -> None:
+    """Load a cluster whose faults come from outside and end within SECONDS. Records to DIR/record."""
+    (dir / "record").mkdir(parents=True)
+    asyncio.run(play(cluster, dir, seed, lambda _: asyncio.sleep(seconds)))
+
+
+@app.command
+def runtimes(record: Path) -> None:
+    """Print the runtimes file for agents under `load`. Their servers will write to the folder RECORD."""
+    print(runtimes_toml(record), end="")
+
+
+@app.command
+def check(record: Path) -> int:
+    """Judge a record. Exits 1 on any violation."""
+    verdict = judge(read_record(record))
+    print(verdict)
+    return 1 if verdict.violations else 0
+
+
+sys.exit(app())

@@ -1,0 +1,63 @@
+"""Judges a record against the promises. It shares no code with Weightline."""
+
+import json
+import statistics
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from tests.faults.checks import answers, pins, placements, versions
+from tests.faults.checks.history import History, Violation
+from tests.faults.record import Entry
+
+CHECKS = pins.CHECKS + versions.CHECKS + placements.CHECKS + answers.CHECKS
+EXAMPLES = 3
+
+
+@dataclass(frozen=True)
+class Verdict:
+    violations: list[Violation]
+    coverage: Entry
+
+    def __str__(self) -> str:
+        lines = [f"{name}: {json.dumps(value)}" for name, value in self.coverage.items()]
+        found = defaultdict(list)
+        for violation in self.violations:
+            found[violation.check].append(violation.evidence)
+        for check, evidence in found.items():
+            lines += [
+                f"VIOLATION {check} ({len(evidence)})",
+                *(f"  {one[:900]}" for one in evidence[:EXAMPLES]),
+            ]
+        return "\n".join([*lines, f"violations: {len(self.violations)}"])
+
+
+def judge(entries: list[Entry]) -> Verdict:
+    history = History(entries)
+    return Verdict([violation for check in CHECKS for violation in check(history)], _coverage(history))
+
+
+def _coverage(history: History) -> Entry:
+    """What the run exercised, so that a pass can be told from a run in which nothing happened."""
+    last = [sightings[-1] for sightings in history.sightings.values()]
+    ends = Counter(f"{one.state} {(one.start['reason'] or {}).get('code', '')}".strip() for one in last)
+    fill = [
+        machine["used_bytes"] / machine["disk_bytes"]
+        for call in history.answers("GET /v1/machines")
+        for machine in call["reply"]["items"]
+    ]
+    recoveries = [goal["at"] - goal["began"] for goal in history.of["goal"]]
+    return {
+        "faults": len(history.faults),
+        "faults by kind": Counter(f"{fault['nodes'][0][0]}:{fault['action']}" for fault in history.faults),
+        "starts": len(last),
+        "servers": len(history.launches),
+        "reads": len(history.of["read"]),
+        "starts by end": dict(ends.most_common()),
+        "starts that fetched": sum(bool(one.start["fetched"]) for one in last),
+        "starts that moved": sum(one.start["attempt"] > 1 for one in last),
+        "median disk fill": round(statistics.median(fill or [0]), 2),
+        "versions": len(versions.saved_contents(history)),
+        "calls by status": Counter(str(call["status"]) for call in history.of["call"]),
+        "longest silence, s": round(max((one[0] for one in answers.silences(history)), default=0), 1),
+        "longest recovery, s": round(max(recoveries, default=0), 1),
+    }

@@ -1,0 +1,105 @@
+"""Promise 4: nothing hangs silently, and the cluster converges once faults stop."""
+
+import bisect
+import itertools
+from collections.abc import Iterator
+
+from tests.faults.checks.history import History, Sighting, Violation, route
+
+LIMIT_S = 10
+STOPPED = {"kill", "crash", "pause", "wipe", "old_disk", "torn_log", "lose_a_write", "clock_jump"}
+
+
+def slow_answer(history: History) -> Iterator[Violation]:
+    """A controller that is running answers in time, even if it is cut off or has no majority."""
+    for call in history.of["call"]:
+        exempt = call["path"].endswith(("/purge", "/verifications")) or route(call).startswith(
+            "PUT /v1/versions"
+        )
+        late = call["at"] - call["sent"] > LIMIT_S
+        if (
+            late
+            and not exempt
+            and not history.suffered(call["controller"], call["sent"], call["at"], STOPPED)
+        ):
+            yield Violation("slow_answer", str(call)[:600])
+
+
+def bad_answer(history: History) -> Iterator[Violation]:
+    """The suite sends nothing malformed or unauthorised, and every error names a cause."""
+    for call in history.of["call"]:
+        if call["status"] not in (None, 200):
+            reason = call["reply"].get("reason", {})
+            if call["status"] not in (404, 409, 410, 429, 503) or not (
+                reason.get("code") and reason.get("message")
+            ):
+                yield Violation("bad_answer", str(call))
+    for publish in history.of["publish"]:
+        if "Traceback" in publish["output"]:
+            yield Violation("bad_answer", str(publish))
+
+
+def no_reason(history: History) -> Iterator[Violation]:
+    for sightings in history.sightings.values():
+        last = sightings[-1]
+        if last.state in ("refused", "failed", "lost") and not (last.start["reason"] or {}).get("code"):
+            yield Violation("no_reason", str(last))
+
+
+def silences(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:
+    """For each queued start, the longest time in which it certainly showed neither change nor reason.
+
+    When no controller can answer, the 503 is the reason, and the count begins again.
+    """
+    answered = sorted(call["at"] for call in history.calls("GET /v1/starts", 200))
+    refusals = sorted(call["at"] for call in history.calls("", 503))
+    outages = [
+        after
+        for before, after in itertools.pairwise(answered)
+        if after - before > 3 and (after - before > LIMIT_S or _any_between(refusals, before, after))
+    ]
+    for sightings in history.sightings.values():
+        longest, since = None, None
+        for one in sightings:
+            if one.state != "queued" or one.sent < 0:
+                continue
+            if one.start["reason"]:
+                since = None
+            elif (
+                since is None or _progress(since) != _progress(one) or _any_between(outages, since.at, one.at)
+            ):
+                since = one
+            elif longest is None or one.sent - since.at > longest[0]:
+                longest = (one.sent - since.at, since, one)
+        if longest:
+            yield longest
+
+
+def _any_between(moments: list[float], begin: float, end: float) -> bool:
+    return bisect.bisect(moments, begin) < bisect.bisect(moments, end)
+
+
+def _progress(sighting: Sighting) -> object:
+    progress = sighting.start["progress"] or {}
+    return progress.get("done_bytes"), progress.get("phase"), sighting.start["machine"]
+
+
+def silent_start(history: History) -> Iterator[Violation]:
+    for seconds, first, last in silences(history):
+        if seconds > LIMIT_S:
+            yield Violation("silent_start", f"{seconds:.1f} s at {_progress(first)}, from {first} to {last}")
+
+
+def no_convergence(history: History) -> Iterator[Violation]:
+    for goal in history.of["goal"]:
+        if not goal["reached"]:
+            yield Violation("no_convergence", f"not true from {goal['began']:.2f} on: {goal['goal']}")
+    if not history.of["end"]:
+        yield Violation("no_convergence", "the run did not come to its end")
+    for census in history.of["census"]:
+        for reads in history.reads.values():
+            if reads[-1]["began"] > census["began"] + 0.2:
+                yield Violation("no_convergence", f"a server outlived every start: {reads[-1]}")
+
+
+CHECKS = [slow_answer, bad_answer, no_reason, silent_start, no_convergence]

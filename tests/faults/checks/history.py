@@ -1,0 +1,109 @@
+"""A record, indexed for the checks. It knows the public interface and nothing of Weightline's code."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from tests.faults.checks.witnessed import witnessed_faults
+from tests.faults.record import Entry
+
+STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
+ENDED = 4
+HOLDING = ("placed", "running", "stopping")
+# Hosts' clocks differ by less than this. It is applied only between a server's clock and a client's.
+CLOCK_ERROR_S = 0.2
+
+
+@dataclass(frozen=True)
+class Violation:
+    check: str
+    evidence: str
+
+
+@dataclass(frozen=True, slots=True)
+class Sighting:
+    """A start as a client was shown it, true at some moment from `sent` to `at`."""
+
+    sent: float
+    at: float
+    source: str
+    start: Entry
+
+    @property
+    def state(self) -> str:
+        return self.start["state"]
+
+    @property
+    def stage(self) -> int:
+        return STAGE.get(self.state, ENDED)
+
+    def __str__(self) -> str:
+        start = self.start
+        return (
+            f"[{start['id']} {self.state} on {start['machine']}{start['gpus']}, attempt {start['attempt']}, "
+            f"reason {start['reason']}, by {self.source} at {self.sent:.2f}..{self.at:.2f}]"
+        )
+
+
+def route(call: Entry) -> str:
+    return f"{call['method']} {call['path']}"
+
+
+def starts_in(call: Entry) -> list[Entry]:
+    if call["status"] != 200 or not call["path"].startswith(("/v1/starts", "/v1/stops", "/v1/lookups")):
+        return []
+    return call["reply"].get("items", [call["reply"]])
+
+
+def contents(files: list[Entry]) -> dict[str, str]:
+    """A manifest in the form in which servers note what they read."""
+    return {file["path"]: file["sha256"][:16] for file in files}
+
+
+def by(entries: list[Entry], field: str) -> dict[str, list[Entry]]:
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[entry[field]].append(entry)
+    return groups
+
+
+class History:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.of = by(entries, "kind")
+        self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])
+        self.launches = by(self.of["launch"], "start")
+        self.reads = by(self.of["read"], "start")
+        self.sightings: dict[str, list[Sighting]] = defaultdict(list)
+        for call in self.of["call"]:
+            source = f"{call['controller']} {route(call)}"
+            for start in starts_in(call):
+                self.sightings[start["id"]].append(Sighting(call["sent"], call["at"], source, start))
+        for event in self.of["event"]:
+            # A stream may lag, so an event says nothing about how recent it is.
+            source = f"{event['controller']} event {event['id']}"
+            self.sightings[event["start"]["id"]].append(
+                Sighting(-math.inf, event["at"], source, event["start"])
+            )
+        for sightings in self.sightings.values():
+            sightings.sort(key=lambda sighting: sighting.at)
+        self.sightings = dict(self.sightings)
+
+    def calls(self, prefix: str, status: int | None = None) -> list[Entry]:
+        return [
+            call
+            for call in self.of["call"]
+            if route(call).startswith(prefix) and status in (None, call["status"])
+        ]
+
+    def answers(self, exactly: str) -> list[Entry]:
+        return [call for call in self.calls(exactly, 200) if route(call) == exactly]
+
+    def suffered(self, node: str, begin: float, end: float, actions: set[str]) -> bool:
+        """Whether one of these faults or operator's actions was on the node at any time in between."""
+        return any(
+            node in fault["nodes"]
+            and fault["action"] in actions
+            and fault["began"] <= end
+            and begin <= fault["at"]
+            for fault in self.faults + self.of["operation"]
+        )

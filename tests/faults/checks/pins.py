@@ -1,0 +1,114 @@
+"""Promise 1: servers run only on a pinned, verified copy, which does not change under them."""
+
+from collections.abc import Iterator
+
+from tests.faults.checks.history import CLOCK_ERROR_S, History, Violation, by
+from tests.faults.checks.versions import saved_contents
+from tests.faults.record import Entry
+
+# Hashing within this time counts as verified; a launch may trail its last check a little.
+TRUSTED_FOR_S = 60 + 2
+
+
+def wrong_bytes(history: History) -> Iterator[Violation]:
+    saved = saved_contents(history)
+    damage = by(history.of["damage"], "digest")
+    for start, reads in history.reads.items():
+        launch = history.launches[start][0]
+        right = saved.get(launch["version"], {})
+        for read in reads:
+            wrong = {
+                path: digest
+                for path in right.keys() | read["files"].keys()
+                if (digest := read["files"].get(path)) != right.get(path)
+                and not any(_could_not_be_known(history, launch, one) for one in damage[digest])
+            }
+            if wrong:
+                check = "wrong_bytes" if read is reads[0] else "pinned_copy_changed"
+                planted = [one for digest in wrong.values() for one in damage[digest]]
+                yield Violation(check, f"{launch} read {wrong} at {read['began']:.2f}; planted: {planted}")
+                break
+
+
+def _could_not_be_known(history: History, launch: Entry, damage: Entry) -> bool:
+    """The suite's own damage on this very machine, done too late for the agent's check to see it."""
+    if damage["machine"] != launch["machine"]:
+        return False
+    queued = [one for one in history.sightings.get(launch["start"], []) if one.state == "queued"]
+    # A deployment's replica may be seen only in events, which can lag.
+    checked_after = max((one.sent for one in queued if one.sent > 0), default=launch["at"] - 2)
+    return damage["at"] >= checked_after - (TRUSTED_FOR_S if damage["how"] == "lie" else 0)
+
+
+def launch_without_placement(history: History) -> Iterator[Violation]:
+    """A server ran where, and on the GPUs that, the catalog placed it, and only after that decision."""
+    for start, (launch, *_) in history.launches.items():
+        sightings = history.sightings.get(start, [])
+        if not sightings:
+            yield Violation("launch_without_placement", f"no client ever saw {launch}")
+        for sighting in sightings:
+            seen = sighting.start
+            if sighting.sent > launch["at"] + CLOCK_ERROR_S and (
+                seen["placed_at"] is None
+                or any(seen[key] != launch[key] for key in ("machine", "gpus", "version"))
+            ):
+                yield Violation("launch_without_placement", f"{launch}, but later {sighting}")
+                break
+
+
+def running_without_server(history: History) -> Iterator[Violation]:
+    for start, sightings in history.sightings.items():
+        running = next((one for one in sightings if one.state == "running"), None)
+        reads = history.reads.get(start)
+        if running and (not reads or reads[0]["at"] > running.at + CLOCK_ERROR_S):
+            yield Violation("running_without_server", f"{running}, before any server had read its files")
+
+
+def running_unpinned(history: History) -> Iterator[Violation]:
+    """A list of copies has a pin for each start that was running both before and after it."""
+    lists = history.answers("GET /v1/copies")
+    pins = [
+        {(copy["machine"], pin) for copy in one["reply"]["items"] for pin in copy["pins"]} for one in lists
+    ]
+    for start, sightings in history.sightings.items():
+        running = [one for one in sightings if one.state == "running"]
+        if len(running) < 2:
+            continue
+        begin, end, machine = running[0].at, max(one.sent for one in running), running[0].start["machine"]
+        for call, pinned in zip(lists, pins, strict=True):
+            if begin < call["sent"] and call["at"] < end and (machine, start) not in pinned:
+                # A damaged copy is withdrawn from the list, and so is one whose disk was lost.
+                damaged = history.suffered(machine, begin - TRUSTED_FOR_S, end, {"flip", "lie"})
+                if not damaged and not history.suffered(machine, begin, end, {"wipe", "old_disk", "kill"}):
+                    yield Violation("running_unpinned", f"{running[0]} has no pin at {call['sent']:.2f}")
+                break
+
+
+def freed_while_alive(history: History) -> Iterator[Violation]:
+    """Only `lost` may be said of a start whose server still runs."""
+    for start, reads in history.reads.items():
+        ended = next(
+            (one for one in history.sightings.get(start, []) if one.state in ("stopped", "failed")), None
+        )
+        if ended and reads[-1]["began"] > ended.at + CLOCK_ERROR_S:
+            yield Violation("freed_while_alive", f"{ended}, but its server read at {reads[-1]['began']:.2f}")
+
+
+def disk_over_cap(history: History) -> Iterator[Violation]:
+    for sample in history.of["disks"]:
+        if max(sample["used"].values()) > sample["cap"]:
+            yield Violation("disk_over_cap", str(sample))
+    for call in history.answers("GET /v1/machines"):
+        for machine in call["reply"]["items"]:
+            if machine["used_bytes"] > machine["disk_bytes"]:
+                yield Violation("disk_over_cap", f"{machine} at {call['at']:.2f}")
+
+
+CHECKS = [
+    wrong_bytes,
+    launch_without_placement,
+    running_without_server,
+    running_unpinned,
+    freed_while_alive,
+    disk_over_cap,
+]

@@ -1,0 +1,231 @@
+"""Promise 3: what was acknowledged stays, and no two decisions conflict."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from tests.faults.checks.history import ENDED, HOLDING, History, Sighting, Violation, by, starts_in
+from tests.faults.record import Entry
+
+LIVE = "GET /v1/starts?state=live"
+UNHEARD = {
+    "kill",
+    "crash",
+    "pause",
+    "cut",
+    "cut-in",
+    "cut-out",
+    "wipe",
+    "old_disk",
+    "clock_jump",
+    "full_disk",
+}
+RESTARTED = {"kill", "crash", "wipe", "old_disk", "clock_jump", "full_disk"}
+# A restarted agent, or a healed link, may take this long to be heard again.
+SETTLING_S = 5
+
+
+def _may_follow(earlier: Sighting, later: Sighting) -> bool:
+    if earlier.stage == ENDED and later.state != earlier.state:
+        return False
+    if earlier.state != "queued" and any(
+        earlier.start[key] != later.start[key] for key in ("machine", "gpus", "attempt")
+    ):
+        return False
+    return (
+        later.stage >= earlier.stage
+        and later.start["attempt"] >= earlier.start["attempt"]
+        and later.start["version"] == earlier.start["version"]
+    )
+
+
+def went_backwards(history: History) -> Iterator[Violation]:
+    """Any read that was sent after an answer arrived agrees with it, on whichever controller."""
+    for sightings in history.sightings.values():
+        firsts: dict[object, Sighting] = {}
+        for one in sightings:
+            firsts.setdefault(
+                (one.state, one.start["attempt"], one.start["machine"], *one.start["gpus"]), one
+            )
+        for first, other in itertools.product(firsts.values(), sightings):
+            if not _may_follow(first, other) and (first.at < other.sent or not _may_follow(other, first)):
+                yield Violation("went_backwards", f"{first}, and {other}")
+                break
+
+
+def start_lost(history: History) -> Iterator[Violation]:
+    """A start that a client was shown is in every later answer that should have it."""
+    known_at = {start: sightings[0].at for start, sightings in history.sightings.items()}
+    for call in history.of["call"]:
+        if call["status"] == 404 and call["reply"]["reason"]["code"] == "unknown_start":
+            yield Violation("start_lost", str(call))
+        elif call["status"] == 200 and call["path"] == "/v1/lookups":
+            for start in set(call["body"]["ids"]) - {one["id"] for one in starts_in(call)}:
+                yield Violation("start_lost", f"{start} is left out of a lookup at {call['sent']:.2f}")
+    for census in history.of["census"]:
+        for start in known_at.keys() - set(census["ids"]):
+            yield Violation("start_lost", f"{history.sightings[start][-1]} is not listed at the end")
+    lists = sorted(history.answers(LIVE), key=lambda call: call["sent"])
+    sent = [call["sent"] for call in lists]
+    listed = [{one["id"] for one in starts_in(call)} for call in lists]
+    for start, sightings in history.sightings.items():
+        live_until = max((one.sent for one in sightings if one.stage < ENDED), default=0)
+        for index in range(bisect.bisect(sent, known_at[start]), bisect.bisect(sent, live_until)):
+            if lists[index]["at"] < live_until and start not in listed[index]:
+                yield Violation("start_lost", f"{sightings[0]} is not in the list sent at {sent[index]:.2f}")
+                break
+
+
+def key_broken(history: History) -> Iterator[Violation]:
+    """A key makes its starts once, whole, and for one body; no start exists that no key or deployment made."""
+    calls = [call | {"key": call["body"]["key"]} for call in history.calls("POST /v1/starts")]
+    made: set[str] = set()
+    for key, tries in by(calls, "key").items():
+        body = min(tries, key=lambda call: call["sent"])["body"]
+        answers = set()
+        for call in tries:
+            ids = tuple(sorted(one["id"] for one in starts_in(call)))
+            if call["status"] == 200:
+                answers.add(ids)
+                made.update(ids)
+            same = call["body"] == body
+            whole = same and len(set(ids)) == body["replicas"]
+            if (call["status"] == 200 and not whole) or (call["status"] in (409, 410) and same):
+                yield Violation("key_broken", f"first {body}, and then {call}")
+        if len(answers) > 1:
+            yield Violation("key_broken", f"{key} gave {sorted(answers)}")
+    for _ in history.of["census"]:
+        for start, (first, *_) in history.sightings.items():
+            if start not in made and first.start["deployment"] is None:
+                yield Violation("key_broken", f"no request was ever told of {first}")
+
+
+def launched_twice(history: History) -> Iterator[Violation]:
+    for launches in history.launches.values():
+        if len(launches) > 1:
+            yield Violation("launched_twice", str(launches))
+
+
+def gpu_used_twice(history: History) -> Iterator[Violation]:
+    for launch in history.of["launch"]:
+        if launch["clashes"]:
+            yield Violation("gpu_used_twice", str(launch))
+
+
+def gpu_booked_twice(history: History) -> Iterator[Violation]:
+    """In any one list, and after each transaction of the event stream."""
+    for call in history.answers(LIVE):
+        yield from _clashes(starts_in(call), f"in a list at {call['sent']:.2f}")
+    live: dict[str, Entry] = {}
+    stream = sorted(history.of["event"] + history.of["stream_began"], key=lambda entry: entry["at"])
+    for transaction, events in itertools.groupby(stream, lambda one: one.get("id", "").rpartition("-")[0]):
+        if not transaction:
+            live.clear()
+            continue
+        live |= {event["start"]["id"]: event["start"] for event in events}
+        live = {name: start for name, start in live.items() if start["state"] in HOLDING}
+        yield from _clashes(list(live.values()), f"after event {transaction}")
+
+
+def _clashes(starts: list[Entry], when: str) -> Iterator[Violation]:
+    holders = defaultdict(list)
+    for start in starts:
+        for gpu in start["gpus"] if start["state"] in HOLDING else []:
+            holders[start["machine"], gpu].append(start["id"])
+    for gpu, ids in holders.items():
+        if len(ids) > 1:
+            yield Violation("gpu_booked_twice", f"{gpu} is held by {ids} {when}")
+
+
+def stream_broken(history: History) -> Iterator[Violation]:
+    """Across resumptions, events come in order, once each, and none is missing."""
+    latest: dict[str, Sighting] = {}
+    ids: set[str] = set()
+    for event in history.of["event"]:
+        now = Sighting(0, event["at"], f"{event['controller']} event {event['id']}", event["start"])
+        before = latest.get(now.start["id"])
+        if event["id"] in ids or (before and not _may_follow(before, now)):
+            yield Violation("stream_broken", f"{before}, and then {now}")
+        ids.add(event["id"])
+        latest[now.start["id"]] = now
+    if history.of["census"]:
+        unbroken_from = history.of["stream_began"][-1]["at"]
+        for start, sightings in history.sightings.items():
+            streamed = {one.state for one in sightings if one.sent < 0}
+            missed = [one for one in sightings if one.state not in streamed]
+            if missed and _asked_at(history.sightings[start]) > unbroken_from + SETTLING_S:
+                yield Violation("stream_broken", f"no event told of {missed[0]}")
+
+
+def _asked_at(sightings: list[Sighting]) -> float:
+    return min(one.sent if one.sent > 0 else one.at for one in sightings)
+
+
+def stop_ignored(history: History) -> Iterator[Violation]:
+    for call in history.calls("DELETE /v1/starts/", 200) + history.calls("POST /v1/stops", 200):
+        for start in starts_in(call):
+            if start["state"] in ("queued", "placed", "running"):
+                yield Violation("stop_ignored", str(call))
+
+
+def deployment_reverted(history: History) -> Iterator[Violation]:
+    """A read shows the last acknowledged setting, or a later one. Settings are made one after another."""
+    for path, calls in by(history.calls("PUT /v1/deployments/"), "path").items():
+        settings = sorted(
+            (
+                min(call["sent"] for call in tries),
+                min((call["at"] for call in tries if call["status"] == 200), default=float("inf")),
+                (tries[0]["body"]["version"], tries[0]["body"]["replicas"]),
+            )
+            for tries in by(calls, "key").values()
+        )
+        deleted_at = min((call["sent"] for call in history.calls(f"DELETE {path}")), default=float("inf"))
+        for read in history.answers("GET /v1/deployments"):
+            settled = [index for index, (_, acked, _) in enumerate(settings) if acked < read["sent"]]
+            if settled and read["at"] < deleted_at:
+                allowed = [setting for sent, _, setting in settings[settled[-1] :] if sent < read["at"]]
+                shown = {f"/v1/deployments/{one['name']}": one for one in read["reply"]["items"]}.get(
+                    path, {}
+                )
+                if (shown.get("version"), shown.get("replicas")) not in allowed:
+                    yield Violation("deployment_reverted", f"{shown} at {read['sent']:.2f}, not {allowed}")
+
+
+def ended_without_cause(history: History) -> Iterator[Violation]:
+    """A placed start ends only by a request, its server's own doing, or trouble on its own machine."""
+    stop_sent: dict[str, float] = {}
+    for call in history.calls("DELETE /v1/starts/") + history.calls("POST /v1/stops"):
+        for start in call["body"]["ids"] if call["body"] else [call["path"].split("/")[-1]]:
+            stop_sent[start] = min(call["sent"], stop_sent.get(start, call["sent"]))
+    sigterms = {one["start"]: one["at"] for one in history.of["sigterm"]}
+    for name, sightings in history.sightings.items():
+        end = next((one for one in sightings if one.stage == ENDED), None)
+        if end is None or end.start["placed_at"] is None or end.start["runtime"] in ("quitter", "mute"):
+            continue
+        if end.state == "lost":
+            causes = UNHEARD | {"declare-dead"}
+        elif end.state == "failed":
+            causes = RESTARTED | {"flip", "lie"}
+        elif end.start["deployment"] or stop_sent.get(name, end.at) < min(
+            end.at, sigterms.get(name, end.at) + 0.2
+        ):
+            continue
+        else:
+            causes = {"drain"}
+        if not history.suffered(end.start["machine"], _asked_at(sightings) - SETTLING_S, end.at, causes):
+            yield Violation("ended_without_cause", str(end))
+
+
+CHECKS = [
+    went_backwards,
+    start_lost,
+    key_broken,
+    launched_twice,
+    gpu_used_twice,
+    gpu_booked_twice,
+    stream_broken,
+    stop_ignored,
+    deployment_reverted,
+    ended_without_cause,
+]

@@ -1,0 +1,116 @@
+"""A cluster made by `weightline up`, each node on a small file system of its own.
+
+It mounts, so it must run in a private mount namespace.
+"""
+
+import asyncio
+import hashlib
+import json
+import os
+import shutil
+from pathlib import Path
+
+from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.load import DISK_BYTES, Load
+from tests.faults.models import runtimes_toml
+from tests.faults.record import Recorder
+from tests.faults.scenario import expecting, until
+
+ROOMY = "8g"
+DEAD_AFTER_S = 8
+
+
+async def must(*command: object, env: dict[str, str] | None = None) -> None:
+    status, output = await run_program(*command, env=env)
+    if status:
+        raise RuntimeError(f"{' '.join(map(str, command))}: {output}")
+
+
+class Local:
+    def __init__(self, folder: Path, machines: int, controllers: int) -> None:
+        self.folder = folder
+        self.home = folder / "cluster"
+        self.cluster_file = self.home / "cluster.json"
+        self.machines = [f"m{index}" for index in range(machines)]
+        self.controllers = [f"c{index}" for index in range(controllers)]
+        self.disks: dict[str, Path] = {}
+        self.clock_library = folder / "clock.so"
+        self._copies = folder / "old-disks"
+
+    async def up(self) -> None:
+        await must("cc", "-shared", "-fPIC", "-o", self.clock_library, Path(__file__).with_name("clock.c"))
+        runtimes = self.folder / "runtimes.toml"
+        runtimes.write_text(runtimes_toml(self.folder / "record"))
+        options = (
+            f"--machines {len(self.machines)} --controllers {len(self.controllers)} --disk {DISK_BYTES} "
+            f"--link 15MB/s --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"
+        )
+        await must(WEIGHTLINE, "up", "--dir", self.home, "--runtimes", runtimes, *options.split())
+        await self.down()
+        nodes = json.loads(self.cluster_file.read_text())["nodes"]
+        self.disks = {node["name"]: Path(node["dir"]) for node in nodes}
+        self._copies.mkdir()
+        await must("mount", "-t", "tmpfs", "none", self._copies)
+        for node, disk in self.disks.items():
+            await self.copy_disk(node)
+            self.wipe(node)
+            await must("mount", "-t", "tmpfs", "-o", f"size={ROOMY}", "none", disk)
+            await self.roll_back(node)
+        await must(WEIGHTLINE, "up", "--dir", self.home)
+
+    async def down(self) -> None:
+        await must(WEIGHTLINE, "down", "--dir", self.home)
+
+    async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
+        await must(WEIGHTLINE, "fault", "--dir", self.home, action, *nodes, env=env)
+
+    def wipe(self, node: str) -> None:
+        for entry in self.disks[node].iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    async def copy_disk(self, node: str) -> None:
+        shutil.rmtree(self._copies / node, ignore_errors=True)
+        await must("cp", "-a", "--sparse=always", self.disks[node], self._copies / node)
+
+    async def roll_back(self, node: str) -> None:
+        self.wipe(node)
+        await must("cp", "-aT", self._copies / node, self.disks[node])
+
+    async def resize(self, node: str, size: object) -> bool:
+        return (await run_program("mount", "-o", f"remount,size={size}", "none", self.disks[node]))[0] == 0
+
+    def used_bytes(self, node: str) -> int:
+        return shutil.disk_usage(self.disks[node]).used
+
+    async def measure_disks(self, recorder: Recorder) -> None:
+        while True:
+            recorder.note(
+                "disks", cap=DISK_BYTES, used={name: self.used_bytes(name) for name in self.machines}
+            )
+            await asyncio.sleep(0.2)
+
+    async def inspect(self, load: Load) -> None:
+        """After `verify`, every copy that the catalog lists must be on its disk, whole."""
+        caller = load.caller
+
+        async def copies_are_whole() -> bool:
+            manifests = {one["version"]: one["files"] for one in await caller.list_all("/v1/versions?")}
+            return all(
+                hash_folder(Path(copy["path"]))
+                == {file["path"]: file["sha256"] for file in manifests[copy["version"]]}
+                for copy in await caller.list_all("/v1/copies?")
+            )
+
+        async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
+            await caller.insist("POST", "/v1/verifications", {})
+            await until(copies_are_whole)
+
+
+def hash_folder(folder: Path) -> dict[str, str]:
+    paths = [Path(parent, name) for parent, _, names in os.walk(folder) for name in names]
+    try:
+        return {
+            str(path.relative_to(folder)): hashlib.sha256(path.read_bytes()).hexdigest() for path in paths
+        }
+    except FileNotFoundError:
+        return {}

@@ -1,0 +1,243 @@
+"""Random faults on a local cluster. Controllers, agents and the origin suffer side by side."""
+
+import asyncio
+import contextlib
+import hashlib
+import mmap
+import os
+import struct
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from random import Random
+
+from tests.faults.load import Load
+from tests.faults.local import DEAD_AFTER_S, ROOMY, Local
+from tests.faults.scenario import all_controllers_vote
+
+CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
+# Kinds of fault, and how often each is drawn.
+ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
+OWN_DISK = {"wipe": 1, "old_disk": 1, "clock_jump": 1}
+AGENT = ANY_NODE | OWN_DISK | {"flip": 2, "lie": 2}
+CONTROLLER = ANY_NODE | OWN_DISK | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1}
+ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
+
+
+class Lane:
+    """One fault after another on some nodes. Each method named above breaks a node and mends it."""
+
+    def __init__(
+        self, local: Local, load: Load, nodes: list[str], kinds: dict[str, int], rng: Random
+    ) -> None:
+        self.local = local
+        self.load = load
+        self.nodes = nodes
+        self.kinds = kinds
+        self.rng = rng
+
+    async def run(self, deadline: float, rest_s: float) -> None:
+        while time.monotonic() < deadline:
+            await asyncio.sleep(self.rng.uniform(0, 2 * rest_s))
+            kind = self.rng.choices(list(self.kinds), list(self.kinds.values()))[0]
+            fault: Callable[[str], Awaitable[None]] = getattr(self, kind)
+            node = self.rng.choice(self.nodes)
+            if node in self.local.controllers:
+                await fault(await self._leader() if self.rng.random() < 0.5 else node)
+                await all_controllers_vote(self.load.caller)
+            else:
+                await fault(node)
+
+    async def kill(self, node: str) -> None:
+        await self._break("kill", "restart", node)
+
+    async def crash(self, node: str) -> None:
+        await self._break("crash", "restart", node)
+
+    async def pause(self, node: str) -> None:
+        await self._break("pause", "resume", node)
+
+    async def cut(self, node: str) -> None:
+        await self._break("cut", "heal", node)
+
+    async def cut_in(self, node: str) -> None:
+        await self._break("cut-in", "heal", node)
+
+    async def cut_out(self, node: str) -> None:
+        await self._break("cut-out", "heal", node)
+
+    async def kill_most(self, node: str) -> None:
+        await self._break("kill", "restart", *self._majority_with(node))
+
+    async def kill_all(self, _: str) -> None:
+        await self._break("kill", "restart", *self.nodes)
+
+    async def stutter(self, node: str) -> None:
+        async with self._noted("pause", node):
+            for _ in range(4):
+                await self.local.act("pause", node)
+                await asyncio.sleep(1)
+                await self.local.act("resume", node)
+
+    async def wipe(self, node: str) -> None:
+        async with self._killed("wipe", node):
+            self.local.wipe(node)
+
+    async def old_disk(self, node: str) -> None:
+        await self._photograph(node)
+        await self._a_while()
+        async with self._killed("old_disk", node):
+            await self.local.roll_back(node)
+
+    async def torn_log(self, node: str) -> None:
+        """The replica's newest log file loses some of its end, or has a byte flipped."""
+        share, flip = self.rng.uniform(0.5, 1), self.rng.random() < 0.5
+        async with self._killed("torn_log", node):
+            for log in sorted(self.local.disks[node].rglob("*.wal"))[-1:]:
+                offset = int(len(log.read_bytes().rstrip(b"\0")) * share)
+                flip_byte(log, offset, quietly=False) if flip else os.truncate(log, offset)
+
+    async def lose_a_write(self, forgetful: str) -> None:
+        """A bare majority acknowledges writes. One of them forgets, and meets those who never knew."""
+        majority = self._majority_with(forgetful)
+        absent = [node for node in self.nodes if node not in majority]
+        wiped = self.rng.random() < 0.5
+        await self._photograph(forgetful)
+        await all_controllers_vote(self.load.caller)
+        async with self._noted("lose_a_write", *self.nodes):
+            await self.local.act("kill", *absent)
+            await asyncio.sleep(4)
+            await self.local.act("kill", *majority)
+            self.local.wipe(forgetful) if wiped else await self.local.roll_back(forgetful)
+            await self.local.act("restart", forgetful, *absent)
+            await asyncio.sleep(5)
+            await self.local.act("restart", *majority[1:])
+
+    async def full_disk(self, node: str) -> None:
+        async with self._noted("full_disk", node):
+            while not await self.local.resize(node, self.local.used_bytes(node) + 4096):
+                pass
+            await self._a_while()
+            await self.local.resize(node, ROOMY)
+
+    async def clock_jump(self, node: str) -> None:
+        """Only this node's process sees the jump. Half the time it starts with the wrong clock."""
+        clock = self.local.folder / f"{node}.clock"
+        jump, from_start = self.rng.choice(CLOCK_JUMPS_S), self.rng.random() < 0.5
+        env = os.environ | {"LD_PRELOAD": str(self.local.clock_library), "FAULT_CLOCK_FILE": str(clock)}
+        async with self._noted("clock_jump", node, jump_s=jump, from_start=from_start):
+            set_clock(clock, jump if from_start else 0)
+            await self.local.act("restart", node, env=env)
+            await asyncio.sleep(2)
+            set_clock(clock, jump)
+            await self._a_while()
+            set_clock(clock, 0)
+
+    async def flip(self, node: str) -> None:
+        """Another program writes to weights, and puts the modification time back."""
+        await self._damage("flip", node)
+
+    async def lie(self, node: str) -> None:
+        """Weights rot with no time stamp moving, so the agent gives peers wrong bytes in good faith."""
+        await self._damage("lie", node)
+
+    async def change_origin(self, node: str) -> None:
+        """Weights at the origin are altered, cut short or deleted, and later put back."""
+        how = self.rng.choice(["alter", "alter", "shorten", "delete"])
+        large = sorted(path for path in self.local.disks[node].rglob("*data*") if path.is_file())
+        victims = Random(self.rng.random()).sample(large[:40], 8)
+        saved = {path: path.read_bytes() for path in victims}
+        async with self._noted("change_origin", node, how=how):
+            for path, data in saved.items():
+                if how == "alter":
+                    flip_byte(path, len(data) // 2, quietly=False)
+                else:
+                    os.truncate(path, len(data) // 2) if how == "shorten" else path.unlink()
+            await self._a_while()
+            for path, data in saved.items():
+                path.write_bytes(data)
+        await self.load.repair_origin()
+
+    async def _damage(self, kind: str, node: str) -> None:
+        choices = Random(self.rng.random())
+        copies = await self.load.caller.list_all(f"/v1/copies?machine={node}&")
+        async with self._noted(kind, node):
+            for copy in choices.sample(copies, min(3, len(copies))):
+                path = Path(copy["path"], choices.choice(["shard-0.bin", "more/shard-1.bin", "config.json"]))
+                with contextlib.suppress(FileNotFoundError):  # It was evicted meanwhile.
+                    offset = choices.randrange(path.stat().st_size)
+                    digest = flip_byte(path, offset, quietly=kind == "lie")
+                    self.load.caller.recorder.note(
+                        "damage", how=kind, machine=node, version=copy["version"], digest=digest[:16]
+                    )
+
+    async def _break(self, action: str, undo: str, *nodes: str) -> None:
+        async with self._noted(action, *nodes):
+            await self.local.act(action, *nodes)
+            await self._a_while()
+            await self.local.act(undo, *nodes)
+
+    async def _photograph(self, node: str) -> None:
+        async with self._noted("pause", node):
+            await self.local.act("pause", node)
+            await self.local.copy_disk(node)
+            await self.local.act("resume", node)
+
+    async def _a_while(self) -> None:
+        await asyncio.sleep(self.rng.choices([0.1, 1.2, 3, DEAD_AFTER_S + 6], [3, 3, 3, 1.5])[0])
+
+    async def _leader(self) -> str:
+        return (await self.load.caller.insist("GET", "/v1/cluster"))["reply"]["leader"] or self.nodes[0]
+
+    def _majority_with(self, node: str) -> list[str]:
+        others = [other for other in self.nodes if other != node]
+        return [node, *self.rng.sample(others, len(self.nodes) // 2)]
+
+    @contextlib.asynccontextmanager
+    async def _killed(self, kind: str, node: str) -> AsyncIterator[None]:
+        async with self._noted(kind, node):
+            await self.local.act("kill", node)
+            yield
+            await self.local.act("restart", node)
+
+    @contextlib.asynccontextmanager
+    async def _noted(self, kind: str, *nodes: str, **details: object) -> AsyncIterator[None]:
+        began = time.time()
+        try:
+            yield
+        finally:
+            self.load.caller.recorder.note("fault", action=kind, nodes=nodes, began=began, **details)
+
+
+def set_clock(file: Path, offset_s: int) -> None:
+    file.touch()
+    with file.open("r+b") as mapped:  # In place, because the node has it mapped.
+        mapped.write(struct.pack("q", offset_s))
+
+
+def flip_byte(path: Path, offset: int, quietly: bool) -> str:
+    """Returns the file's new SHA-256. On tmpfs, a write to a page that was mapped by a read moves no time."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        before = os.fstat(file.fileno())
+        data[offset] = (data[offset] + 1) % 256
+        if not quietly:
+            os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+        return hashlib.sha256(data).hexdigest()
+
+
+async def disturb(local: Local, load: Load, seed: int, seconds: float, only: list[str]) -> None:
+    deadline = time.monotonic() + seconds
+    lanes = [
+        (local.controllers, CONTROLLER, 3.0),
+        (local.machines[0::2], AGENT, 1.5),
+        (local.machines[1::2], AGENT, 1.5),
+        (["origin"], ORIGIN, 8.0),
+    ]
+    async with asyncio.TaskGroup() as tasks:
+        for nodes, kinds, rest_s in lanes:
+            if allowed := {kind: share for kind, share in kinds.items() if not only or kind in only}:
+                lane = Lane(local, load, nodes, allowed, Random(f"{seed} {nodes}"))
+                tasks.create_task(lane.run(deadline, rest_s))
+        measuring = tasks.create_task(local.measure_disks(load.caller.recorder))
+        await asyncio.sleep(seconds)
+        measuring.cancel()
