@@ -17,8 +17,11 @@ class Demand(Data, tag="demand"):
     shares: dict[str, float] = {}
     """Each version's part of its model's waves."""
     wave_sizes: tuple[float, ...] = ()
-    """Entry `i` counts waves of at least 2**i starts and fewer than twice that."""
+    """Counts by size, in classes that grow by half a doubling."""
     launch_sizes: tuple[float, ...] = ()
     """Likewise, for the largest early wave of each recent release."""
+    burst_sizes: tuple[float, ...] = ()
+    """Likewise, for whole bursts."""
+    typical_bytes: float = 0.0
     releases: float = 0.0
     """Recent releases, started or not."""

@@ -43,6 +43,10 @@ class Fetch:
     blocked: bool = False
     waiting: dict[str, Start] = field(default_factory=dict)
 
+    @property
+    def serves_burst(self) -> bool:
+        return self.purpose in (Purpose.START, Purpose.BURST)
+
     def remaining_s(self, now: float) -> float:
         """The longer a fetch is overdue, the longer it is likely to take yet."""
         return abs(self.ready_at - now)
@@ -81,6 +85,10 @@ class Host:
 
     def free_gpus(self) -> list[int]:
         return [gpu for gpu in range(self.spec.gpus if self.spec else 0) if not self.busy_gpus >> gpu & 1]
+
+    def slots(self, stock: Stock) -> int:
+        """How many more starts of the version its GPUs have room for."""
+        return (self.level or 0) // stock.gpus
 
     def free_bytes(self) -> int:
         # The sum counts shared files twice; the report counts them once, but logs too.
@@ -138,8 +146,6 @@ class Stock:
     slow: Mask = 0
     protected: Mask = 0
     leaving: Mask = 0
-    untouched: Mask = 0
-    """Copies made by warming that no start has used."""
     fetches: dict[Host, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
     """Incoming copies in groups, by the time at which they should be whole; earliest first."""

@@ -3,6 +3,7 @@
 import math
 from bisect import insort
 
+from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.entities import Fetch, Host, Purpose, RackSpread, Stock
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.kinship import Kinship
@@ -15,16 +16,19 @@ from weightline.records.versions import Version
 
 LEAST_FETCH_S = 0.05
 """Even an empty file takes a few messages."""
+_ASKED_FOR = (Purpose.OPERATOR, Purpose.ROLL)
+"""These are outside the budget."""
 _COHORT_SHARE = 0.03
 _PRIOR_SHARE = 0.15
 """A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
 
 
 class Ledger:
-    def __init__(self, state: CatalogState, rates: Rates) -> None:
+    def __init__(self, state: CatalogState, fleet: Fleet, rates: Rates, budget: Budget) -> None:
         self._state = state
         self.rates = rates
-        self.fleet = Fleet()
+        self.fleet = fleet
+        self._budget = budget
         self.kinship = Kinship()
         self.stocks: dict[str, Stock] = {}
         self.leading = False
@@ -68,11 +72,10 @@ class Ledger:
             stock.holders |= host.bit
             stock.value_until = 0.0
             if fetch := host.fetches.get(stock):
-                self.end_fetch(fetch)
+                self.end_fetch(fetch, now)
                 self.stirred[stock] = None
         for stock in [stock for stock in before if stock not in host.held]:
             stock.holders ^= host.bit
-            stock.untouched = without(stock.untouched, host.bit)
             stock.value_until = 0.0
             self.set_reread(host, stock, False)
             if stock.protected:
@@ -142,10 +145,15 @@ class Ledger:
         else:
             insort(stock.cohorts, (ready_at, host.bit))
         self.in_flight[stock] = None
+        if purpose not in _ASKED_FOR:
+            self._budget.spend(stock.bytes)
         self._reindex_fetches(host)
         return fetch
 
-    def end_fetch(self, fetch: Fetch) -> None:
+    def share_left(self, fetch: Fetch, now: float) -> float:
+        return min(1.0, max(0.0, fetch.ready_at - now) / self.fetch_s(fetch.stock))
+
+    def end_fetch(self, fetch: Fetch, now: float) -> None:
         host, stock = fetch.host, fetch.stock
         del host.fetches[stock], stock.fetches[host]
         stock.incoming ^= host.bit
@@ -154,8 +162,9 @@ class Ledger:
             del self.in_flight[stock]
             self.set_slow(stock, 0)
         if stock not in host.held:
-            stock.untouched = without(stock.untouched, host.bit)
             host.called_off.add(stock.name)
+            if fetch.purpose not in _ASKED_FOR:
+                self._budget.spend(-stock.bytes * self.share_left(fetch, now))
         self._reindex_fetches(host)
 
     def set_slow(self, stock: Stock, slow: Mask) -> None:
@@ -206,7 +215,7 @@ class Ledger:
         for fetch in [fetch for fetch in host.fetches.values() if not fetch.waiting]:
             name = fetch.stock.name
             if name not in shown and (fetch.purpose is Purpose.ADOPTED or not self.leading):
-                self.end_fetch(fetch)
+                self.end_fetch(fetch, now)
                 host.called_off.discard(name)
             elif name in shown and name not in fetching and shown[name].reason:
                 # The agent has declined it, which counts as having stalled.

@@ -12,7 +12,6 @@ from weightline.records.base import Data
 NEGLIGIBLE_SHARE = 0.05
 """Times that differ by less than this share of a fetch are equal, and packing decides."""
 _SAMPLED_DISKS = 3
-ORDERED = True
 
 
 class Spot(Data):
@@ -42,17 +41,14 @@ class SoonestReady:
         machines = shun(machines, without(ledger.fetching, stock.incoming))
         if stock.spread:
             machines = stock.spread.emptiest(machines)
-        machines2 = prefer(shun(machines, stock.untouched), stock.fresh)
-        host = self._fleet.hosts[lowest(machines2)] if ORDERED else self._any_host(machines2)
+        # Always from the same end of the fleet, so that the other end stays idle and its warm copies usable.
+        host = self._fleet.hosts[lowest(prefer(machines, stock.fresh))]
         if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.bytes:
-            others = [self._any_host(machines) for _ in range(_SAMPLED_DISKS - 1)]
+            others = [self._fleet.hosts[any_member(machines, self._rng)] for _ in range(_SAMPLED_DISKS - 1)]
             host = next((other for other in others if other.free_bytes() >= stock.bytes), host)
         if fetch := host.fetches.get(stock):
             seconds = fetch.remaining_s(now)
         return Choice(host, seconds, why)
-
-    def _any_host(self, machines: Mask) -> Host:
-        return self._fleet.hosts[any_member(machines, self._rng)]
 
     def _options(self, stock: Stock, candidates: Mask, now: float) -> Iterator[tuple[float, Mask, str]]:
         """Groups of machines, each with its seconds to ready. The first wins a tie."""

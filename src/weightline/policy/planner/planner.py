@@ -9,6 +9,7 @@ from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.baseline import KubernetesScores
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.entities import Purpose, Stock
+from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, SoonestReady, Spot
@@ -17,6 +18,7 @@ from weightline.policy.planner.rates import Rates
 from weightline.policy.planner.refusals import refusal
 from weightline.policy.planner.requests import Requests
 from weightline.policy.planner.settings import Lever, PlannerSettings
+from weightline.policy.planner.shadow import Shadow
 from weightline.policy.planner.standing import Standing
 from weightline.policy.planner.surges import Surges
 from weightline.policy.planner.value import Values
@@ -28,7 +30,7 @@ from weightline.records.guidance import Wants
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
 
 Avoid = Callable[[Start], Collection[str]]
@@ -48,12 +50,13 @@ class Planner:
 
     def __init__(self, state: CatalogState, settings: PlannerSettings, rng: Random) -> None:
         self._levers = levers = settings.levers()
-        self._ledger = ledger = Ledger(state, Rates(settings))
-        self._fleet = ledger.fleet
+        self._fleet = fleet = Fleet()
         self._popularity = popularity = Popularity()
-        self._budget = budget = Budget(settings, ledger.fleet, popularity)
+        self._budget = budget = Budget(settings, fleet, popularity)
+        self._ledger = ledger = Ledger(state, fleet, Rates(settings), budget)
+        self._shadow = Shadow(fleet)
         values = Values(ledger, popularity)
-        self._warmer = warmer = Warmer(ledger, values, budget, rng)
+        self._warmer = warmer = Warmer(ledger, values, rng)
         self._chooser = (SoonestReady if Lever.SECONDS in levers else KubernetesScores)(ledger, rng)
         self._surges = Surges(ledger, popularity, warmer, budget, levers, rng)
         self._standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
@@ -73,6 +76,7 @@ class Planner:
             self._start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
             ledger.set_inventory(self._fleet.host(record.name), record.versions if new else (), now)
+            self._shadow.seed(self._fleet.host(record.name))
         elif isinstance(record, Machine):
             self._fleet.describe(self._fleet.host(record.name), record if new else None)
             ledger.stirred |= self._requests.standing
@@ -90,21 +94,15 @@ class Planner:
 
     def _start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         ledger = self._ledger
-        if new and old is None and not self._ledger.leading and now - new.created_at < _NEWS_S:
+        if new and old is None and not ledger.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         if not (new and new.machine) or (old and old.machine == new.machine):
             ledger.set_start(old, new, now)
             return
         host, stock = self._fleet.host(new.machine), ledger.stock(new.spec.version)
-        if stock.untouched & host.bit:
-            # Warming is credited only when no copy that starts had brought about could have served instead.
-            if not without(stock.holders | stock.incoming, stock.untouched) & self._fleet.with_free_gpus(
-                stock.gpus
-            ):
-                self._budget.needed(stock.bytes, warmed=True)
-                stock.untouched ^= host.bit
-        elif stock not in host.held and stock not in host.fetches:
-            self._budget.needed(stock.bytes, warmed=False)
+        first_attempt = new.state is State.QUEUED and not (old and old.machine)
+        if first_attempt and self._shadow.misses(stock, host, len(new.gpus)):
+            self._budget.missed(stock.bytes)
         ledger.set_start(old, new, now)
         if host.fetches and ledger.awaited & host.bit:
             self._warmer.make_way(host, now)

@@ -21,12 +21,19 @@ _FORGOTTEN = 0.002
 _SAVED_MODELS = 2_000
 _LARGE_WAVE = 4
 _PRIOR_LARGE_WAVES = 1.0
+_EVEN_SHARE = 0.3
+"""The share of bursts expected to fall on all models alike, whatever their popularity."""
 _LAUNCH_WAVES = 8
 """A release is being launched until it has had this many waves."""
 _LAUNCH_HALF_LIVES = 0.25
+_LAUNCH_WEIGHT = 2.0
+"""A launch comes sooner than other waves, so its copies are less likely to have lost their GPUs by then."""
 _PRIOR_LAUNCHES = 2.0
 _LAUNCH_MEMORY = 0.97
-_UNIFORM = 0.3
+_PRIOR_BURSTS = 2.0
+_BURST_MEMORY = 0.995
+_BURST_MULTIPLES = (4.0, 3.4, 2.8, 2.4, 2.0, 1.7, 1.4, 1.2, 1.1)
+_FAIRLY_LIKELY = 0.2
 
 
 @dataclass(slots=True)
@@ -74,7 +81,7 @@ class Popularity:
             self._half_life_waves = max(_LEAST_HALF_LIFE_WAVES, _HALF_LIFE_WAVES_PER_MACHINE * machines)
             length_s = fetch_s * max(1.0, self.typical_bytes / max(1, stock.bytes))
             rank = wave.rank + 1 if wave and wave.size >= _LARGE_WAVE and now < wave.ends_at + length_s else 1
-            wave = self._open[stock] = _Wave(now + length_s, rank, 1 / rank**_RANK)
+            wave = self._open[stock] = _Wave(now + length_s, rank, 1 / rank**2)
             self._count_wave(stock, wave.weight)
         size, weight = wave.size, wave.weight * self._unit
         wave.size += count
@@ -91,7 +98,9 @@ class Popularity:
 
     def _count_wave(self, stock: Stock, weight: float) -> None:
         self.wave_count += 1
-        self.typical_bytes += (stock.bytes - self.typical_bytes) / min(self.wave_count, 100)
+        self.typical_bytes += (stock.bytes - self.typical_bytes) / min(
+            len(self._models) + self.wave_count, 100
+        )
         self._unit *= 2 ** (1 / self._half_life_waves)
         if self._unit > 1e6:
             self._rescale()
@@ -132,7 +141,7 @@ class Popularity:
         return stock in self._open
 
     def recurs(self, stock: Stock) -> bool:
-        """Whether its model has been wanted more than once, which is the least that a forecast can rest on."""
+        """Whether its model has been wanted more than once: the least that a forecast can rest on."""
         return stock.model in self._models and self._models[stock.model].waves > 1.1 * self._unit
 
     def waves(self, stock: Stock) -> float:
@@ -148,8 +157,8 @@ class Popularity:
         total, large = sizes.larger_than(0) + self._unit, sizes.larger_than(_LARGE_WAVE - 1)
         expected = model.waves / self._unit * sizes.larger_than(starts) / total
         if large and starts >= _LARGE_WAVE - 1:
-            # Bursts follow popularity only loosely, and then a model's own record counts: a Gamma-Poisson estimate.
-            usual = large * ((1 - _UNIFORM) * model.waves / total + _UNIFORM / len(self._models))
+            # A Gamma-Poisson estimate: what is usual for its popularity, corrected by its own record.
+            usual = large * ((1 - _EVEN_SHARE) * model.waves / total + _EVEN_SHARE / len(self._models))
             prior = _PRIOR_LARGE_WAVES * self._unit
             bursts = usual * (model.large_waves + prior) / (usual + prior) / self._unit
             expected = bursts * sizes.larger_than(starts) / large
@@ -161,17 +170,18 @@ class Popularity:
         return expected
 
     def burst_ended(self, starts: int) -> None:
-        self._burst_sizes.fade(0.995)
+        self._burst_sizes.fade(_BURST_MEMORY)
         self._burst_sizes.grow(0, starts, 1.0)
 
     def burst_may_grow_by(self, starts: int) -> float:
         """How many more starts a burst that has had this many is still fairly likely to bring."""
         sizes = self._burst_sizes
-        reached = sizes.larger_than(starts - 1) + 2
-        for factor in (4.0, 3.4, 2.8, 2.4, 2.0, 1.7, 1.4, 1.2):
-            if sizes.larger_than(factor * starts) + 2 / factor >= _LIKELY * reached:
-                return (factor - 1) * starts
-        return 0.1 * starts
+        reached = sizes.larger_than(starts - 1) + _PRIOR_BURSTS
+        # Until bursts have been seen, one in `multiple` is taken to grow to that multiple.
+        for multiple in _BURST_MULTIPLES:
+            if sizes.larger_than(multiple * starts) + _PRIOR_BURSTS / multiple >= _FAIRLY_LIKELY * reached:
+                break
+        return (multiple - 1) * starts
 
     def _busiest(self, count: int) -> list[tuple[str, _Model]]:
         return nlargest(count, self._models.items(), key=lambda item: item[1].waves)
@@ -190,7 +200,9 @@ class Popularity:
             shares={name: round(share, 3) for _, model in models for name, share in model.shares.items()},
             wave_sizes=tuple(count / self._unit for count in self._sizes.counts),
             launch_sizes=tuple(self._launch_sizes.counts),
+            burst_sizes=tuple(self._burst_sizes.counts),
             releases=self._releases,
+            typical_bytes=self.typical_bytes,
         )
 
     def restore(self, demand: Demand) -> None:
@@ -201,9 +213,5 @@ class Popularity:
         for name, share in demand.shares.items():
             self._models[name.rpartition(":")[0]].shares[name] = share
         self._sizes, self._launch_sizes = Sizes(demand.wave_sizes), Sizes(demand.launch_sizes)
-        self._releases = demand.releases
-
-
-_LAUNCH_WEIGHT = 2.0
-_RANK = 2
-_LIKELY = 0.2
+        self._burst_sizes, self._releases = Sizes(demand.burst_sizes), demand.releases
+        self.typical_bytes = demand.typical_bytes

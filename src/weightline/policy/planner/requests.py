@@ -42,7 +42,7 @@ class Requests:
         machines = self._asked_on[stock] if stock.startable else 0
         for fetch in list(stock.fetches.values()):
             if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
-                self._warmer.call_off(fetch, now)
+                self._ledger.end_fetch(fetch, now)
         for index in members(machines & self._warmer.candidates(stock, even_slow=True)):
             self._warmer.begin(stock, 1 << index, Purpose.ROLL, math.inf, now)
         if not machines:
@@ -90,7 +90,7 @@ class Requests:
         fleet, warmer = self._fleet, self._warmer
         idle = [f for f in stock.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
         for fetch in idle[max(0, len(idle) + missing) :]:
-            warmer.call_off(fetch, now)
+            self._ledger.end_fetch(fetch, now)
         if missing <= 0 or not warmer.origin_has_room(stock):
             return
         candidates = warmer.candidates(stock, even_slow=True) & fleet.large_enough(stock.bytes)

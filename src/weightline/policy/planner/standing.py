@@ -10,11 +10,8 @@ from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
 _CONSIDERED_MODELS = 500
-_LEAST_GAIN = 0.03
-"""Starts that a copy must be expected to spare a fetch. The bar rises as the budget runs down."""
 _MARGIN = 3.0
 """A new copy must be worth this many times what it evicts, so that the two never swap back."""
-_STEEP = 30
 _MOST_TRIED_AT_ONCE = 100
 
 
@@ -41,10 +38,11 @@ class Standing:
     def rebalance(self, stocks: list[Stock], now: float) -> bool:
         """Warms the most valuable copies first. Returns whether it left some that are worth making."""
         ledger, fleet, warmer = self._ledger, self._ledger.fleet, self._warmer
+        price = self._budget.price(now)
         gains = [
             (-gain, stock.name)
             for stock in stocks
-            if self._may_warm(stock) and (gain := self._values.marginal(stock)) > _LEAST_GAIN
+            if self._may_warm(stock) and (gain := self._values.marginal(stock)) > price
         ]
         heapq.heapify(gains)
         for _ in range(_MOST_TRIED_AT_ONCE):
@@ -54,8 +52,7 @@ class Standing:
                 return True
             negated, name = heapq.heappop(gains)
             stock = ledger.stocks[name]
-            left = self._budget.left(stock.bytes, now)
-            if left <= -1 or -negated < _LEAST_GAIN * _STEEP ** (1 - left):
+            if -negated < self._budget.price(now):
                 return False
             candidates = warmer.candidates(stock) & warmer.suited(stock) & fleet.with_free_gpus(stock.gpus)
             if warmer.origin_has_room(stock) and warmer.begin(

@@ -7,16 +7,15 @@ from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.bursts import Arrivals
 from weightline.policy.planner.entities import Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import any_member, members, prefer, shun, without
+from weightline.policy.planner.masks import shun, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE
 from weightline.policy.planner.popularity import Popularity
+from weightline.policy.planner.rereads import keep_fresh
 from weightline.policy.planner.settings import Lever
 from weightline.policy.planner.warming import Warmer
 
 _SPARE_SHARE = 0.1
-_OVERDRAFT = 1.0
-_SAFETY = 1.0
-_KEEP = 0.25
+_NEARLY_DONE_SHARE = 0.25
 _HORIZON_FETCH_TIMES = 1.25
 _MEMORY_FETCH_TIMES = 2.0
 _LAGGING_FETCH_TIMES = 1.5
@@ -42,6 +41,7 @@ class Surges:
         self._rng = rng
         self._arrivals: dict[Stock, Arrivals] = {}
         self._bursting: dict[Stock, int] = {}
+        """With the starts that each burst has had so far."""
         self.kept_fresh: dict[Stock, None] = {}
         """Versions so busy that one copy is always kept freshly verified."""
 
@@ -59,9 +59,9 @@ class Surges:
         if expected:
             so_far = self._bursting.setdefault(stock, self._arrivals[stock].latest(3))
             expected = min(expected, self._popularity.burst_may_grow_by(so_far))
-        self._steer_fetches(
-            stock, round(expected + _SAFETY * math.sqrt(expected)) if Lever.AHEAD in self._levers else 0, now
-        )
+        # Arrivals are about Poisson, so one standard deviation is added.
+        ahead = round(expected + math.sqrt(expected)) if Lever.AHEAD in self._levers else 0
+        self._steer_fetches(stock, ahead, now)
         if Lever.REREAD in self._levers:
             self._steer_rereads(stock, now)
         if not expected and stock in self._bursting:
@@ -84,20 +84,22 @@ class Surges:
         suited = warmer.suited(stock)
         spares, late_spares = self._spares(stock, now)
         supply = fleet.slots(without(stock.holders | stock.incoming, stock.slow) & suited, stock.gpus)
-        wanted = max(expected, late_spares)
+        # While no machine can get it, more receivers would only evict.
+        stuck = not stock.holders and any(fetch.blocked for fetch in stock.fetches.values())
+        wanted = 0 if stuck else max(expected, late_spares)
+        fitting = suited & fleet.with_free_gpus(stock.gpus)
         for _ in range(_MOST_BEGUN_AT_ONCE):
-            if supply >= wanted or self._budget.left(stock.bytes, now) <= -_OVERDRAFT:
+            if supply >= wanted or not self._budget.allows_burst(stock.bytes, now):
                 break
-            fitting = suited & fleet.with_free_gpus(stock.gpus)
             candidates = fleet.emptiest(
                 warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
             )
             for other in self._bursting:
-                candidates = shun(candidates, other.holders & other.untouched)
+                candidates = shun(candidates, other.holders)
             host = warmer.begin(stock, candidates, Purpose.BURST, math.inf, now)
             if host is None:
                 break
-            supply += (host.level or 0) // stock.gpus
+            supply += host.slots(stock)
         if not expected:
             self._trim(stock, supply - spares, now)
 
@@ -117,47 +119,22 @@ class Surges:
         return max(1, keep) * slots_each, begin * slots_each
 
     def _trim(self, stock: Stock, surplus: int, now: float) -> None:
-        """Ends the newest fetches that nothing needs now. One that is half done may as well finish."""
+        """Ends the newest fetches that nothing needs now. One that is nearly done may as well finish."""
+        ledger = self._ledger
         for fetch in reversed(list(stock.fetches.values())):
-            slots = (fetch.host.level or 0) // stock.gpus
-            unneeded = not fetch.waiting and fetch.purpose in (Purpose.START, Purpose.BURST)
+            slots = fetch.host.slots(stock)
             # A machine that is not usable may only be between controllers, and may be needed as a spare.
-            judged = fetch.host.usable or not stock.live
-            if (
-                unneeded
-                and judged
-                and slots <= max(0, surplus)
-                and self._warmer.share_left(fetch, now) > _KEEP
-            ):
+            unneeded = not fetch.waiting and fetch.serves_burst and (fetch.host.usable or not stock.live)
+            if unneeded and slots <= max(0, surplus) and ledger.share_left(fetch, now) > _NEARLY_DONE_SHARE:
                 surplus -= slots
-                self._warmer.call_off(fetch, now)
+                ledger.end_fetch(fetch, now)
 
     def _steer_rereads(self, stock: Stock, now: float) -> None:
-        ledger, fleet = self._ledger, self._fleet
+        ledger = self._ledger
         reread_s = ledger.reread_s(stock)
         wanted = 0
         if reread_s > NEGLIGIBLE_SHARE * ledger.fetch_s(stock):
             expected = self._forecast(stock, _HORIZON_FETCH_TIMES * reread_s, now)
             wanted = max(round(expected), int(stock in self.kept_fresh))
-        if not (wanted or stock.rereading):
-            return
-        open_copies = (
-            stock.holders & fleet.with_free_gpus(stock.gpus) & self._warmer.suited(stock) if wanted else 0
-        )
-        for index in members(without(stock.rereading, open_copies)):
-            ledger.set_reread(fleet.hosts[index], stock, False)
-        supply = fleet.slots(stock.rereading, stock.gpus)
-        for index in members(stock.rereading):
-            slots = (fleet.hosts[index].level or 0) // stock.gpus
-            if supply - slots >= 2 * wanted:
-                supply -= slots
-                ledger.set_reread(fleet.hosts[index], stock, False)
-        candidates = without(open_copies, stock.rereading)
-        while supply < wanted and candidates:
-            tightest = fleet.tightest(prefer(candidates, stock.fresh), stock.gpus)
-            host = min(
-                (fleet.hosts[any_member(tightest, self._rng)] for _ in range(2)), key=lambda h: len(h.rereads)
-            )
-            candidates ^= host.bit
-            supply += (host.level or 0) // stock.gpus
-            ledger.set_reread(host, stock, True)
+        if wanted or stock.rereading:
+            keep_fresh(ledger, stock, wanted, self._warmer.suited(stock), self._rng)

@@ -4,6 +4,8 @@ A copy's value is the number of starts that it can be expected to spare a fetch.
 room both grow with its size, so this is also the wait saved for each byte of disk.
 """
 
+import math
+
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import without
@@ -11,8 +13,7 @@ from weightline.policy.planner.popularity import Popularity
 
 _UNSEEN_WAVES = 0.05
 """What a version with no history is credited with, so that rarity alone orders such copies."""
-_LEAST_FREE_SHARE = 0.05
-_NOW = 0.5
+_LEAST_SHARE = 0.05
 
 
 class Values:
@@ -37,14 +38,15 @@ class Values:
         fleet = self._fleet
         copies = without(stock.holders | stock.incoming, stock.leaving) & fleet.staying
         slots_per_copy = max(1.0, fleet.gpus / max(1, fleet.size) // stock.gpus)
-        # Half the supply is what is free now, and half what the copies will offer once today's starts have ended.
-        count, free_share = copies.bit_count(), max(_LEAST_FREE_SHARE, fleet.free_gpus / max(1, fleet.gpus))
-        supply = _NOW * fleet.slots(copies, stock.gpus) + (1 - _NOW) * count * slots_per_copy * free_share
+        # The supply is between what is free now and what these copies will offer once their starts end.
+        count, free_share = copies.bit_count(), max(_LEAST_SHARE, fleet.free_gpus / max(1, fleet.gpus))
+        supply = (fleet.slots(copies, stock.gpus) + count * slots_per_copy * free_share) / 2
         if existing and count:
             supply *= (count - 1) / count
         popularity = self._popularity
         in_large_waves = slots_per_copy * popularity.waves_larger_than(stock, supply + slots_per_copy / 2)
-        others_taken = 1 / (1 + supply / slots_per_copy) ** 3
+        others = supply / slots_per_copy
+        others_taken = math.pow(max(_LEAST_SHARE, 1 - free_share), min(1.0, others)) / (1 + others) ** 3
         return in_large_waves + (popularity.waves(stock) + _UNSEEN_WAVES) * others_taken
 
     def eviction_order(self, host: Host, now: float) -> list[Stock]:

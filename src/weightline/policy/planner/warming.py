@@ -3,27 +3,22 @@
 import math
 from random import Random
 
-from weightline.policy.planner.budget import Budget
-from weightline.policy.planner.entities import Fetch, Host, Purpose, Stock
+from weightline.policy.planner.entities import Host, Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, any_member, lowest, prefer, without
+from weightline.policy.planner.masks import Mask, any_member, prefer, without
 from weightline.policy.planner.value import Values
 from weightline.records.starts import StartSpec
 
 _TRIED_MACHINES = 4
-HIGH = True
-LOW = False
 _STALLED_FETCH_TIMES = 2.0
 _LEAST_STALL_S = 10.0
-_BUDGETED = (Purpose.BURST, Purpose.STANDING)
 
 
 class Warmer:
-    def __init__(self, ledger: Ledger, values: Values, budget: Budget, rng: Random) -> None:
+    def __init__(self, ledger: Ledger, values: Values, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._values = values
-        self._budget = budget
         self._rng = rng
         self.latest_spec: dict[str, StartSpec] = {}
         """By model: its next starts probably need the same labels and runtime."""
@@ -58,16 +53,11 @@ class Warmer:
         for attempt in range(_TRIED_MACHINES):
             if not candidates:
                 break
-            if purpose is Purpose.STANDING and HIGH:
-                keep = max(
-                    1,
-                    int(candidates.bit_length() * (1 - self._rng.random() ** 2 * attempt / _TRIED_MACHINES)),
-                )
-                host = self._fleet.hosts[((candidates & ((1 << keep) - 1)) or candidates).bit_length() - 1]
-            elif purpose is Purpose.BURST and LOW:
-                host = self._fleet.hosts[lowest(candidates)]
-            else:
-                host = self._fleet.hosts[any_member(candidates, self._rng)]
+            # Placement comes to the high end last, so a standing copy there keeps its GPUs longest.
+            highest = purpose is Purpose.STANDING and attempt < _TRIED_MACHINES // 2
+            host = self._fleet.hosts[
+                candidates.bit_length() - 1 if highest else any_member(candidates, self._rng)
+            ]
             candidates ^= host.bit
             victims = self._values.victims(host, self._values.eviction_order(host, now), stock.bytes - shared)
             if victims is None:
@@ -83,38 +73,24 @@ class Warmer:
         self.make_way(host, now)
         self._ledger.begin_fetch(host, stock, purpose, worth, now)
         self._values.expect_to_lose(host, victims)
-        if purpose in _BUDGETED:
-            stock.untouched |= host.bit
-            self._budget.spend(stock.bytes)
         return host
 
-    def call_off(self, fetch: Fetch, now: float) -> None:
-        stock = fetch.stock
-        if stock.untouched & fetch.host.bit:
-            self._budget.spend(-stock.bytes * self.share_left(fetch, now))
-        self._ledger.end_fetch(fetch)
-
-    def share_left(self, fetch: Fetch, now: float) -> float:
-        return min(1.0, max(0.0, fetch.ready_at - now) / self._ledger.fetch_s(fetch.stock))
-
     def call_off_hopeless(self, stock: Stock, now: float) -> None:
-        """Ends fetches that no start waits for and that are slow, stuck, unwanted or in a start's way."""
+        """Ends fetches that no start waits for and that are slow, stuck or unwanted."""
         stall_s = max(_LEAST_STALL_S, _STALLED_FETCH_TIMES * self._ledger.fetch_s(stock))
         for fetch in [fetch for fetch in stock.fetches.values() if not fetch.waiting]:
             bit = fetch.host.bit
             if now - fetch.advanced_at > stall_s:
                 self._stalled[stock] = self._stalled.get(stock, 0) | bit
-                self.call_off(fetch, now)
-            elif not stock.startable or (
-                stock.slow & bit and fetch.purpose in (Purpose.START, Purpose.BURST)
-            ):
-                self.call_off(fetch, now)
+                self._ledger.end_fetch(fetch, now)
+            elif not stock.startable or (stock.slow & bit and fetch.serves_burst):
+                self._ledger.end_fetch(fetch, now)
 
     def make_way(self, host: Host, now: float) -> None:
-        """A start waits for a fetch on this machine, so it gets the whole link."""
+        """Gives the whole link to something more pressing."""
         for fetch in [f for f in host.fetches.values() if not f.waiting and f.purpose is not Purpose.ADOPTED]:
             self._ledger.stirred[fetch.stock] = None
-            self.call_off(fetch, now)
+            self._ledger.end_fetch(fetch, now)
 
     def forgive(self) -> None:
         """Lets machines on which a fetch stalled be tried again."""

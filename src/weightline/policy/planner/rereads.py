@@ -1,0 +1,29 @@
+"""Has copies re-read ahead of their starts, so that they are verified and in memory when the starts come."""
+
+from random import Random
+
+from weightline.policy.planner.entities import Stock
+from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.masks import Mask, any_member, members, prefer, without
+
+
+def keep_fresh(ledger: Ledger, stock: Stock, slots: int, suited: Mask, rng: Random) -> None:
+    """Keeps between this many and twice this many of the version's free slots freshly verified."""
+    fleet = ledger.fleet
+    open_copies = stock.holders & suited & fleet.with_free_gpus(stock.gpus) if slots else 0
+    for index in members(without(stock.rereading, open_copies)):
+        ledger.set_reread(fleet.hosts[index], stock, False)
+    supply = fleet.slots(stock.rereading, stock.gpus)
+    for index in members(stock.rereading if supply > 2 * slots else 0):
+        host = fleet.hosts[index]
+        if supply - host.slots(stock) >= 2 * slots:
+            supply -= host.slots(stock)
+            ledger.set_reread(host, stock, False)
+    candidates = without(open_copies, stock.rereading)
+    while supply < slots and candidates:
+        tightest = fleet.tightest(prefer(candidates, stock.fresh), stock.gpus)
+        pair = [fleet.hosts[any_member(tightest, rng)] for _ in range(2)]
+        host = min(pair, key=lambda host: len(host.rereads))
+        candidates ^= host.bit
+        supply += host.slots(stock)
+        ledger.set_reread(host, stock, True)
