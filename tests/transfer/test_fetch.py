@@ -80,6 +80,15 @@ async def test_a_new_plan_takes_over_midway(rig: Rig, model: Model) -> None:
     assert machine.transfers.fetched_bytes < 1.02 * model.manifest.bytes
 
 
+async def test_other_sources_take_over_the_stripe_of_a_slow_one(rig: Rig) -> None:
+    model = await rig.publish({"w": noise(16_000_000)})
+    holders = [await rig.machine(link_bytes_per_s=rate) for rate in (200_000, None, None, None)]
+    for holder in holders:
+        holder.hold(model)
+    await (await rig.machine()).get(model, FetchPlan(tuple(via(holder).routes[0] for holder in holders)))
+    assert holders[0].transfers.sent_bytes < model.manifest.bytes / 8
+
+
 @pytest.mark.parametrize("capped", ["sender", "receiver", "rack"])
 async def test_no_copy_beats_a_cap(rig: Rig, model: Model, capped: str) -> None:
     rate = 8_000_000

@@ -10,6 +10,7 @@ from pathlib import Path
 from weightline.chunks import Buffer
 from weightline.records.manifests import Manifest
 from weightline.transfer.files import ArrivingFile
+from weightline.transfer.meter import Meter
 from weightline.transfer.shelf import Shelf
 from weightline.transfer.stripes import Piece, Stripes
 from weightline.transfer.wire import CHUNK_LIST, Note
@@ -27,6 +28,7 @@ class ArrivingCopy:
         entries = manifest.distinct_files()
         self.files = {d: ArrivingFile(entries[d], path, explain_chunk) for d, path in targets.items()}
         self.stripes: Stripes = Stripes(manifest, self.files)
+        self.meters = [Meter() for _ in range(self.stripes.count)]
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""

@@ -11,7 +11,6 @@ from contextlib import closing, suppress
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.copy import ArrivingCopy
-from weightline.transfer.meter import Meter
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
 from weightline.transfer.sources import OriginSource, PeerSource, Source
 from weightline.transfer.station import Station
@@ -23,6 +22,7 @@ log = logging.getLogger(__name__)
 MIN_WINDOW_CHUNKS = 5
 MAX_WINDOW_PIECES = 256
 IDLE_S = 0.1
+HELP_MARGIN_S = 0.1
 MAX_BACKOFF_S = 4.0
 ORIGIN_TRIES = 3
 _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
@@ -62,11 +62,12 @@ class Feed:
         self._outranked = outranked
         self._wake = threading.Event()
         self._source: Source | None = None
-        self._meter = Meter()
+        self._meter = copy.meters[stripe]
         self._asked: deque[Piece] = deque()
         self._asked_bytes = 0
         self._chunk_bytes = 0
         self._help_at = 0.0
+        self._help_window = 1
         self._origin_wrongs = 0
 
     def steer(self, route: Route) -> None:
@@ -159,12 +160,12 @@ class Feed:
                 if self._asked:
                     self._receive(source, peer)
                 elif peer:
-                    self._wake.wait(IDLE_S)
+                    self._wake.wait(IDLE_S / 2)
                 else:
                     return
         finally:
             self._source = self.reading = None
-            self._meter = Meter()
+            self._meter.reset()
             source.close()
             while self._asked:
                 self._give_back(self._take_asked())
@@ -199,15 +200,20 @@ class Feed:
                 raise SourceError.of(error) from None
 
     def _claim_other(self, now: float) -> Piece | None:
-        """With its own stripe done, a feed takes what its source has of the stripe furthest behind."""
-        if now < self._help_at:
+        """With its own stripe done, a feed helps with the end of any that will take a good while yet."""
+        if (
+            now < self._help_at
+            or sum(piece.stripe != self._stripe for piece in self._asked) >= self._help_window
+        ):
             return None
         lacking = self._stripes.lacking_bytes
-        piece = self._stripes.claim(lacking.index(max(lacking)))
-        if piece and piece.file.chunk_list is None:
-            self._stripes.give_back(piece)
-            return None
-        return piece
+        for stripe in sorted(range(len(lacking)), key=lacking.__getitem__, reverse=True):
+            margin_bytes = HELP_MARGIN_S * self._copy.meters[stripe].read(now)[0]
+            if stripe != self._stripe and (
+                piece := self._stripes.claim_last(stripe, self._stripe, margin_bytes)
+            ):
+                return piece
+        return None
 
     def _receive(self, source: Source, peer: Peer | None) -> None:
         try:
@@ -216,13 +222,14 @@ class Feed:
             raise SourceError.of(error) from None
         if isinstance(reply, memoryview):
             self._keep(self._asked[0], reply, peer)
+            self._help_window += self._asked[0].stripe != self._stripe
             self._meter.add(time.monotonic(), self._take_asked().size, starved_s)
             return
         now = time.monotonic()
         self._meter.add(now, 0, starved_s)
         if reply is None:
             self._give_back(self._take_asked())
-            self._help_at = now + IDLE_S
+            self._help_at, self._help_window = now + IDLE_S / 2, 1
         elif peer:
             self.reason = reply.reason
             if not self._router.heard(peer, reply, now):

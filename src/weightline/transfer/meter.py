@@ -14,6 +14,9 @@ class Meter:
         self._bytes = 0
         self._starved_s = 0.0
 
+    def reset(self) -> None:
+        self._totals = deque()
+
     def add(self, now: float, count: int, starved_s: float) -> None:
         self._bytes += count
         self._starved_s += starved_s
@@ -24,10 +27,11 @@ class Meter:
 
     def read(self, now: float) -> tuple[float, float, float]:
         """Bytes a second, the share of time for which the source was starved, and the span of both."""
-        if not self._totals:
+        totals = self._totals
+        if not totals:
             return 0.0, 0.0, 0.0
-        since, count, starved_s = self._totals[0]
+        since, count, starved_s = totals[0]
         # The piece now on its way is partly here, so time counts only once it is overdue.
-        last = self._totals[-1][0]
-        span_s = max(last - since, now - since - (last - since) / len(self._totals), 0.005)
+        last = totals[-1][0]
+        span_s = max(last - since, now - since - (last - since) / len(totals), 0.005)
         return (self._bytes - count) / span_s, min((self._starved_s - starved_s) / span_s, 1.0), span_s

@@ -1,13 +1,12 @@
 """Which chunks of a version make up each stripe, and which of them this machine still has to ask for."""
 
-import heapq
 import threading
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from itertools import accumulate
 from typing import NamedTuple
 
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import stripe_count
 from weightline.transfer.files import ArrivingFile
 
@@ -28,8 +27,7 @@ def cut(manifest: Manifest) -> dict[str, list[int]]:
             shares[stripe] += 1
         edges = bounds[digest] = [0, *accumulate(shares)]
         for stripe in range(count):
-            start, end = (min(edge * file.chunk_bytes, file.bytes) for edge in edges[stripe : stripe + 2])
-            loads[stripe] += end - start
+            loads[stripe] += _share_bytes(file, edges, stripe)
     return bounds
 
 
@@ -41,38 +39,78 @@ class Piece(NamedTuple):
     size: int
 
 
+class _Stripe:
+    def __init__(self, number: int, bounds: Mapping[ArrivingFile, list[int]], lanes: int) -> None:
+        self.number = number
+        self.runs = [(file, edges[number]) for file, edges in bounds.items()]
+        self.starts = [0, *accumulate(edges[number + 1] - edges[number] for edges in bounds.values())]
+        self.claimed = bytearray(self.starts[-1])
+        self.front = 0
+        self.backs = [len(self.claimed) - 1] * lanes
+
+    def unclaimed(self, order: int) -> Piece | None:
+        run = bisect_right(self.starts, order) - 1
+        file, first = self.runs[run]
+        chunk = first + order - self.starts[run]
+        if self.claimed[order] or file.held[chunk]:
+            return None
+        return Piece(order, self.number, file, chunk, file.piece_bytes(chunk))
+
+
 class Stripes:
     """Hands each lacking chunk to one feed at a time, in the order in which every machine takes them."""
 
     def __init__(self, manifest: Manifest, files: Mapping[str, ArrivingFile]) -> None:
         self.count = stripe_count(manifest.bytes)
         self._bounds = {files[digest]: edges for digest, edges in cut(manifest).items() if digest in files}
-        self._unclaimed = [self._walk(stripe) for stripe in range(self.count)]
-        self._returned: list[list[Piece]] = [[] for _ in range(self.count)]
+        self._stripes = [_Stripe(number, self._bounds, self.count - 1) for number in range(self.count)]
         self._lock = threading.Lock()
         self.lacking_bytes = [
-            sum(
-                min(edges[stripe + 1] * file.entry.chunk_bytes, file.entry.bytes)
-                - min(edges[stripe] * file.entry.chunk_bytes, file.entry.bytes)
-                for file, edges in self._bounds.items()
-            )
+            sum(_share_bytes(file.entry, edges, stripe) for file, edges in self._bounds.items())
             for stripe in range(self.count)
         ]
 
     def stripe_of(self, file: ArrivingFile, chunk: int) -> int:
         return bisect_right(self._bounds[file], max(chunk, 0)) - 1
 
-    def claim(self, stripe: int) -> Piece | None:
+    def claim(self, number: int) -> Piece | None:
+        stripe = self._stripes[number]
         with self._lock:
-            returned = self._returned[stripe]
-            while piece := heapq.heappop(returned) if returned else next(self._unclaimed[stripe], None):
-                if not piece.file.held[piece.chunk]:
+            while stripe.front < len(stripe.claimed):
+                piece = stripe.unclaimed(stripe.front)
+                stripe.front += 1
+                if piece:
+                    stripe.claimed[piece.order] = True
                     return piece
             return None
 
-    def give_back(self, piece: Piece) -> None:
+    def claim_last(self, number: int, helper: int, margin_bytes: float) -> Piece | None:
+        """For the feed of a stripe that is done: the last chunk of its lane in a stripe that is not.
+
+        Every machine shares a late stripe out alike, so these chunks flow down the helper's tree just as its
+        own did. What lies within `margin_bytes` of the front is left to the stripe's own feed.
+        """
+        stripe, lanes = self._stripes[number], self.count - 1
+        lane = (helper - number - 1) % self.count
         with self._lock:
-            heapq.heappush(self._returned[piece.stripe], piece)
+            while (order := stripe.backs[lane]) >= stripe.front:
+                piece = stripe.unclaimed(order)
+                if piece and piece.chunk % lanes == lane:
+                    near = (order - stripe.front) * piece.file.entry.chunk_bytes < margin_bytes
+                    if near or piece.file.chunk_list is None:
+                        return None
+                    stripe.claimed[order] = True
+                    return piece
+                stripe.backs[lane] -= 1
+            return None
+
+    def give_back(self, piece: Piece) -> None:
+        stripe = self._stripes[piece.stripe]
+        with self._lock:
+            stripe.claimed[piece.order] = False
+            stripe.front = min(stripe.front, piece.order)
+            lane = piece.chunk % len(stripe.backs)
+            stripe.backs[lane] = max(stripe.backs[lane], piece.order)
 
     def has_unclaimed(self, stripe: int) -> bool:
         if piece := self.claim(stripe):
@@ -85,7 +123,7 @@ class Stripes:
                 file.held[chunk] = True
                 self.lacking_bytes[self.stripe_of(file, chunk)] -= file.piece_bytes(chunk)
 
-    def _walk(self, stripe: int) -> Iterator[Piece]:
-        chunks = ((f, c) for f, edges in self._bounds.items() for c in range(*edges[stripe : stripe + 2]))
-        for order, (file, chunk) in enumerate(chunks):
-            yield Piece(order, stripe, file, chunk, file.piece_bytes(chunk))
+
+def _share_bytes(file: FileEntry, edges: list[int], stripe: int) -> int:
+    start, end = (min(edge * file.chunk_bytes, file.bytes) for edge in edges[stripe : stripe + 2])
+    return end - start

@@ -33,6 +33,8 @@ MAX_CONNECTIONS = 96
 """Each costs a thread and a chunk of memory. A plan gives a machine 4 or 8 for each version."""
 HANDSHAKE_S = 3.0
 IDLE_S = 30.0
+PIPELINED_S = 0.02
+"""A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
 _YIELDING = Note(reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for"))
 
 
@@ -116,7 +118,7 @@ class Upload:
         self._station = uploads.station
         self._wire = wire
         self._rack = ""
-        self._note_at = 0.0
+        self._note_at = self._lacked_at = 0.0
         self._starved_s = 0.0
 
     def run(self) -> None:
@@ -167,7 +169,8 @@ class Upload:
             yielding = not want.awaited and now < self._uploads.awaited_at + NOTE_S
             if file and file.holds(index) and not yielding:
                 return file
-            if not want.patient:
+            if not want.patient and (now >= self._note_at or now < self._lacked_at + PIPELINED_S):
+                self._lacked_at = now
                 return None
             if now >= self._note_at:
                 self._note(_YIELDING if yielding else file.explain(index) if file else Note(absent=True))

@@ -46,6 +46,7 @@ class Want(Data, tag="want"):
     awaited: bool
     """Some start waits for these bytes."""
     patient: bool
+    """If not, a piece that does not come within NOTE_S is answered with LACK."""
 
 
 class Complaint(Data, tag="complaint"):

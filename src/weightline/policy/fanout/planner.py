@@ -14,9 +14,9 @@ class Fanout:
     def __init__(
         self,
         rng: Random,
-        link_bytes_per_s: int | None = None,
-        rack_bytes_per_s: int | None = None,
-        origin_bytes_per_s: int | None = None,
+        link_bytes_per_s: float | None = None,
+        rack_bytes_per_s: float | None = None,
+        origin_bytes_per_s: float | None = None,
     ) -> None:
         """The rates are hints. The origin sends one copy of a version, however fast it is."""
         self._link_bytes_per_s = link_bytes_per_s
