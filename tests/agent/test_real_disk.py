@@ -1,5 +1,6 @@
 """A real agent whose directory is damaged, lost, replaced or contested."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -143,6 +144,28 @@ def test_a_fetch_resumes_after_a_crash(cluster, client):
     assert fetched_bytes(client) < size * 0.8
     client.retire("long:1")
     stop_all(client, "long:1")
+
+
+def test_a_write_to_a_file_that_is_still_arriving_is_found(cluster, client):
+    publish(cluster, "meddled:1", 16_000_000, warm=0)
+    blobs = cluster.layout.disk("m0") / "blobs"
+    known = {*blobs.iterdir()}
+    starts = client.start("meddled:1", runtime="pin")
+
+    def overwrite_a_fetched_byte() -> bool:
+        for blob in {*blobs.iterdir()} - known:
+            if blob.stat().st_blocks * 512 > 1_000_000:
+                with open(blob, "r+b", buffering=0) as file:
+                    offset = file.seek(0, os.SEEK_DATA)
+                    return os.pwrite(file.fileno(), b"meddled", offset) > 0
+        return False
+
+    eventually(overwrite_a_fetched_byte)
+    (start,) = client.wait(starts, PATIENCE_S)
+    saved = client.get_version("meddled:1").files
+    assert sha256_of_files(start.model_dir) == {file.path: file.sha256 for file in saved}
+    client.retire("meddled:1")
+    stop_all(client, "meddled:1")
 
 
 def test_an_empty_disk_withdraws_the_copies_and_fails_the_servers(cluster, client, version):

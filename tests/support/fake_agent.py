@@ -68,6 +68,8 @@ class FakeAgent:
         self._queue: deque[Iterator[None]] = deque()
         self._failed = False
         self._hashed_right: set[str] = set()
+        self._intruded: set[str] = set()
+        """Blobs whose lease is broken."""
         alive = self.servers.values()
         self.tell(events.Booted(tuple(events.Adoption(s.start, None, READY_TIMEOUT_S) for s in alive)))
         for start_id in [start_id for start_id, server in self.servers.items() if server.ready]:
@@ -128,9 +130,8 @@ class FakeAgent:
             file.content = file.synced = Weights(len(file.content), None)
             if not silently:
                 self.disk.write(layout.blob_path(digest), file.content)
-                # A fetch is itself a writer, so until it ends a stamp cannot show another.
-                if not any(digest in targets for targets in self._targets.values()):
-                    self._hashed_right.discard(digest)
+                self._hashed_right.discard(digest)
+                self._intruded.add(digest)
 
     def is_whole(self, manifest: Manifest) -> bool:
         files = self.disk.files(layout.copy_path(manifest.version))
@@ -187,6 +188,7 @@ class FakeAgent:
                 assert not {*action.digests} & {d for ds in self._targets.values() for d in ds}, "two writers"
                 assert not {*action.digests} & self.offered, "writing to an offered file"
                 self._targets[action.job] = action.digests
+                self._intruded -= {*action.digests}
                 self.fetches[action.job] = self._fetch(action)
             case actions.DiskJob():
                 stamps = []
@@ -217,7 +219,8 @@ class FakeAgent:
                 self.fetched.append(digest)
             self._hashed_right.add(digest)
         lists = {digest: bytes(layout.chunk_list_bytes(files[digest])) for digest in order.digests}
-        return self.tell(events.Fetched(order.job, lists, self.disk.stamps(order.digests)))
+        untouched = [digest for digest in order.digests if digest not in self._intruded]
+        return self.tell(events.Fetched(order.job, lists, self.disk.stamps(untouched)))
 
     def _inspect(self, order: actions.Inspect) -> Iterator[None]:
         files = order.manifest.distinct_files()

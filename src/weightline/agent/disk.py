@@ -3,12 +3,14 @@
 import os
 import shutil
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from weightline.agent import directory
+from weightline.agent.leases import Lease, lease_largest
+from weightline.agent.reclaiming import Reclaimer
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
 from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
@@ -19,7 +21,8 @@ SYNC_THREADS = 16
 
 
 class Disk:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, fill_bytes_per_s: int | None = None) -> None:
+        self._reclaimer = Reclaimer(fill_bytes_per_s)
         self.root = root
         self._syncers = ThreadPoolExecutor(SYNC_THREADS, "sync")
 
@@ -30,7 +33,8 @@ class Disk:
         return self.path(layout.blob_path(digest))
 
     def perform(self, job: DiskJob) -> DiskDone:
-        stamps = []
+        stamps: list[Stamps] = []
+        guards: dict[str, Lease] = {}
         for step in job.steps:
             match step:
                 case Write():
@@ -44,12 +48,21 @@ class Disk:
                     if not step.missing_ok or os.path.lexists(self.path(step.existing)):
                         os.rename(self.path(step.existing), self.path(step.path))
                 case Remove():
-                    _remove(self.path(step.path))
+                    self._remove(self.path(step.path))
                 case Sync():
                     list(self._syncers.map(directory.sync, map(self.path, step.paths)))
+                case Stat() if not stamps:
+                    sizes = {digest: stamp.bytes for digest, stamp in self.stamps(step.digests).items()}
+                    guards = self.lease(sizes, writing=False)
+                    stamps.append(self.stamps(guards))
                 case Stat():
-                    stamps.append(self.stamps(step.digests))
+                    stamps.append(release(guards))
+        if any(isinstance(step, Remove) for step in job.steps):
+            self._reclaimer.get_ahead()
         return DiskDone(job.job, tuple(stamps))
+
+    def lease(self, sizes: Mapping[str, int], writing: bool) -> dict[str, Lease]:
+        return lease_largest(sizes, self.path(layout.BLOBS), writing)
 
     def stamps(self, digests: Iterable[str]) -> Stamps:
         found = {}
@@ -95,6 +108,20 @@ class Disk:
             return "its folder is gone"
         return f"{next(iter(expected))} is gone" if expected else None
 
+    def _remove(self, path: str) -> None:
+        try:
+            self._reclaimer.unlink(path)
+        except IsADirectoryError:
+            shutil.rmtree(path)
+        except FileNotFoundError:
+            pass
+
+
+def release(leases: dict[str, Lease]) -> Stamps:
+    """Empties `leases`, and returns the stamps of the blobs that nobody else touched meanwhile."""
+    statuses = {digest: leases.pop(digest).release() for digest in list(leases)}
+    return {digest: stamp_of(status) for digest, status in statuses.items() if status}
+
 
 def stamp_of(status: os.stat_result) -> Stamp:
     return Stamp(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
@@ -108,12 +135,3 @@ def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tup
         yield below + entry.name, entry.stat(follow_symlinks=False)
         if entry.is_dir(follow_symlinks=False):
             yield from walk(root, below=f"{below}{entry.name}/")
-
-
-def _remove(path: str) -> None:
-    try:
-        os.unlink(path)
-    except IsADirectoryError:
-        shutil.rmtree(path)
-    except FileNotFoundError:
-        pass

@@ -4,16 +4,18 @@ import asyncio
 import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
 
-from weightline.agent.disk import Disk
+from weightline.agent.disk import Disk, release
 from weightline.agent.importing import import_files
+from weightline.agent.leases import BREAK_SIGNAL, Lease
 from weightline.agent.rereading import Pass, inspect
 from weightline.policy.agent import actions, events, layout
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.limiter import Limiter
+from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.service import Fetch, Transfers
@@ -26,7 +28,8 @@ class _Fetching:
     order: actions.BeginFetch
     steering: actions.BeginFetch | actions.SteerFetch
     importing: Pass
-    imported: asyncio.Future[None] | None = None
+    leases: dict[str, Lease] = field(default_factory=dict)
+    prepared: asyncio.Future[None] | None = None
     task: asyncio.Task[None] | None = None
     fetch: Fetch | None = None
 
@@ -88,6 +91,7 @@ class Storage:
             reading.cancel()
 
     async def run(self) -> NoReturn:
+        asyncio.get_running_loop().add_signal_handler(BREAK_SIGNAL, self._admit_intruders)
         try:
             while True:
                 action = await self._queue.get()
@@ -130,16 +134,15 @@ class Storage:
         files = order.manifest.distinct_files()
         wanted = {path: files[digest] for digest, path in targets.items()}
         log.info("fetching %d of the files of %s", len(targets), order.manifest.version)
-        if self._import_dirs:
-            fetching.imported = asyncio.get_running_loop().run_in_executor(
-                self._threads, import_files, self._import_dirs, wanted, fetching.importing
-            )
-            await asyncio.shield(fetching.imported)
+        loop = asyncio.get_running_loop()
+        fetching.prepared = loop.run_in_executor(self._threads, self._prepare, fetching, wanted)
+        await asyncio.shield(fetching.prepared)
+        self._admit_intruders()
         outcome: events.Event
         try:
             plan, urgent = fetching.steering.plan, fetching.steering.urgent
-            fetching.fetch = self._transfers.fetch(order.manifest, targets, plan, urgent)
-            outcome = events.Fetched(order.job, await fetching.fetch.wait(), self._disk.stamps(targets))
+            fetching.fetch = self._transfers.fetch(order.manifest, targets, plan, urgent, fetching.leases)
+            outcome = events.Fetched(order.job, await fetching.fetch.wait(), release(fetching.leases))
             log.info("fetched %s", order.manifest.version)
         except WeightlineError as error:
             full = error.reason.code is Code.NO_DISK_SPACE
@@ -152,15 +155,27 @@ class Storage:
         self._emit(self.tick())
         self._emit(outcome)
 
+    def _prepare(self, fetching: _Fetching, wanted: dict[Path, FileEntry]) -> None:
+        import_files(self._import_dirs, wanted, fetching.importing)
+        fetching.leases = self._disk.lease({f.digest: f.bytes for f in wanted.values()}, writing=True)
+
+    def _admit_intruders(self) -> None:
+        """Whoever opens a leased blob is held up until this has run."""
+        for fetching in self._fetches.values():
+            for lease in fetching.leases.values():
+                if not lease.intact:
+                    lease.release()
+
     @staticmethod
     async def _end(fetching: _Fetching) -> None:
         fetching.importing.cancel()
         if fetching.task:
             fetching.task.cancel()
-        if fetching.imported:
-            await fetching.imported
+        if fetching.prepared:
+            await fetching.prepared
         if fetching.fetch:
             await fetching.fetch.close()
+        release(fetching.leases)
 
     async def _inspect(self, order: actions.Inspect) -> None:
         outcome: events.Event

@@ -45,6 +45,8 @@ class Sync(Data):
 
 
 class Stat(Data):
+    """One of a pair in a job. The second leaves out blobs that another program may have written since."""
+
     digests: tuple[str, ...]
 
 

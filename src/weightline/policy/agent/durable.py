@@ -1,6 +1,6 @@
 """The order of writes. Whichever step a crash or a loss of power follows, a folder in `copies` is whole."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Link, MakeFolder, Remove, Rename, Stat, Step, Sync, Write
@@ -34,16 +34,16 @@ def commit_copy(manifest: Manifest) -> list[Step]:
     ]
 
 
-def remove(copies: Sequence[Manifest], digests: Iterable[str] = ()) -> list[Step]:
+def remove(copies: Sequence[Manifest], digests: Collection[str] = ()) -> list[Step]:
     """The folders go in one step each, and for good, before any blob is deleted or repaired."""
-    linked = tuple({file.digest: None for manifest in copies for file in manifest.files})
+    staying = tuple(sorted({file.digest for manifest in copies for file in manifest.files} - {*digests}))
     versions = [manifest.version for manifest in copies]
     return [
         *(Rename(layout.copy_path(v), layout.staged_path(v), missing_ok=True) for v in versions),
         *([Sync((layout.COPIES,))] if copies else []),
-        Stat(linked),
+        Stat(staying),
         *(Remove(layout.staged_path(version)) for version in versions),
-        Stat(linked),
+        Stat(staying),
         *(Remove(layout.manifest_path(version)) for version in versions),
         *(Remove(path(digest)) for digest in digests for path in (layout.blob_path, layout.chunk_list_path)),
         SYNC_REMOVALS,

@@ -91,6 +91,7 @@ class Fetched(Data):
     job: int
     chunk_lists: dict[str, bytes]
     stamps: Stamps
+    """Only of blobs that nothing but the fetch wrote to. The others are read again before a pin."""
 
 
 class FetchFailed(Data):

@@ -1,0 +1,59 @@
+"""Proof that no other program wrote to a file while the agent itself was moving its time stamps.
+
+A stamp cannot show a foreign write during a fetch, or during linking. A lease can: the kernel breaks it when
+anyone else opens or truncates the file, and holds them back until it is released. A file whose lease broke,
+or could not be had, is simply read again.
+"""
+
+import fcntl
+import os
+import signal
+from collections.abc import Mapping
+from contextlib import suppress
+
+BREAK_SIGNAL = signal.SIGURG
+"""Ignored by default, unlike the usual SIGIO, which would end the process."""
+MAX_LEASES = 256
+"""Each holds a descriptor. They go to the largest files, since the others are cheap to read again."""
+
+
+class Lease:
+    """An open file. It closes with its last reference, so no thread can be left with a reused descriptor."""
+
+    _descriptor = -1
+
+    def __init__(self, path: str, writing: bool) -> None:
+        flags = os.O_RDWR | os.O_CREAT if writing else os.O_RDONLY
+        self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o644)
+        self._kind = fcntl.F_WRLCK if writing else fcntl.F_RDLCK
+        with suppress(OSError):
+            fcntl.fcntl(self, fcntl.F_SETSIG, BREAK_SIGNAL)
+            fcntl.fcntl(self, fcntl.F_SETLEASE, self._kind)
+
+    def __del__(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+
+    def fileno(self) -> int:
+        return self._descriptor
+
+    @property
+    def intact(self) -> bool:
+        return fcntl.fcntl(self, fcntl.F_GETLEASE) == self._kind
+
+    def release(self) -> os.stat_result | None:
+        """The file's status, if the lease held from its beginning to this moment."""
+        status = os.fstat(self._descriptor)
+        intact = self.intact
+        with suppress(OSError):
+            fcntl.fcntl(self, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        return status if intact else None
+
+
+def lease_largest(sizes: Mapping[str, int], folder: str, writing: bool) -> dict[str, Lease]:
+    """Of the files with these names."""
+    leases = {}
+    for name in sorted(sizes, key=sizes.__getitem__, reverse=True)[:MAX_LEASES]:
+        with suppress(OSError):
+            leases[name] = Lease(f"{folder}/{name}", writing)
+    return leases
