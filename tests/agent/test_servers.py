@@ -221,9 +221,14 @@ def test_runtimes_reload_and_a_bad_file_changes_nothing(cluster, client, version
     run_replicas(cluster, version, runtime="new")
 
 
-def test_metrics_count_the_servers(cluster, version):
+def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again(cluster, version):
+    def scrape() -> dict[str, str]:
+        text = urllib.request.urlopen(f"http://{config_of(cluster).metrics_address}/metrics").read().decode()
+        return dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+
+    before = scrape()
     run_replicas(cluster, version)
-    text = urllib.request.urlopen(f"http://{config_of(cluster).metrics_address}/metrics").read().decode()
-    values = dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+    values = scrape()
+    assert values["weightline_agent_reread_bytes_total"] == before["weightline_agent_reread_bytes_total"]
     assert float(values['weightline_agent_starts{phase="ready"}']) >= 1
     assert float(values["weightline_agent_fetched_bytes_total"]) >= 1_000_000

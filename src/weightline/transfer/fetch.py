@@ -16,6 +16,7 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.feed import Feed
+from weightline.transfer.files import Handle
 from weightline.transfer.station import Station
 from weightline.transfer.wire import Note
 
@@ -50,7 +51,9 @@ class Fetch:
         self._ended = asyncio.Event()
         self._failure: WeightlineError | None = None
 
-    def start(self) -> None:
+    def start(self, handles: Mapping[str, Handle]) -> None:
+        for digest, handle in handles.items():
+            self._copy.files[digest].handle = handle
         self._others.add(self)
         self._station.shelf.arriving.update(self._copy.files)
         self._spawn(self._lead)
@@ -100,6 +103,8 @@ class Fetch:
                 del arriving[digest]
         while any(thread.is_alive() for thread in self._threads):
             await asyncio.sleep(0.005)
+        for file in self._copy.files.values():
+            file.handle = None
         self._others.discard(self)
 
     def found_damage(self, digest: str) -> None:

@@ -3,8 +3,10 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Protocol
 
 from blake3 import blake3
 
@@ -18,12 +20,20 @@ _sync_file_range = ctypes.CDLL(None).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
+class Handle(Protocol):
+    """A file open for reading and writing, which closes with its last reference."""
+
+    def fileno(self) -> int: ...
+
+
 class StoredFile:
     """A whole, verified file. It is opened for each piece, so nothing holds its space once it is deleted."""
 
     def __init__(self, entry: FileEntry, path: Path, load_chunk_list: Callable[[], bytes]) -> None:
         self.entry = entry
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
+        self.handle: Handle | None = None
+        """While set, the path is never opened: that would break the store's lease on the file."""
         self._path = os.fspath(path)
         self._load_chunk_list = load_chunk_list
 
@@ -46,11 +56,8 @@ class StoredFile:
             if count == len(into):
                 into[:] = chunk_list
         else:
-            descriptor = os.open(self._path, os.O_RDONLY)
-            try:
+            with self._opened(os.O_RDONLY) as descriptor:
                 count = os.preadv(descriptor, (into,), index * self.entry.chunk_bytes)
-            finally:
-                os.close(descriptor)
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._path)
 
@@ -58,6 +65,17 @@ class StoredFile:
         if index == CHUNK_LIST:
             return digest_of(data) == self.entry.digest
         return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
+
+    @contextmanager
+    def _opened(self, flags: int) -> Iterator[int]:
+        if handle := self.handle:
+            yield handle.fileno()
+            return
+        descriptor = os.open(self._path, flags, 0o644)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
 
 
 class ArrivingFile(StoredFile):
@@ -81,8 +99,7 @@ class ArrivingFile(StoredFile):
         """Gives the file its size, and returns the chunks in which it has data already."""
         written: list[int] = []
         size, step = self.entry.bytes, self.entry.chunk_bytes
-        with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
-            descriptor = file.fileno()
+        with self._opened(os.O_RDWR | os.O_CREAT) as descriptor:
             if os.fstat(descriptor).st_size != size:
                 os.ftruncate(descriptor, size)
             offset = 0
@@ -117,8 +134,7 @@ class ArrivingFile(StoredFile):
     def write(self, index: int, data: Buffer) -> None:
         offset = index * self.entry.chunk_bytes
         rest = memoryview(data)
-        descriptor = os.open(self._path, os.O_WRONLY)
-        try:
+        with self._opened(os.O_WRONLY) as descriptor:
             while rest:
                 count = os.pwrite(descriptor, rest, offset)
                 offset += count
@@ -128,5 +144,3 @@ class ArrivingFile(StoredFile):
                 _sync_file_range(
                     descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE
                 )
-        finally:
-            os.close(descriptor)

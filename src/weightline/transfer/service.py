@@ -10,7 +10,7 @@ from weightline.protocol.gate import Gate
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.fetch import Fetch
-from weightline.transfer.files import StoredFile
+from weightline.transfer.files import Handle, StoredFile
 from weightline.transfer.station import Station
 from weightline.transfer.upload import Uploads
 
@@ -55,12 +55,20 @@ class Transfers:
         self.station.shelf.whole.pop(digest, None)
 
     def fetch(
-        self, manifest: Manifest, targets: Mapping[str, Path], plan: FetchPlan | None, urgent: bool
+        self,
+        manifest: Manifest,
+        targets: Mapping[str, Path],
+        plan: FetchPlan | None,
+        urgent: bool,
+        handles: Mapping[str, Handle] | None = None,
     ) -> Fetch:
-        """Fills `targets`, by digest. Chunks that they hold already are kept if they are right."""
+        """Fills `targets`, by digest. Chunks that they hold already are kept if they are right.
+
+        A target in `handles` is read and written only through that, until the fetch is closed.
+        """
         fetch = Fetch(self.station, self._fetches, manifest, targets)
         fetch.update(plan, urgent)
-        fetch.start()
+        fetch.start(handles or {})
         return fetch
 
     def _suspect(self, file: StoredFile) -> None:

@@ -42,6 +42,7 @@ class _Verification:
 class Inspector:
     def __init__(self, store: Store, agenda: Agenda, scrub_period_s: float) -> None:
         self.read_bytes_per_s = 0.0
+        self.read_bytes = 0
         self._store = store
         self._agenda = agenda
         self._scrub_period_s = scrub_period_s or inf
@@ -98,6 +99,7 @@ class Inspector:
             self._store.withdraw(copy, event.folder_fault)
         if len(order.digests) == len(copy.files):
             copy.checked_at = now
+        self.read_bytes += running.total_bytes
         if running.total_bytes >= _MIN_TIMED_BYTES and not order.gently and now > running.began_at:
             rate = running.total_bytes / (now - running.began_at)
             self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
