@@ -1,13 +1,16 @@
 """Who a node is, and the TLS contexts that prove it."""
 
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
+
+T = TypeVar("T")
 
 
 class Role(StrEnum):
@@ -51,37 +54,45 @@ class Credentials:
         return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=False)
 
 
-class _RenewingContext(ssl.SSLContext):
-    """Each new connection uses the certificate that is on disk now, so a renewal needs no restart.
+class Renewing(Generic[T]):
+    """A TLS context for the certificate that is on disk now, so that a renewal needs no restart.
 
-    It hands connections to an inner context, which is replaced whole: OpenSSL does not allow changing one
-    that other threads are using. Settings made on this outer one have no effect.
+    It is replaced whole: OpenSSL does not allow changing one that other threads are using.
     """
 
-    def __init__(self, protocol: int, credentials: Credentials, *, mutual: bool) -> None:
-        self.check_hostname = False
-        self._credentials = credentials
-        self._mutual = mutual
+    def __init__(self, credentials: Credentials, load: Callable[[], T]) -> None:
+        self._certificate = credentials.certificate
+        self._load = load
         try:
-            self._loaded = credentials.certificate.stat().st_ctime_ns, self._load()
+            self._loaded = self._certificate.stat().st_ctime_ns, load()
         except OSError as error:
             raise WeightlineError(
                 Code.BAD_CONFIG,
                 f"cannot use ca.pem, cert.pem and key.pem in {credentials.folder}: {error.strerror}",
             ) from None
 
-    def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
-        return self._current().wrap_bio(*args, **kwargs)
-
-    def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
-        return self._current().wrap_socket(*args, **kwargs)
-
-    def _current(self) -> ssl.SSLContext:
+    def current(self) -> T:
         with suppress(OSError):
-            changed_ns = self._credentials.certificate.stat().st_ctime_ns
+            changed_ns = self._certificate.stat().st_ctime_ns
             if changed_ns != self._loaded[0]:
                 self._loaded = changed_ns, self._load()
         return self._loaded[1]
+
+
+class _RenewingContext(ssl.SSLContext):
+    """Hands connections to the current inner context. Settings made on this outer one have no effect."""
+
+    def __init__(self, protocol: int, credentials: Credentials, *, mutual: bool) -> None:
+        self.check_hostname = False
+        self._credentials = credentials
+        self._mutual = mutual
+        self._inner = Renewing(credentials, self._load)
+
+    def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
+        return self._inner.current().wrap_bio(*args, **kwargs)
+
+    def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
+        return self._inner.current().wrap_socket(*args, **kwargs)
 
     def _load(self) -> ssl.SSLContext:
         context = ssl.SSLContext(self.protocol)

@@ -1,0 +1,416 @@
+"""One machine relaying with no caps: source -> relay -> a sink that discards, over loopback.
+
+    python bench/relay.py --gib 8 encrypted plain bare libtorrent
+
+The relay has 8 cores of its own. It checks every chunk and writes it into pages that it has touched before,
+since first touches would time the hypervisor. Each way takes its turn in every round.
+
+    encrypted, plain   the agent's transfer service, with and without encryption
+    ssl-threads        the same service on the standard `ssl` module
+    bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
+    ssl-processes      the bare loop on the `ssl` module, in eight processes
+    libtorrent         unencrypted; its sink has to store what it gets
+"""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import resource
+import shutil
+import socket
+import statistics
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from multiprocessing.connection import wait
+from pathlib import Path
+from random import SystemRandom
+from typing import BinaryIO
+
+import psutil
+import uvloop
+from blake3 import blake3
+from rivals import ssl_stream
+from torrent_node import add_torrent, connect, make_torrent, open_session
+
+from weightline.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of
+from weightline.lab.scratch import scratch_folder
+from weightline.protocol.authority import Authority
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import AgentConfig, OriginAccess
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Credentials, Role
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
+from weightline.transfer.service import Transfers
+from weightline.transfer.stream import Streams
+from weightline.transfer.stripes import cut
+from weightline.transfer.wire import Hello, Want, Wire
+
+CHUNK = MAX_CHUNK_BYTES
+FILES = 4
+CORES = 8
+TICK_S = 0.01
+LIMIT_S = 180
+forking = multiprocessing.get_context("fork")
+
+
+def in_threads(work: Callable[[int], object], count: int) -> list:
+    with ThreadPoolExecutor(count) as pool:
+        return list(pool.map(work, range(count)))
+
+
+class Model:
+    """Fresh incompressible files."""
+
+    def __init__(self, folder: Path, size: int) -> None:
+        self.folder = folder
+        self.chunks = size // CHUNK // FILES
+        self.path("source", "").mkdir(parents=True)
+        self.path("relay", "").mkdir(parents=True)
+        self.chunk_lists = dict(in_threads(self._write, FILES))
+        files = [
+            FileEntry(path, self.chunks * CHUNK, "", CHUNK, digest_of(hashes))
+            for path, hashes in self.chunk_lists.items()
+        ]
+        self.manifest = Manifest(1, "relayed:1", tuple(files))
+        Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
+        self.credentials = Credentials(folder / "credentials")
+
+    def path(self, machine: str, name: str) -> Path:
+        return self.folder / machine / "model" / name
+
+    def blank_relay(self) -> None:
+        def blank(index: int) -> None:
+            with open(
+                os.open(self.path("relay", f"shard-{index}"), os.O_WRONLY | os.O_CREAT, 0o644), "wb"
+            ) as file:
+                file.writelines([bytes(CHUNK)] * self.chunks)
+
+        in_threads(blank, FILES)
+
+    def check_relay(self) -> None:
+        def is_right(index: int) -> bool:
+            with open(self.path("relay", f"shard-{index}"), "rb") as file:
+                hashes = b"".join(blake3(chunk).digest() for chunk in iter(lambda: file.read(CHUNK), b""))
+            return hashes == self.chunk_lists[f"shard-{index}"]
+
+        if not all(in_threads(is_right, FILES)):
+            raise SystemExit("the relay stored wrong bytes")
+
+    def _write(self, index: int) -> tuple[str, bytes]:
+        noise, hashes = blake3(os.urandom(32)), []
+        with open(self.path("source", f"shard-{index}"), "wb") as file:
+            for chunk in range(self.chunks):
+                data = noise.digest(CHUNK, seek=chunk * CHUNK)
+                hashes.append(blake3(data).digest())
+                file.write(data)
+        return f"shard-{index}", b"".join(hashes)
+
+
+class Run:
+    """One timing. A way implements the three machines; each calls `begin` when ready, `end` when done."""
+
+    def __init__(self, model: Model) -> None:
+        rng = SystemRandom()
+        host = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}.1"
+        self.model = model
+        self.addresses = {"source": f"{host}:20000", "relay": f"{host}:20001", "sink": f"{host}:20002"}
+        self.stall_s = 0.0
+        self._barrier = forking.Barrier(3)
+        self._figures = forking.SimpleQueue()
+
+    def measure(self) -> dict[str, float]:
+        cores = sorted(os.sched_getaffinity(0))
+        own, others = cores[:CORES], cores[CORES:] or cores
+        machines = [
+            forking.Process(target=self._act, args=(role, own if role == "relay" else others))
+            for role in self.addresses
+        ]
+        for machine in machines:
+            machine.start()
+        wait([machine.sentinel for machine in machines], LIMIT_S)
+        for machine in machines:
+            machine.kill()
+            machine.join()
+        if self._figures.empty():
+            raise SystemExit("a machine failed")
+        return self._figures.get()
+
+    def begin(self) -> None:
+        self._barrier.wait()
+        self._began, self._cpu_before = time.monotonic(), self._cpu_s()
+
+    def end(self, report: bool = False) -> None:
+        self._barrier.wait()
+        if report:
+            size = self.model.manifest.bytes
+            figures = {
+                "gb_per_s": size / (time.monotonic() - self._began) / 1e9,
+                "cpu_ns_per_byte": (self._cpu_s() - self._cpu_before) / size * 1e9,
+                "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e6,
+                "loop_stall_ms": self.stall_s * 1e3,
+            }
+            self._figures.put(figures)
+        self._barrier.wait()
+
+    def _act(self, role: str, cores: list[int]) -> None:
+        os.sched_setaffinity(0, cores)
+        getattr(self, role)()
+        os._exit(0)
+
+    def _cpu_s(self) -> float:
+        return sum(psutil.Process().cpu_times()[:4])
+
+
+class AgentRun(Run):
+    def __init__(self, model: Model, encrypt: bool = True, streams: type = Streams) -> None:
+        super().__init__(model)
+        self.encrypt, self.streams = encrypt, streams
+
+    def source(self) -> None:
+        async def serve() -> None:
+            transfers = await self._start("source", Streams)
+            for file in self.model.manifest.files:
+                chunk_list = partial(self.model.chunk_lists.get, file.path)
+                transfers.offer(file, self.model.path("source", file.path), chunk_list)
+            await asyncio.to_thread(self.begin)
+            await asyncio.to_thread(self.end)
+
+        uvloop.run(serve())
+
+    def relay(self) -> None:
+        async def relay() -> None:
+            transfers, manifest = await self._start("relay", self.streams), self.model.manifest
+            targets = {file.digest: self.model.path("relay", file.path) for file in manifest.files}
+            fetch = transfers.fetch(manifest, targets, FetchPlan((Route(origin_after_s=LIMIT_S),)), True)
+            # It first hashes what the touched pages hold, in case that is of use.
+            await asyncio.sleep(0.5)
+            while fetch.work().detail is None:
+                await asyncio.sleep(TICK_S)
+            await asyncio.to_thread(self.begin)
+            source = Peer("source", "r", self.addresses["source"])
+            fetch.update(FetchPlan((Route((source,), LIMIT_S),)), True)
+            ticking = asyncio.create_task(self._tick())
+            await fetch.wait()
+            await asyncio.to_thread(self.end, report=True)
+            ticking.cancel()
+
+        uvloop.run(relay())
+
+    def sink(self) -> None:
+        streams, manifest = Streams(self.model.credentials, Gate()), self.model.manifest
+
+        def drain(stripe: int) -> None:
+            wire = Wire(streams.connect(self.addresses["relay"], 30))
+            wire.send(Hello("r", plain=not self.encrypt))
+            if not self.encrypt:
+                wire.receive()
+                wire.stream.stop_encrypting()
+            for digest, edges in cut(manifest).items():
+                wire.send(Want(digest, edges[stripe], edges[stripe + 1] - edges[stripe], True, True))
+                for _ in range(*edges[stripe : stripe + 2]):
+                    while not isinstance(wire.receive(CHUNK)[0], memoryview):
+                        pass
+
+        self.begin()
+        in_threads(drain, stripe_count(manifest.bytes))
+        self.end()
+
+    async def _start(self, name: str, streams: type) -> Transfers:
+        config = AgentConfig(
+            name=name,
+            dir=str(self.model.folder / name),
+            credentials=str(self.model.credentials.folder),
+            controllers=(self.addresses["sink"],),
+            rack="r",
+            gpus=1,
+            disk_bytes=1 << 50,
+            peer_address=self.addresses[name],
+            host="127.0.0.1",
+            origin=OriginAccess(url=f"http://{self.addresses['sink']}"),
+            encrypt_transfers=self.encrypt,
+        )
+        transfers = Transfers(config, Gate())
+        transfers.station.streams = streams(self.model.credentials, Gate())
+        await transfers.start()
+        return transfers
+
+    async def _tick(self) -> None:
+        """A heartbeat would be late by as much."""
+        while True:
+            due = time.monotonic() + TICK_S
+            await asyncio.sleep(TICK_S)
+            self.stall_s = max(self.stall_s, time.monotonic() - due)
+
+
+class BareRun(Run):
+    """Every lane is a connection in and a connection out, and carries its share of one file."""
+
+    def __init__(self, model: Model, encrypt: bool = False) -> None:
+        super().__init__(model)
+        self.encrypt = encrypt
+        self.listeners = {
+            machine: [
+                socket.create_server((split_address(self.addresses[machine])[0], 0)) for _ in range(CORES)
+            ]
+            for machine in ("source", "relay")
+        }
+
+    def source(self) -> None:
+        def send(lane: int) -> None:
+            connection = self._accept("source", lane)
+            name, chunks = self._share(lane)
+            with open(self.model.path("source", name), "rb") as file:
+                for chunk in chunks:
+                    self._send(connection, file, chunk)
+
+        self._in_lanes(send)
+
+    def relay(self) -> None:
+        def relay(lane: int) -> None:
+            inbound, outbound = self._connect("source", lane), self._accept("relay", lane)
+            name, chunks = self._share(lane)
+            buffer, hashes = memoryview(bytearray(CHUNK)), self.model.chunk_lists[name]
+            with open(self.model.path("relay", name), "r+b") as file:
+                for chunk in chunks:
+                    self._fill(inbound, buffer)
+                    if not hashes.startswith(blake3(buffer).digest(), chunk * HASH_BYTES):
+                        raise SystemExit("wrong bytes")
+                    os.pwrite(file.fileno(), buffer, chunk * CHUNK)
+                    self._send(outbound, file, chunk, buffer)
+
+        self._in_lanes(relay, report=True)
+
+    def sink(self) -> None:
+        def drain(lane: int) -> None:
+            connection, buffer = self._connect("relay", lane), memoryview(bytearray(CHUNK))
+            for _ in self._share(lane)[1]:
+                self._fill(connection, buffer)
+
+        self._in_lanes(drain)
+
+    def _in_lanes(self, work: Callable[[int], None], report: bool = False) -> None:
+        self.begin()
+        if self.encrypt:
+            workers = [forking.Process(target=work, args=(lane,)) for lane in range(CORES)]
+            for worker in workers:
+                worker.start()
+            for worker in workers:
+                worker.join()
+        else:
+            in_threads(work, CORES)
+        self.end(report)
+
+    def _share(self, lane: int) -> tuple[str, range]:
+        part, index = divmod(lane, FILES)
+        each = self.model.chunks * FILES // CORES
+        return f"shard-{index}", range(part * each, (part + 1) * each)
+
+    def _accept(self, machine: str, lane: int) -> socket.socket:
+        connection = self.listeners[machine][lane].accept()[0]
+        return (
+            self.model.credentials.server_context().wrap_socket(connection, True)
+            if self.encrypt
+            else connection
+        )
+
+    def _connect(self, machine: str, lane: int) -> socket.socket:
+        connection = socket.create_connection(self.listeners[machine][lane].getsockname())
+        return self.model.credentials.client_context().wrap_socket(connection) if self.encrypt else connection
+
+    def _send(
+        self, connection: socket.socket, file: BinaryIO, chunk: int, data: memoryview | None = None
+    ) -> None:
+        if self.encrypt:
+            connection.sendall(data or os.pread(file.fileno(), CHUNK, chunk * CHUNK))
+        elif os.sendfile(connection.fileno(), file.fileno(), chunk * CHUNK, CHUNK) != CHUNK:
+            raise SystemExit("a short send")
+
+    def _fill(self, connection: socket.socket, view: memoryview) -> None:
+        while view:
+            if not (count := connection.recv_into(view, 0, 0 if self.encrypt else socket.MSG_WAITALL)):
+                raise SystemExit("a connection closed")
+            view = view[count:]
+
+
+class TorrentRun(Run):
+    """With no caps libtorrent does best with large pieces and its usual long request queue."""
+
+    def __init__(self, model: Model) -> None:
+        super().__init__(model)
+        path = model.folder / "torrent"
+        if not path.exists():
+            maker = forking.Process(
+                target=lambda: path.write_bytes(make_torrent(model.path("source", ""), 4 * CHUNK))
+            )
+            maker.start()
+            maker.join()
+        self.torrent = path.read_bytes()
+
+    def source(self) -> None:
+        self._share("source", None)
+
+    def relay(self) -> None:
+        self._share("relay", "source")
+
+    def sink(self) -> None:
+        self._share("sink", "relay")
+
+    def measure(self) -> dict[str, float]:
+        figures = super().measure()
+        shutil.rmtree(self.model.folder / "sink")
+        # Its resident size includes the files that it maps.
+        return figures | {"peak_mb": 0.0}
+
+    def _share(self, machine: str, source: str | None) -> None:
+        session = open_session(self.addresses[machine], None, max_out_request_queue=1500)
+        handle = add_torrent(session, self.torrent, self.model.folder / machine, seed=source is None)
+        time.sleep(0.5)
+        self.begin()
+        connect(handle, [self.addresses[source]] if source else [])
+        while not handle.status(0).is_seeding:
+            time.sleep(TICK_S * 5)
+        self.end(report=machine == "relay")
+
+
+WAYS = {
+    "encrypted": AgentRun,
+    "plain": partial(AgentRun, encrypt=False),
+    "ssl-threads": partial(AgentRun, streams=ssl_stream.Streams),
+    "bare": BareRun,
+    "ssl-processes": partial(BareRun, encrypt=True),
+    "libtorrent": TorrentRun,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("ways", nargs="+", choices=WAYS)
+    parser.add_argument("--gib", type=int, default=8, help="needs twice as much memory; libtorrent, thrice")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
+    options = parser.parse_args()
+    runs = {way: [] for way in options.ways}
+    with scratch_folder(options.dir) as folder:
+        model = Model(folder, options.gib << 30)
+        for way in options.ways * options.rounds:
+            model.blank_relay()
+            runs[way].append(WAYS[way](model).measure())
+            model.check_relay()
+    for way, figures in runs.items():
+        columns = {name: [each[name] for each in figures] for name in figures[0]}
+        print(
+            f"{way:14}",
+            *(
+                f"{n} {statistics.median(v):.3g} ({min(v):.3g}-{max(v):.3g})"
+                for n, v in columns.items()
+                if any(v)
+            ),
+        )
+
+
+if __name__ == "__main__":
+    main()
