@@ -46,7 +46,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
-from weightline.transfer.stripes import cut
+from weightline.transfer.stripes import cut, file_order
 from weightline.transfer.wire import Hello, Want, Wire
 
 CHUNK = MAX_CHUNK_BYTES
@@ -209,7 +209,8 @@ class AgentRun(Run):
             if not self.encrypt:
                 wire.receive()
                 wire.stream.stop_encrypting()
-            for digest, edges in cut(manifest).items():
+            for digest in file_order(manifest, stripe):
+                edges = cut(manifest)[digest]
                 wire.send(Want(digest, edges[stripe], edges[stripe + 1] - edges[stripe], True, True))
                 for _ in range(*edges[stripe : stripe + 2]):
                     while not isinstance(wire.receive(CHUNK)[0], memoryview):

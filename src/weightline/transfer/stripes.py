@@ -31,6 +31,14 @@ def cut(manifest: Manifest) -> dict[str, list[int]]:
     return bounds
 
 
+def file_order(manifest: Manifest, stripe: int) -> list[str]:
+    """Each stripe begins in a different file, since a file takes only one write at a time."""
+    files = manifest.distinct_files()
+    ends = [0, *accumulate(file.bytes for file in files.values())]
+    first = bisect_right(ends, ends[-1] * stripe // stripe_count(manifest.bytes)) - 1
+    return [*files][first:] + [*files][:first]
+
+
 class Piece(NamedTuple):
     order: int
     stripe: int
