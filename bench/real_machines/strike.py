@@ -1,7 +1,7 @@
 """Kills this machine's node, and all that it started, at a set time into a burst.
 
-Start it beforehand on each machine that is to die, and on every controller with `--if-leader`. The burst's own
-start is the signal, so that all strike within their clocks' difference.
+Start it beforehand on each machine that is to die, and on every controller with `--if-leader`. The start of
+the burst is the signal, so that all strike within their clocks' difference.
 """
 
 import argparse
