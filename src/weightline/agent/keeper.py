@@ -17,7 +17,8 @@ from types import SimpleNamespace
 
 from weightline.agent import confinement
 
-LOG, OLDER_LOG, READY, EXIT = ".log", ".older", ".ready", ".exit"
+LOG, OLDER_LOG, READY, EXIT = ".log", ".older", ".ready", ".exit="
+"""Suffixes. The markers are empty and so take no block: the exit status ends the name."""
 CANNOT_LAUNCH = 127
 
 
@@ -38,7 +39,7 @@ class Charter(SimpleNamespace):
     log_bytes: int
 
 
-class _Log:
+class BoundedLog:
     """Two files, of which the older is dropped whenever the newer is full."""
 
     def __init__(self, files: str, limit_bytes: int) -> None:
@@ -62,7 +63,7 @@ class _Log:
 class _Keeper:
     def __init__(self, charter: Charter) -> None:
         self._charter = charter
-        self._log = _Log(charter.files, charter.log_bytes)
+        self._log = BoundedLog(charter.files, charter.log_bytes)
         self._unmatched: bytes | None = b"" if charter.ready_text else None
         self._status: int | None = None
         self._kill_at: float | None = None
@@ -92,7 +93,7 @@ class _Keeper:
                     self._stop()
         while readable := select.select(pipes, [], [], 0)[0]:
             self._relay(readable[0], pipes)
-        _mark(self._charter.files + EXIT, b"%d" % (self._status or 0))
+        _mark(f"{self._charter.files}{EXIT}{self._status}")
 
     def _reap(self) -> bool:
         """Whether any descendant is left. Orphans become this process's children, however they detach."""
@@ -177,17 +178,16 @@ def _signal_all(processes: list[int], number: int) -> None:
             continue
 
 
-def _mark(path: str, content: bytes) -> None:
+def _mark(path: str) -> None:
     try:
-        with open(path, "wb") as file:
-            file.write(content)
+        os.close(os.open(path, os.O_CREAT, 0o644))
     except OSError:
         return
 
 
 def _announce_ready(charter: Charter) -> None:
     """The pipe is for the agent that launched it, and the marker for a later one."""
-    _mark(charter.files + READY, b"")
+    _mark(charter.files + READY)
     try:
         os.write(1, b"\n")
     except BrokenPipeError:
@@ -214,5 +214,5 @@ def main() -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         _announce_ready(charter)
         signal.sigwait([signal.SIGTERM])
-        _mark(charter.files + EXIT, b"0")
+        _mark(f"{charter.files}{EXIT}0")
     os._exit(0)

@@ -157,12 +157,12 @@ class Servers:
             readiness.cancel()
             await asyncio.wait([readiness])
         del self._keepers[start_id]
+        self.logs.retire(start_id)
         reason = self.logs.exit_reason(start_id)
         if reason is None:
             await processes.kill_strays(self._root, start_id)
             reason = Reason(Code.SERVER_EXITED, "the server's keeper process was killed")
         log.info("%s ended: %s", start_id, reason.message)
-        self.logs.retire(start_id)
         self._emit(events.ServerExited(start_id, reason))
 
     async def _await_ready(self, keeper: Process, launched: Launched) -> None:

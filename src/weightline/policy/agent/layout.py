@@ -26,6 +26,7 @@ SCRATCH = "scratch"
 """Always empty. Each server sees a file system of its own here, held in memory."""
 
 BLOCK_BYTES = 4096
+_FOLDERS_BYTES = 16 * BLOCK_BYTES
 _HASH_BYTES = 32
 _MIB = 1024 * 1024
 
@@ -40,9 +41,9 @@ class Budget(NamedTuple):
 
     @classmethod
     def of_cap(cls, cap_bytes: int) -> "Budget":
-        logs = min(cap_bytes // 128, 2048 * _MIB)
-        store = max(0, cap_bytes - logs - BLOCK_BYTES)
-        allowance = 16 * BLOCK_BYTES + min(cap_bytes // 128, 64 * _MIB + cap_bytes // 4096)
+        logs = min(max(cap_bytes // 128, 32 * BLOCK_BYTES), cap_bytes // 32, 2048 * _MIB)
+        store = max(0, cap_bytes - logs - _FOLDERS_BYTES)
+        allowance = 8 * BLOCK_BYTES + min(cap_bytes // 128, 64 * _MIB + cap_bytes // 4096)
         return cls(logs, store, max(0, store - allowance))
 
 
