@@ -14,7 +14,7 @@ import aiohttp
 
 from tests.faults.record import Entry, Recorder
 
-WEIGHTLINE = str(Path(sys.executable).with_name("weightline"))
+WEIGHTLINE = (sys.executable, "-m", "weightline")
 # Longer than the promised 10 s, so that a late answer is seen as late.
 CALL_TIMEOUT_S = 12
 HEDGE_AFTER_S = 0.7
@@ -100,7 +100,7 @@ class Caller:
         return items
 
     async def command(self, *arguments: object) -> tuple[int, str]:
-        return await run_program(WEIGHTLINE, *arguments, "--cluster", self.cluster_file, "--json")
+        return await run_program(*WEIGHTLINE, *arguments, "--cluster", self.cluster_file, "--json")
 
     async def close(self) -> None:
         for task in list(self._background):

@@ -45,7 +45,7 @@ class Local:
             f"--machines {len(self.machines)} --controllers {len(self.controllers)} --disk {DISK_BYTES} "
             f"--link 15MB/s --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"
         )
-        await must(WEIGHTLINE, "up", "--dir", self.home, "--runtimes", runtimes, *options.split())
+        await must(*WEIGHTLINE, "up", "--dir", self.home, "--runtimes", runtimes, *options.split())
         await self.down()
         nodes = json.loads(self.cluster_file.read_text())["nodes"]
         self.disks = {node["name"]: Path(node["dir"]) for node in nodes}
@@ -56,13 +56,13 @@ class Local:
             self.wipe(node)
             await must("mount", "-t", "tmpfs", "-o", f"size={ROOMY}", "none", disk)
             await self.roll_back(node)
-        await must(WEIGHTLINE, "up", "--dir", self.home)
+        await must(*WEIGHTLINE, "up", "--dir", self.home)
 
     async def down(self) -> None:
-        await must(WEIGHTLINE, "down", "--dir", self.home)
+        await must(*WEIGHTLINE, "down", "--dir", self.home)
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
-        await must(WEIGHTLINE, "fault", "--dir", self.home, action, *nodes, env=env)
+        await must(*WEIGHTLINE, "fault", "--dir", self.home, action, *nodes, env=env)
 
     def wipe(self, node: str) -> None:
         for entry in self.disks[node].iterdir():

@@ -1,6 +1,6 @@
 """Notes when a host was off, frozen or cut off, for runs whose faults come from outside.
 
-Usage: witness.py RECORD_FOLDER PORT OWN_NAME NAME=HOST... Start it wherever a node starts, so that both
+Usage: witness.py RECORD_FOLDER PORT OWN_NAME HOST... Start it wherever a node starts, so that both
 suffer the same faults. Witnesses greet each other over UDP.
 """
 
@@ -15,9 +15,8 @@ from tests.faults.record import Recorder
 PERIOD_S = 0.25
 
 
-def main(folder: str, port: str, name: str, *others: str) -> None:
+def main(folder: str, port: str, name: str, *hosts: str) -> None:
     recorder = Recorder(Path(folder) / f"witness-{name}.jsonl")
-    hosts = [other.partition("=")[2] for other in others]
     line = socket.socket(type=socket.SOCK_DGRAM)
     line.bind(("", int(port)))
     line.setblocking(False)

@@ -78,7 +78,7 @@ def start_lost(history: History) -> Iterator[Violation]:
 
 
 def key_broken(history: History) -> Iterator[Violation]:
-    """A key makes its starts once, whole, and for one body; no start exists that no key or deployment made."""
+    """A key makes its starts once, whole, and for one body. Only keys and deployments make starts."""
     calls = [call | {"key": call["body"]["key"]} for call in history.calls("POST /v1/starts")]
     made: set[str] = set()
     for key, tries in by(calls, "key").items():
