@@ -1,0 +1,94 @@
+"""Shows that the suite can fail: switches off one safeguard at a time, in a scratch copy of the source.
+
+Usage: python -m tests.faults.sabotage [SAFEGUARD...]
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+SECONDS = 40
+
+
+@dataclass(frozen=True)
+class Sabotage:
+    file: str
+    edits: dict[str, str]
+    faults: list[str]
+    reported_as: set[str]
+    """The run must report at least one of these."""
+
+
+SAFEGUARDS = {
+    "pin-check": Sabotage(
+        "policy/agent/store.py",
+        {
+            "held = {*needs.pinned, ": "held = {",
+            "for copy in eviction.copies if copy.version in needs.pinned]": "for copy in ()]",
+        },
+        ["crash", "cut"],
+        {"pinned_copy_changed", "wrong_bytes"},
+    ),
+    "epoch-guard": Sabotage(
+        "catalog/store.py",
+        {"rpc.TxnRequest(compare=[guard])": "rpc.TxnRequest()"},
+        ["pause"],
+        {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice"},
+    ),
+    "chunk-check": Sabotage(
+        "transfer/feed.py",
+        {"if not piece.file.matches(piece.chunk, data):": "if False:"},
+        ["lie", "change_origin"],
+        {"wrong_bytes"},
+    ),
+    # As with etcd alone, any majority goes on, whatever its disks have forgotten.
+    "safe-rejoin": Sabotage(
+        "catalog/rejoin.py",
+        {"override.absent if override else ()": "self.absent(now)[:1] if self.own.generation else ()"},
+        ["lose_a_write"],
+        {"start_lost", "version_lost", "went_backwards"},
+    ),
+}
+
+
+def spoil(source: Path, sabotage: Sabotage) -> None:
+    path = source / "weightline" / sabotage.file
+    text = path.read_text()
+    for old, new in sabotage.edits.items():
+        if text.count(old) != 1:
+            raise ValueError(f"{sabotage.file} no longer has `{old}` once; update {__file__}")
+        text = text.replace(old, new)
+    path.write_text(text)
+
+
+def is_caught(name: str) -> bool:
+    sabotage = SAFEGUARDS[name]
+    with tempfile.TemporaryDirectory(prefix="weightline-sabotage-") as scratch:
+        source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
+        spoil(source, sabotage)
+        options = [f"--seconds={SECONDS}", "--machines=4", f"--dir={scratch}/run"]
+        options += [f"--only={fault}" for fault in sabotage.faults]
+        result = subprocess.run(
+            [sys.executable, "-m", "tests.faults", "run", *options],
+            cwd=ROOT,
+            env=os.environ | {"PYTHONPATH": str(source)},
+            capture_output=True,
+            text=True,
+        )
+    found = dict(re.findall(r"^VIOLATION (\w+) \((\d+)\)", result.stdout, re.MULTILINE))
+    caught = bool(sabotage.reported_as & found.keys())
+    print(f"{name}: {'caught' if caught else 'MISSED'} {found}", flush=True)
+    if not caught:
+        print(result.stdout, result.stderr)
+    return caught
+
+
+if __name__ == "__main__":
+    missed = [name for name in sys.argv[1:] or SAFEGUARDS if not is_caught(name)]
+    sys.exit(bool(missed))

@@ -1,0 +1,170 @@
+"""Each check reports a made-up record that breaks its promise, and none reports the sound one."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.faults.checks import judge
+from tests.faults.checks.witnessed import witnessed_faults
+from tests.faults.record import Entry
+
+FILES = [{"path": "a", "bytes": 1, "sha256": "1" * 64}]
+OTHER_FILES = [{"path": "a", "bytes": 1, "sha256": "2" * 64}]
+BODY = {"version": "v:1", "replicas": 1, "key": "k"}
+LIVE = "GET /v1/starts?state=live"
+
+
+def start(state: str, **changes: object) -> Entry:
+    return {
+        "id": "s",
+        "version": "v:1",
+        "state": state,
+        "machine": "m0",
+        "gpus": [0],
+        "attempt": 1,
+        "progress": None,
+        "reason": None,
+        "runtime": "plain",
+        "deployment": None,
+        "fetched": True,
+        "placed_at": None if state == "queued" else 1,
+        **changes,
+    }
+
+
+def call(at: float, route: str, *items: Entry, **changes: object) -> Entry:
+    method, path = route.split()
+    return {
+        "kind": "call",
+        "sent": at - 0.1,
+        "at": at,
+        "controller": "c0",
+        "method": method,
+        "path": path,
+        "body": None,
+        "key": None,
+        "status": 200,
+        "reply": {"items": list(items)},
+        **changes,
+    }
+
+
+def error(at: float, route: str, status: int, code: str, **changes: object) -> Entry:
+    return call(at, route, status=status, reply={"reason": {"code": code, "message": code}}, **changes)
+
+
+def server(at: float, kind: str, **facts: object) -> Entry:
+    return {"kind": kind, "at": at, "began": at, "start": "s", "machine": "m0", **facts}
+
+
+def launch(at: float, **changes: object) -> Entry:
+    return server(at, "launch", **{"version": "v:1", "gpus": [0], "clashes": [], **changes})
+
+
+def event(at: float, shown: Entry) -> Entry:
+    return {"kind": "event", "at": at, "id": f"1-{at}-1", "controller": "c0", "start": shown}
+
+
+def publish(at: float, files: list[Entry], **changes: object) -> Entry:
+    facts = {"version": "v:1", "files": files, "saved": True, "output": "", **changes}
+    return {"kind": "publish", "at": at, **facts}
+
+
+def damage(at: float, how: str, machine: str) -> Entry:
+    return {"kind": "damage", "at": at, "how": how, "machine": machine, "digest": "bad"}
+
+
+def deploy(at: float, replicas: int) -> Entry:
+    return call(at, "PUT /v1/deployments/d", body={"version": "v:1", "replicas": replicas}, key=str(at))
+
+
+def sound() -> list[Entry]:
+    return [
+        {"kind": "offer", "at": 1, "version": "v:1", "files": FILES},
+        publish(2, FILES),
+        call(100, "POST /v1/starts", start("queued"), body=BODY),
+        launch(130),
+        server(131, "read", files={"a": "1" * 16}),
+        call(132, LIVE, start("running")),
+        call(138, LIVE, start("running")),
+        call(140, "POST /v1/stops", start("stopping"), body={"ids": ["s"]}),
+        call(142, "GET /v1/starts/s", start("stopped")),
+        {"kind": "end", "at": 200},
+    ]
+
+
+def queued_for(seconds: int, shown: Callable[[int], Entry]) -> list[Entry]:
+    return [call(101 + second, LIVE, shown(second)) for second in range(seconds)]
+
+
+BAD_READ = server(130.5, "read", files={"a": "bad"})
+BROKEN = [
+    ("wrong_bytes", [BAD_READ]),
+    ("wrong_bytes", [BAD_READ, damage(99, "flip", "m0")]),
+    ("wrong_bytes", [BAD_READ, damage(30, "lie", "m0")]),
+    ("wrong_bytes", [BAD_READ, damage(129, "lie", "m1")]),
+    ("pinned_copy_changed", [server(135, "read", files={})]),
+    ("launch_without_placement", [call(131, LIVE, start("queued"))]),
+    ("running_without_server", [call(120, LIVE, start("running"))]),
+    ("running_unpinned", [call(135, "GET /v1/copies", {"machine": "m0", "pins": []})]),
+    ("freed_while_alive", [server(150, "read", files={"a": "1" * 16})]),
+    ("disk_over_cap", [{"kind": "disks", "at": 5, "cap": 9, "used": {"m0": 10}}]),
+    ("version_changed", [publish(3, OTHER_FILES)]),
+    ("version_lost", [error(3, "GET /v1/versions/v:1", 404, "unknown_version")]),
+    ("same_bytes_refused", [publish(3, FILES, saved=False, output="[version_conflict]")]),
+    ("went_backwards", [call(135, LIVE, start("placed"))]),
+    ("went_backwards", [event(135, start("running", machine="m1"))]),
+    ("start_lost", [call(135, LIVE)]),
+    ("key_broken", [call(150, "POST /v1/starts", start("queued", id="t"), body=BODY)]),
+    ("launched_twice", [launch(135)]),
+    ("gpu_used_twice", [launch(135, start="t", clashes=["s"])]),
+    ("gpu_booked_twice", [event(133, start("running")), event(134, start("placed", id="t"))]),
+    ("stream_broken", [event(133, start("running")), event(134, start("placed"))]),
+    ("stop_ignored", [call(135, "DELETE /v1/starts/s", start("running"))]),
+    (
+        "deployment_reverted",
+        [deploy(5, 1), deploy(6, 2), call(7, "GET /v1/deployments", {"name": "d", **deploy(5, 1)["body"]})],
+    ),
+    ("ended_without_cause", [server(135, "sigterm")]),
+    ("slow_answer", [error(20, LIVE, 503, "catalog_unavailable", sent=9)]),
+    ("bad_answer", [error(20, LIVE, 500, "internal")]),
+    ("no_reason", [event(5, start("refused", id="t"))]),
+    ("silent_start", queued_for(12, lambda _: start("queued"))),
+    ("no_convergence", [{"kind": "goal", "at": 190, "began": 100, "goal": "calm", "reached": False}]),
+]
+SOUND = [
+    [],
+    [BAD_READ, damage(130.2, "flip", "m0")],
+    [BAD_READ, damage(80, "lie", "m0")],
+    queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
+    queued_for(20, lambda second: start("queued", progress={"done_bytes": second // 8})),
+]
+
+
+def reported(extra: list[Entry]) -> set[str]:
+    record = sorted(sound() + extra, key=lambda entry: entry["at"])
+    return {violation.check for violation in judge(record).violations}
+
+
+@pytest.mark.parametrize(("check", "extra"), BROKEN)
+def test_a_broken_promise_is_reported(check, extra):
+    assert check in reported(extra)
+
+
+@pytest.mark.parametrize("extra", SOUND)
+def test_a_sound_record_passes(extra):
+    assert not reported(extra)
+
+
+def test_a_controller_that_is_cut_off_excuses_no_machine():
+    nodes = ["c0", "c1", "c2", "m0"]
+
+    def heard(node: str, at: int) -> list[str]:
+        return [other for other in nodes if not (10 <= at < 20 and "c0" in (node, other))]
+
+    pulses = [
+        {"kind": "pulse", "node": node, "at": at, "heard": heard(node, at)}
+        for node in nodes
+        for at in range(30)
+    ]
+    assert [(fault["action"], fault["nodes"]) for fault in witnessed_faults([], pulses)] == [("cut", ["c0"])]
