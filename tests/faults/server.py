@@ -8,6 +8,7 @@ import fcntl
 import hashlib
 import json
 import os
+import select
 import signal
 import sys
 import time
@@ -68,7 +69,10 @@ def keep_reading(seconds: float) -> None:
 
 
 def main() -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    # Not sigtimedwait: after a pause that outlasts its timeout, Python 3.11 returns a signal that never came.
+    signalled, wake = os.pipe2(os.O_NONBLOCK)
+    signal.set_wakeup_fd(wake)
+    signal.signal(signal.SIGTERM, lambda *_: None)
     gpus = [int(gpu) for gpu in os.environ["CUDA_VISIBLE_DEVICES"].split(",")]
     version = os.environ["WEIGHTLINE_VERSION"]
     note("launch", version=version, behaviour=BEHAVIOUR, gpus=gpus, clashes=take_gpus(gpus))
@@ -79,7 +83,7 @@ def main() -> None:
         sys.exit(3)
     if BEHAVIOUR != "mute":
         print("ready", flush=True)
-    while signal.sigtimedwait([signal.SIGTERM], 2) is None:
+    while not select.select([signalled], [], [], 2)[0]:
         read()
     note("sigterm")
     if BEHAVIOUR == "forker":
