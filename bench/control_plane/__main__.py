@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 
 from bench.control_plane.fleet import WORKERS, Fleet, light_fleet
@@ -19,6 +19,8 @@ STARTS_PER_S = 200
 
 
 def idle(fleet: Fleet) -> Figures:
+    # Agents make their standby connections in the first seconds.
+    time.sleep(4)
     with _usage(fleet) as usage:
         time.sleep(5)
     return usage
@@ -135,12 +137,17 @@ def _usage(fleet: Fleet) -> Iterator[Figures]:
     processes = [
         process for name, process in sorted(fleet.controllers().items(), key=lambda p: p[0] != leader)
     ]
-    for process in processes:
+    porters = [[child for child in each.children() if "etcd" not in child.name()] for each in processes]
+    for process in chain(processes, *porters):
         process.cpu_percent()
     usage: Figures = {}
     yield usage
     usage["cpu_percent"] = [round(process.cpu_percent()) for process in processes]
-    usage["memory_mb"] = [process.memory_info().rss // 10**6 for process in processes]
+    usage["porters_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in porters]
+    usage["memory_mb"] = [
+        sum(each.memory_info().rss for each in (process, *some)) // 10**6
+        for process, some in zip(processes, porters, strict=True)
+    ]
 
 
 @contextmanager

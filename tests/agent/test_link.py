@@ -9,9 +9,11 @@ from msgspec import msgpack
 from tests.agent.scene import SPEC
 from weightline.protocol import link
 from weightline.protocol.authority import Authority
-from weightline.protocol.channel import Channel, listen
+from weightline.protocol.channel import Channel
+from weightline.protocol.doorway import Doorway
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Role
+from weightline.protocol.listening import listening_socket
 from weightline.protocol.messages import FromAgent, Heartbeat, Hello, Rejection, Welcome
 from weightline.records.reasons import Code, Reason, WeightlineError
 
@@ -51,8 +53,9 @@ async def joined(tmp_path):
 
             return Channel(msgpack.Decoder(FromAgent), Gate(), Role.AGENT, opened)
 
-        servers.append(await listen("127.0.0.1:0", context, make))
-        cluster.addresses.append(f"127.0.0.1:{servers[-1].sockets[0].getsockname()[1]}")
+        listener = listening_socket("127.0.0.1", 0)
+        servers.append(Doorway(listener, context, make))
+        cluster.addresses.append(f"127.0.0.1:{listener.getsockname()[1]}")
     context = authority.issue(tmp_path / "m", Role.AGENT, "m0").client_context()
     running = asyncio.create_task(
         link.Link(cluster.addresses[:1], context, Gate(), SPEC, lambda _: None, Random(0)).run()

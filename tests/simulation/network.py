@@ -25,12 +25,8 @@ class Network:
     def passes(self, sender: Process, receiver: Process) -> bool:
         return sender.can_send and receiver.can_receive and (sender.node, receiver.node) not in self.severed
 
-    async def listen(self, address: str, context: object, make: Callable[[], asyncio.Protocol]) -> "Network":
-        self.listeners[address.partition(":")[0]] = PROCESS.get(), make
-        return self
-
-    def close(self) -> None:
-        pass
+    async def serve(self, node: str, address: str, credentials: object, make: Callable[[], asyncio.Protocol]):
+        self.listeners[node] = PROCESS.get(), make
 
     async def create_connection(self, make, host: str, port: int, ssl: object) -> None:
         caller = PROCESS.get()

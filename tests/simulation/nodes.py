@@ -54,7 +54,7 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
         "core.Origin": lambda *_: None,
         "core.Gate": lambda _: PROCESS.get(),
         "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
-        "core.listen": consensus.network.listen,
+        "porters.serve": consensus.network.serve,
         "clock.time": SimpleNamespace(
             monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2)
         ),

@@ -8,6 +8,7 @@ from typing import Any
 from weightline.catalog.replica import Replica
 from weightline.catalog.store import Catalog
 from weightline.controller import hub as agents
+from weightline.controller import porters
 from weightline.controller.clock import TICK_S, Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.leadership import Leadership
@@ -20,7 +21,7 @@ from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import Telemetry
-from weightline.protocol.channel import Channel, listen
+from weightline.protocol.channel import Channel
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
@@ -41,6 +42,8 @@ class Core:
         self._clock = clock = Clock()
         self._gate = Gate(config.gate_file)
         self._credentials = Credentials(config.credentials)
+        # Unusable credentials should stop the controller, not each of its porters in turn.
+        self._credentials.server_context()
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._generation: int | None = None
@@ -69,17 +72,9 @@ class Core:
         self._relay.on_arrival = self._leadership.reconnected
 
     async def run(self) -> None:
-        server = await listen(
-            self.config.listen or self.config.member.address,
-            self._credentials.server_context(),
-            lambda: Channel(agents.DECODER, self._gate, None, self._accept),
-        )
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for work in (self.replica.run, self.catalog.run, self._leadership.run, self._tick):
-                    tasks.create_task(work())
-        finally:
-            server.close()
+        async with asyncio.TaskGroup() as tasks:
+            for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
+                tasks.create_task(work())
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
@@ -100,7 +95,8 @@ class Core:
         return self.catalog.fence.leader if self.catalog.fence else None
 
     def controllers(self) -> dict[str, str]:
-        return dict(self.replica.states())
+        states = self.replica.states().items()
+        return {name: "down" if self._mesh.has_hung_up(name) else state for name, state in states}
 
     def usable(self, machine: str) -> bool:
         return machine in self._leadership.scheduler.liveness.usable
@@ -113,6 +109,14 @@ class Core:
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
         return notices
+
+    async def _listen(self) -> None:
+        await porters.serve(
+            self.config.name,
+            self.config.listen or self.config.member.address,
+            self._credentials,
+            lambda: Channel(agents.DECODER, self._gate, None, self._accept),
+        )
 
     async def _tick(self) -> None:
         while True:

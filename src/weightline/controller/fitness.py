@@ -7,6 +7,7 @@ from weightline.controller.mesh import Mesh
 BEHIND_S = 1.0
 UNHEARD_S = 1.5
 ISOLATED_S = 3.0
+STARTING_GRACE_S = 1.5
 
 
 class Fitness:
@@ -17,6 +18,9 @@ class Fitness:
 
     def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh) -> None:
         self.fit = False
+        self.starting = True
+        """No controller has a mirror yet, so agents may as well wait here as pay for another handshake."""
+        self._all_starting_s = 0.0
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
@@ -41,4 +45,10 @@ class Fitness:
         leader = catalog.fence.leader if catalog.fence else mesh.name
         unheard = mesh.unheard_by_s(leader) - self.still_s > UNHEARD_S and self.still_s < BEHIND_S
         in_minority = 2 * sum(mesh.hears(member.name) for member in catalog.members) <= len(catalog.members)
+        if any(pulse.loaded for name, pulse in mesh.pulses.items() if mesh.hears(name)):
+            # Only a controller that started along with the others is about to have a mirror too.
+            self._all_starting_s = self._all_starting_s or -STARTING_GRACE_S
+        elif not in_minority:
+            self._all_starting_s = awake_s
+        self.starting = not catalog.loaded and awake_s - self._all_starting_s < STARTING_GRACE_S
         self.fit = catalog.loaded and not (behind or unheard or (in_minority and self.still_s > ISOLATED_S))

@@ -35,6 +35,7 @@ from weightline.records.starts import Start
 
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
+GREETINGS_A_TICK = 200
 
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
 log = logging.getLogger(__name__)
@@ -70,6 +71,8 @@ class Hub:
         self._heard_s: OrderedDict[str, float] = OrderedDict()
         """Oldest first, so that finding the silent ones scans nothing."""
         self._silent_s: dict[str, float] = {}
+        self._waiting: OrderedDict[_Session, Hello] = OrderedDict()
+        self._greetings_left = GREETINGS_A_TICK
         self._early_guidance: dict[str, Guidance] = {}
         self._directory: tuple[tuple[str, ...], tuple[str, ...]] = ((), ())
         """The controllers' addresses and the revoked credentials, as agents were last told."""
@@ -123,6 +126,8 @@ class Hub:
 
     def tick(self) -> None:
         awake_s = self._clock.awake_s
+        self._greetings_left = GREETINGS_A_TICK
+        self._greet_waiting()
         while self._heard_s and awake_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
             name, self._silent_s[name] = self._heard_s.popitem(last=False)
             self._relay.pass_presence(name, Presence.SILENT)
@@ -139,10 +144,11 @@ class Hub:
         if active:
             self._mark_heard(session.name)
         match message:
-            case Heartbeat() if self._fitness.fit:
+            case Heartbeat() if self._fitness.fit or self._fitness.starting:
                 session.channel.send(message)
             case Hello():
-                self._spawn(self._greet(session, message))
+                self._waiting[session] = message
+                self._greet_waiting()
             # The name comes from the certificate, so no agent can speak for another machine.
             case Report(machine=session.name, incarnation=session.incarnation) if active:
                 self._relay.pass_news(message)
@@ -151,6 +157,12 @@ class Hub:
                 self._relay.pass_news(message)
             case Answer():
                 self.on_answer(session.name, message)
+
+    def _greet_waiting(self) -> None:
+        """A rationed number in each tick, so that a fleet arriving at once crowds out nothing else."""
+        while self._waiting and self._greetings_left and not self._fitness.starting:
+            self._greetings_left -= 1
+            self._spawn(self._greet(*self._waiting.popitem(last=False)))
 
     def _mark_heard(self, name: str) -> None:
         if name not in self._heard_s:
@@ -248,6 +260,7 @@ class Hub:
         session.channel.close()
 
     def _closed(self, session: _Session) -> None:
+        self._waiting.pop(session, None)
         if self._sessions.get(session.name) is session:
             del self._sessions[session.name]
             self._silent_s.pop(session.name, None)

@@ -83,7 +83,9 @@ class Mesh:
 
     def pulse(self) -> None:
         hears = tuple(filter(self.hears, self._inbound))
-        self.send_to_others(Pulse(self._catalog.revision, hears, self._replica.describe()))
+        self.send_to_others(
+            Pulse(self._catalog.revision, hears, self._replica.describe(), self._catalog.loaded)
+        )
 
     def tick(self) -> None:
         others = {member.name: member.address for member in self._catalog.members if member.name != self.name}

@@ -13,6 +13,7 @@ class Pulse(Data, tag="pulse"):
     revision: int
     hears: tuple[str, ...]
     replica: ReplicaNews
+    loaded: bool = False
 
 
 class AgentNews(Data, tag="agents"):

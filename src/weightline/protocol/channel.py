@@ -4,11 +4,10 @@ import asyncio
 import ssl
 from collections import deque
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar, cast
+from typing import Generic, TypeVar, cast
 
 from msgspec import msgpack
 
-from weightline.protocol.doorway import Doorway
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Identity, Role
 
@@ -23,10 +22,16 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+def frame(message: object) -> bytes:
+    body = _encode(message)
+    return len(body).to_bytes(4) + body
+
+
 class Channel(asyncio.Protocol, Generic[In]):
     """Length-prefixed MessagePack. Callbacks, not tasks, because a controller holds thousands of these."""
 
     peer: Identity
+    max_backlog_bytes = MAX_MESSAGE_BYTES
 
     def __init__(
         self,
@@ -50,8 +55,7 @@ class Channel(asyncio.Protocol, Generic[In]):
     def send(self, *messages: object) -> None:
         if self.closed:
             return
-        bodies = map(_encode, messages)
-        self._held.append(b"".join(len(body).to_bytes(4) + body for body in bodies))
+        self._held.append(b"".join(map(frame, messages)))
         self._write()
 
     def close(self) -> None:
@@ -99,7 +103,7 @@ class Channel(asyncio.Protocol, Generic[In]):
         while self._held and not self._transport.is_closing():
             self._transport.write(self._held.popleft())
         # A peer this far behind is stuck. Whatever it missed is sent afresh when it reconnects.
-        if not self._ended and self._transport.get_write_buffer_size() > MAX_MESSAGE_BYTES:
+        if not self._ended and self._transport.get_write_buffer_size() > self.max_backlog_bytes:
             self._transport.abort()
         return None
 
@@ -130,7 +134,3 @@ async def connect(address: str, context: ssl.SSLContext, make: Callable[[], Chan
     if channel.closed:
         raise ConnectionError(f"{address} closed the connection, or has the wrong role")
     return channel
-
-
-async def listen(address: str, context: ssl.SSLContext, make: Callable[[], Channel[Any]]) -> Doorway:
-    return Doorway(*split_address(address), context, make)

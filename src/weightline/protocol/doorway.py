@@ -7,8 +7,6 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from weightline.protocol.listening import listening_sockets
-
 HANDSHAKES_A_TURN = 8
 """Each costs over a millisecond, and heartbeats must be answered in between."""
 STALE_S = 0.4
@@ -19,27 +17,26 @@ HANDSHAKE_TIMEOUT_S = 10.0
 class Doorway:
     """Serves the newest caller first and hangs up on the stale, which costs next to nothing.
 
-    First come, first served collapses: each handshake would be for a caller that has given up and called again.
+    First come, first served collapses: each handshake would be for a caller that has given up.
     """
 
     def __init__(
-        self, host: str, port: int, context: ssl.SSLContext, make: Callable[[], asyncio.Protocol]
+        self, listener: socket.socket, context: ssl.SSLContext, make: Callable[[], asyncio.Protocol]
     ) -> None:
-        self.sockets = listening_sockets(host, port)
-        self.sockets[0].setblocking(False)
+        self._listener = listener
+        listener.setblocking(False)
         self._context = context
         self._make = make
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[tuple[float, socket.socket]] = deque()
         self._knocked = asyncio.Event()
         self._tasks = {asyncio.create_task(self._admit())}
-        self._loop.add_reader(self.sockets[0], self._accept_all)
+        self._loop.add_reader(listener, self._accept_all)
 
     def close(self) -> None:
-        while self.sockets:
-            listener = self.sockets.pop()
-            self._loop.remove_reader(listener)
-            listener.close()
+        if self._listener.fileno() >= 0:
+            self._loop.remove_reader(self._listener)
+            self._listener.close()
         for task in self._tasks:
             task.cancel()
         while self._waiting:
@@ -48,7 +45,7 @@ class Doorway:
     def _accept_all(self) -> None:
         with suppress(OSError):
             while True:
-                self._waiting.append((self._loop.time(), self.sockets[0].accept()[0]))
+                self._waiting.append((self._loop.time(), self._listener.accept()[0]))
         self._knocked.set()
 
     async def _admit(self) -> None:

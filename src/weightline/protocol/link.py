@@ -21,8 +21,10 @@ log = logging.getLogger(__name__)
 MISSED_BEATS = 2
 """Counted in beats, not seconds, so that a pause of the agent itself is not blamed on the controller."""
 MAX_WELCOME_BEATS = 12
+"""Each fruitless connection adds patience, in case every controller is merely busy."""
 CONNECT_TIMEOUT_S = 5.0
 NEXT_DIAL_S = 0.5
+STANDBY_DELAY_S = (0.5, 5.0)
 NAME_WAIT_S = 6.0
 """How long a new process waits for the last one under its name to be seen gone."""
 MAX_BACKOFF_S = 1.0
@@ -62,6 +64,7 @@ class Link:
         self._generation = self._incarnation = 0
         self._active: _Connection | None = None
         self._standby: _Connection | None = None
+        self._dials: dict[str, asyncio.Task[None]] = {}
         self._left = ""
         self._unanswered = 0
         self._failures = 0
@@ -83,50 +86,53 @@ class Link:
         beating = asyncio.create_task(self._beat())
         try:
             while True:
-                spare, self._standby = self._standby, None
-                self._active = spare if spare and not spare.channel.closed else await self._dial_any()
+                self._active = await self._take_standby()
                 await self._converse(self._active)
                 self._left, self._active, self.welcomed = self._active.address, None, False
                 await asyncio.sleep(self._judge_ending())
         finally:
-            beating.cancel()
+            for task in (beating, *self._dials.values()):
+                task.cancel()
             for connection in (self._active, self._standby):
                 if connection:
                     connection.channel.close()
 
     async def _stand_by(self, active: str) -> None:
         while True:
-            # The delay keeps a fleet that has just moved from making all its handshakes at once.
-            await asyncio.sleep(self._rng.uniform(0.5, 3.0))
-            if others := [address for address in self._controllers if address != active]:
-                self._standby = await self._dial(self._rng.choice(others))
             if self._standby:
                 await _closing(self._standby.channel)
+            # The delay keeps a fleet that has just moved from making all its handshakes at once.
+            await asyncio.sleep(self._rng.uniform(*STANDBY_DELAY_S))
+            others = [address for address in self._controllers if address != active]
+            if others and not self._has_standby():
+                await asyncio.wait([self._start_dialling(self._rng.choice(others))])
 
-    async def _dial_any(self) -> _Connection:
-        """A controller that hangs delays the next by NEXT_DIAL_S, not by a whole timeout."""
-        dials: dict[asyncio.Task[_Connection | None], str] = {}
+    async def _take_standby(self) -> _Connection:
+        """Dials if need be. A controller that hangs delays the next by NEXT_DIAL_S, not by a timeout."""
         rounds = 0
-        try:
-            while True:
-                addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
-                addresses.sort(key=lambda address: (address == self._left, self._rng.random()))
-                for address in addresses:
-                    if address not in dials.values():
-                        dials[asyncio.create_task(self._dial(address))] = address
-                    done, _ = await asyncio.wait(dials, timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED")
-                    for dial in done:
-                        del dials[dial]
-                        if connection := dial.result():
-                            return connection
-                rounds += 1
-                await asyncio.sleep(self._backoff(rounds))
-        finally:
-            for dial in dials:
-                if not dial.cancel() and (spare := dial.result()):
-                    spare.channel.close()
+        while True:
+            addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
+            addresses.sort(key=lambda address: (address == self._left, self._rng.random()))
+            for address in (*addresses, None):
+                if self._standby and self._has_standby():
+                    taken, self._standby = self._standby, None
+                    return taken
+                if address:
+                    self._start_dialling(address)
+                    await asyncio.wait(self._dials.values(), timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED")
+            rounds += 1
+            await asyncio.sleep(self._backoff(rounds))
 
-    async def _dial(self, address: str) -> _Connection | None:
+    def _has_standby(self) -> bool:
+        return self._standby is not None and not self._standby.channel.closed
+
+    def _start_dialling(self, address: str) -> "asyncio.Task[None]":
+        if address not in self._dials:
+            self._dials[address] = asyncio.create_task(self._dial(address))
+        return self._dials[address]
+
+    async def _dial(self, address: str) -> None:
+        """Never called off, since the controller has paid for the handshake: the runner-up stands by."""
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 channel = await connect(
@@ -136,8 +142,13 @@ class Link:
             if self._active is None and not self._complaint:
                 self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
                 log.warning("%s; still trying", self._complaint)
-            return None
-        return _Connection(address, channel)
+        else:
+            if self._has_standby() or (self._active and self._active.address == address):
+                channel.close()
+            else:
+                self._standby = _Connection(address, channel)
+        finally:
+            del self._dials[address]
 
     async def _converse(self, active: _Connection) -> None:
         self._rejection, self._unanswered = None, 0
@@ -159,7 +170,7 @@ class Link:
     def _hear(self, message: ToAgent) -> None:
         match message:
             case Heartbeat():
-                self._unanswered = 0 if self.welcomed else self._unanswered
+                self._unanswered = 0
             case Rejection():
                 self._rejection = message.reason
                 self._hang_up()
@@ -180,7 +191,8 @@ class Link:
             if self._unanswered >= patience:
                 self._hang_up()
             self._unanswered += 1
-            self.send(Heartbeat())
+            if self._active:
+                self._active.channel.send(Heartbeat())
             asyncio.get_running_loop().call_soon(self._on_beat)
             await asyncio.sleep(HEARTBEAT_S)
 

@@ -24,7 +24,7 @@ class Hello(Data, tag="hello"):
 
 
 class Heartbeat(Data, tag="beat"):
-    """The controller echoes it, but only while its mirror is current."""
+    """The controller echoes it, also before its Welcome, unless another controller would serve better."""
 
 
 class Welcome(Data, tag="welcome"):

@@ -14,7 +14,9 @@ def enrol(ledger: Ledger, command: EnrolMachine) -> None:
     known = ledger.state.enrolments.get(name) or Enrolment(name, None)
     if command.credential in known.revoked:
         raise WeightlineError(
-            Code.UNAUTHORIZED, f"machine {name} was forgotten; enrol it again with a join token"
+            Code.UNAUTHORIZED,
+            f"machine {name} was forgotten; delete its agent's credentials folder "
+"and enrol it again with a join token",
         )
     if known.credential is None:
         ledger.write(replace(known, credential=command.credential))
