@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -176,6 +177,7 @@ def _stop_everything(fleet: Fleet) -> None:
 
 
 def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help=", ".join(CASES))
     parser.add_argument("--machines", type=int, default=10_000)

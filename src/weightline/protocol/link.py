@@ -119,7 +119,9 @@ class Link:
                     return taken
                 if address:
                     self._start_dialling(address)
-                    await asyncio.wait(self._dials.values(), timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED")
+                    await asyncio.wait(
+                        self._dials.values(), timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED"
+                    )
             rounds += 1
             await asyncio.sleep(self._backoff(rounds))
 

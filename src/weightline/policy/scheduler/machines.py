@@ -16,7 +16,7 @@ def enrol(ledger: Ledger, command: EnrolMachine) -> None:
         raise WeightlineError(
             Code.UNAUTHORIZED,
             f"machine {name} was forgotten; delete its agent's credentials folder "
-"and enrol it again with a join token",
+            "and enrol it again with a join token",
         )
     if known.credential is None:
         ledger.write(replace(known, credential=command.credential))
