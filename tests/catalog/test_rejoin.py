@@ -5,7 +5,7 @@ import pytest
 
 from tests.support.catalog_model import Model
 from weightline.catalog.news import EMPTY, Membership, Phase, Position
-from weightline.catalog.rejoin import LEADERLESS_S, Action, Found, Rejoin, Stop, Survey
+from weightline.catalog.rejoin import LEADERLESS_S, Action, Found, Promise, Rejoin, Stop, Survey
 from weightline.catalog.roster import Seat
 
 SEEDS = int(os.environ.get("WEIGHTLINE_SEEDS", "40"))
@@ -41,14 +41,16 @@ class Stopped:
         }
         self.positions = dict(zip(self.nodes, positions, strict=True))
         for name, position in self.positions.items():
-            self.nodes[name].update(generation=position.generation)
+            self.nodes[name].update(generation=7 if position.era else 0, era=position.era)
 
     def settle(self) -> dict[str, Action]:
         actions = {}
-        for _ in range(6):
+        for _ in range(10):
             for name, node in self.nodes.items():
                 if isinstance(action := node.step(0.0, 0.0), Survey):
                     node.surveyed(self.positions[name])
+                elif isinstance(action, Promise):
+                    node.update(ballot=action.ballot)
                 elif action:
                     actions[name] = action
                 for other in self.nodes.values():
@@ -73,11 +75,24 @@ def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
 
 def test_a_later_term_beats_a_longer_log() -> None:
     cluster = Stopped(Position(1, 4, 900, 4), Position(1, 5, 20, 5), Position(1, 4, 10, 9))
-    assert cluster.settle() == {"c1": Found(generation=1, voters_needed=2, term=10)}
+    assert cluster.settle() == {"c1": Found(era=2, generation=7, voters_needed=2, term=6)}
 
 
-def test_a_disk_of_an_abandoned_generation_never_wins() -> None:
+def test_a_disk_of_an_abandoned_era_never_wins() -> None:
     assert list(Stopped(Position(1, 99, 900), Position(2, 5, 20), EMPTY).settle()) == ["c1"]
+
+
+@pytest.mark.parametrize("kept_running", [True, False])
+def test_a_founder_that_vanished_with_its_disk_is_outranked_by_the_next(kept_running: bool) -> None:
+    before = Stopped(Position(1, 2, 35), Position(1, 2, 56), Position(1, 2, 59))
+    vanished = before.settle()["c2"]
+    after = Stopped(Position(1, 2, 35), Position(1, 2, 56), EMPTY)
+    after.nodes["c2"].stopped()
+    for name in ("c0", "c1"):
+        after.nodes[name].promised = before.nodes[name].promised
+        if kept_running:
+            after.nodes[name] = before.nodes[name]
+    assert after.settle()["c1"].era > vanished.era
 
 
 def test_a_majority_waits_for_the_absent_until_an_operator_accepts_the_loss() -> None:
@@ -85,7 +100,7 @@ def test_a_majority_waits_for_the_absent_until_an_operator_accepts_the_loss() ->
     assert cluster.settle() == {}
     assert cluster.nodes["c1"].waiting_for == ("c2",)
     cluster.nodes["c1"].order(("c2",), restore=False, now=0.0, wall_s=0.0)
-    assert cluster.settle() == {"c0": Found(generation=2, voters_needed=2, term=5, after_loss=True)}
+    assert cluster.settle() == {"c0": Found(era=2, generation=8, voters_needed=2, term=5, after_loss=True)}
 
 
 def test_a_majority_of_empty_disks_needs_an_operator() -> None:

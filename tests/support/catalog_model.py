@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from weightline.catalog import roster
 from weightline.catalog.news import EMPTY, Invitation, Lead, Membership, Phase, Position, ReplicaNews
-from weightline.catalog.rejoin import Found, Join, Rejoin, Stop, Survey
+from weightline.catalog.rejoin import Found, Join, Promise, Rejoin, Stop, Survey
 from weightline.catalog.roster import Seat
 from weightline.protocol.config import MemberConfig
 
@@ -19,7 +19,7 @@ TICK_S = 0.1
 @dataclass(frozen=True)
 class Entry:
     term: int
-    generation: int
+    era: int
     seats: tuple[Seat, ...]
     write: int | None = None
 
@@ -31,8 +31,7 @@ class Etcd:
     term: int = 0
     leads: bool = False
     committed: bool = False
-    counts: bool = False
-    """Whether this copy has replaced the one on disk."""
+    opened: bool = False
     invitation: Invitation | None = None
 
     @property
@@ -48,7 +47,8 @@ class Etcd:
 class Node:
     name: str
     disk: Etcd | None = None
-    old_disks: list[Etcd | None] = field(default_factory=lambda: [None])
+    promised: int = 0
+    old_disks: list[tuple[Etcd | None, int]] = field(default_factory=lambda: [(None, 0)])
     may_bootstrap: bool = True
     rejoin: Rejoin | None = None
     etcd: Etcd | None = None
@@ -83,6 +83,10 @@ class Model:
             self.now += TICK_S
             if faults and self.rng.random() < 0.1:
                 self._fault()
+            for node in self.unreliable if faults else ():
+                # The worst moment to lose a disk: nobody else has seen its founding yet.
+                if node.etcd and node.etcd.leads and not node.etcd.opened and self.rng.random() < 0.2:
+                    self._crash(node)
             self._deliver()
             for node in self.rng.sample(self.nodes, len(self.nodes)):
                 if node.rejoin and not node.paused:
@@ -103,7 +107,8 @@ class Model:
 
     def _boot(self, node: Node) -> None:
         node.rejoin = Rejoin(node.name, self.membership, node.may_bootstrap, lambda: f"{self.rng.random()}")
-        node.rejoin.update(generation=node.disk.log[-1].generation if node.disk else 0)
+        node.rejoin.update(era=node.disk.log[-1].era if node.disk else 0)
+        node.rejoin.promised = node.promised
 
     def _fault(self) -> None:
         rng = self.rng
@@ -126,9 +131,11 @@ class Model:
 
     def _crash(self, node: Node) -> None:
         node.rejoin, node.etcd, node.paused = None, None, False
-        node.old_disks.append(node.disk and Etcd(node.disk.id, node.disk.log, node.disk.term))
+        node.old_disks.append(
+            (node.disk and Etcd(node.disk.id, node.disk.log, node.disk.term), node.promised)
+        )
         if node in self.unreliable and self.rng.random() < 0.7:
-            old = self.rng.choice(node.old_disks)
+            old, node.promised = self.rng.choice(node.old_disks)
             node.disk = old and Etcd(old.id, old.log, old.term)
         if self.rng.random() < 0.6:
             self._boot(node)
@@ -177,9 +184,9 @@ class Model:
         if sum(peer.id in etcd.voters for peer in peers) < quorum or any(p.term > etcd.term for p in peers):
             etcd.leads = False
             return
-        is_open = len(etcd.voters) >= self.needed
+        is_open = etcd.opened
         last = etcd.log[-1]
-        etcd.log += (Entry(etcd.term, last.generation, last.seats, next(self.ids) if is_open else None),)
+        etcd.log += (Entry(etcd.term, last.era, last.seats, next(self.ids) if is_open else None),)
         reached = [peer for peer in peers if peer is etcd or not faults or self.rng.random() < 0.6]
         for peer in reached:
             peer.log, peer.term, peer.leads = etcd.log, etcd.term, peer is etcd
@@ -197,7 +204,10 @@ class Model:
         match action := rejoin.step(self.now, 0.0):
             case Survey():
                 disk = node.disk
-                rejoin.surveyed(Position(disk.log[-1].generation, *disk.last, disk.term) if disk else EMPTY)
+                rejoin.surveyed(Position(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY)
+            case Promise(ballot):
+                node.promised = rejoin.promised
+                rejoin.update(ballot=ballot)
             case Join(invitation):
                 assert invitation.member_id not in self.started, "a member was started twice"
                 self.started.add(invitation.member_id)
@@ -206,7 +216,7 @@ class Model:
                 own = Seat(next(self.ids), roster.peer_url(f"{node.name}:1"))
                 log = node.disk.log if action.term and node.disk else ()
                 term = action.term or 1
-                node.etcd = node.disk = Etcd(own.id, (*log, Entry(term, action.generation, (own,))), term)
+                node.etcd = node.disk = Etcd(own.id, (*log, Entry(term, action.era, (own,))), term)
             case Stop():
                 node.etcd = None
                 rejoin.stopped()
@@ -214,14 +224,14 @@ class Model:
 
     def _look(self, node: Node, rejoin: Rejoin, etcd: Etcd) -> None:
         node.disk, last = etcd, etcd.log[-1]
-        rejoin.update(member_id=etcd.id, generation=last.generation)
+        rejoin.update(member_id=etcd.id, era=last.era)
         if etcd.id not in etcd.voters:
             return rejoin.update(phase=Phase.CAUGHT_UP)
         rejoin.seats = last.seats
         lead = Lead(tuple(seat.id for seat in last.seats), etcd.invitation)
         rejoin.update(phase=Phase.VOTING, lead=lead if etcd.leads else None)
         if len(etcd.voters) >= self.needed:
-            node.may_bootstrap = False
+            etcd.opened, node.may_bootstrap = True, False
             rejoin.update(may_bootstrap=False)
         if etcd.leads and etcd.committed:
             self._change_roster(rejoin, etcd)
@@ -244,5 +254,5 @@ class Model:
                 seats[id] = replace(seats[id], learner=False)
             case roster.Remove(id):
                 del seats[id]
-        etcd.log += (Entry(etcd.term, last.generation, tuple(seats.values())),)
+        etcd.log += (Entry(etcd.term, last.era, tuple(seats.values())),)
         etcd.committed = False

@@ -28,6 +28,7 @@ class Header(Data):
     membership: Membership
     voters_needed: int
     """With fewer etcd voters a write could be acknowledged by a minority, so the catalog stays closed."""
+    era: int = 0
 
 
 class _Format(Data):

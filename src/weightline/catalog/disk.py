@@ -18,7 +18,6 @@ from weightline.records.catalog import CATALOG_FORMAT
 from weightline.records.reasons import Code, WeightlineError
 
 _LOCK_WAIT_S = 5.0
-_LABEL_KEY = b"label"
 log = logging.getLogger(__name__)
 
 
@@ -27,6 +26,7 @@ class Label(Data):
     copy: str
     generation: int
     membership: Membership
+    era: int = 0
 
 
 class ReplicaDisk:
@@ -35,6 +35,7 @@ class ReplicaDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.label: Label | None = None
+        self.promised = 0
         self.lock = -1
         """etcd inherits it, so the folder stays locked until both are gone."""
 
@@ -54,14 +55,11 @@ class ReplicaDisk:
                 time.sleep(0.02)
         for upload in self.folder.glob("upload-*"):
             upload.unlink()
-        try:
-            content = codec.unseal(_LABEL_KEY, (self.folder / "label").read_bytes())
-            codec.check_format(f"the replica in {self.folder}", content)
-            self.label = msgpack.decode(content, type=Label)
-        except FileNotFoundError:
-            pass
-        except codec.DamagedError:
-            log.error("the replica's label is damaged, so its disk counts as empty")
+        if label := self._read("label"):
+            codec.check_format(f"the replica in {self.folder}", label)
+            self.label = msgpack.decode(label, type=Label)
+        if promise := self._read("promise"):
+            self.promised = msgpack.decode(promise, type=int)
 
     def close(self) -> None:
         if self.lock >= 0:
@@ -76,7 +74,7 @@ class ReplicaDisk:
         tail = wal.read_tail(self.current) if self.current else None
         if self.label is None or tail is None:
             return EMPTY
-        return Position(self.label.generation, tail.term, tail.index, tail.latest_term)
+        return Position(self.label.era, tail.term, tail.index, tail.latest_term)
 
     def new_copy(self) -> Path:
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -85,10 +83,13 @@ class ReplicaDisk:
 
     def adopt(self, copy: Path, header: codec.Header) -> None:
         """From here on `copy` is the one that counts."""
-        old, label = self.label, Label(CATALOG_FORMAT, copy.name, header.generation, header.membership)
+        old, label = (
+            self.label,
+            Label(CATALOG_FORMAT, copy.name, header.generation, header.membership, header.era),
+        )
         if label == old:
             return
-        write_secret(self.folder / "label", codec.seal(_LABEL_KEY, label), durable=True)
+        self._write("label", label)
         self.label = label
         if old and old.copy != label.copy and old.generation != label.generation:
             # It may hold the only record of writes that the new generation lacks.
@@ -97,7 +98,26 @@ class ReplicaDisk:
                 (self.folder / old.copy).rename(kept)
         self.tidy()
 
+    def promise(self, era: int) -> None:
+        try:
+            self._write("promise", era)
+        except OSError as error:
+            # Waiting would let one full disk block the recovery. This makes it one of the faulty minority.
+            log.error("cannot write to %s: %s", self.folder, error.strerror)
+
     def tidy(self) -> None:
         for copy in self.folder.glob("copy-*"):
             if copy != self.current:
                 shutil.rmtree(copy, ignore_errors=True)
+
+    def _write(self, name: str, content: object) -> None:
+        write_secret(self.folder / name, codec.seal(name.encode(), content), durable=True)
+
+    def _read(self, name: str) -> bytes | None:
+        try:
+            return codec.unseal(name.encode(), (self.folder / name).read_bytes())
+        except FileNotFoundError:
+            return None
+        except codec.DamagedError:
+            log.error("%s is damaged, and counts as missing", self.folder / name)
+            return None

@@ -31,7 +31,9 @@ async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None
     request = rpc.TxnRequest()
     if founding.after_loss:
         await _forget_what_may_have_moved_on(etcd, request)
-    header = codec.Header(CATALOG_FORMAT, founding.generation, rejoin.own.membership, founding.voters_needed)
+    header = codec.Header(
+        CATALOG_FORMAT, founding.generation, rejoin.own.membership, founding.voters_needed, founding.era
+    )
     add_put(request, codec.HEADER_KEY, codec.seal(codec.HEADER_KEY, header))
     await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
 

@@ -54,15 +54,15 @@ class Member:
             await asyncio.to_thread(self._disk.adopt, self._copy, header)
             self.header = header
             rejoin.learn(header.membership)
+            rejoin.update(generation=header.generation, era=header.era)
         if status.isLearner:
-            return rejoin.update(phase=Phase.CAUGHT_UP, member_id=own_id, generation=header.generation)
+            return rejoin.update(phase=Phase.CAUGHT_UP, member_id=own_id)
         listed = await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest())
         rejoin.seats = _seats(listed)
         lead = Lead(tuple(seat.id for seat in rejoin.seats), self._invitation)
         rejoin.update(
             phase=Phase.VOTING,
             member_id=own_id,
-            generation=header.generation,
             lead=lead if status.leader == own_id else None,
         )
         self.opened |= sum(not seat.learner for seat in rejoin.seats) >= header.voters_needed

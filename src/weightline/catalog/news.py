@@ -33,7 +33,8 @@ class Membership(Data):
 class Position(Data, order=True):
     """How far a disk's log goes. The greatest of all holds every committed write."""
 
-    generation: int = 0
+    era: int = 0
+    """Each founding begins a later one."""
     term: int = 0
     index: int = 0
     latest_term: int = 0
@@ -57,6 +58,7 @@ class Ballot(Data):
     """The stopped spells that a supervisor sees. Once all see the same, the freshest founds a cluster."""
 
     spells: dict[str, str]
+    era: int
     override: Override | None = None
 
 
@@ -82,6 +84,10 @@ class ReplicaNews(Data, tag="replica"):
     """Random, and new each time that it stops. Its disk does not change while it stays stopped."""
     membership: Membership
     generation: int = 0
+    era: int = 0
+    """Of the copy on its disk, as is `generation`."""
+    floor: int = 0
+    """It backs no era up to this one, which covers all that it promised for other spells than it sees now."""
     member_id: int = 0
     """The etcd member that it runs now."""
     position: Position | None = None

@@ -33,11 +33,18 @@ class Survey(Data):
     """Read the log, and call `surveyed`."""
 
 
+class Promise(Data):
+    """Write `Rejoin.promised` to disk, and only then put the ballot in the news."""
+
+    ballot: Ballot
+
+
 class Join(Data):
     invitation: Invitation
 
 
 class Found(Data):
+    era: int
     generation: int
     voters_needed: int
     term: int | None
@@ -50,7 +57,7 @@ class Stop(Data):
     why: str
 
 
-Action = Survey | Join | Found | Stop
+Action = Survey | Promise | Join | Found | Stop
 
 
 class Rejoin:
@@ -63,12 +70,15 @@ class Rejoin:
         self.own = ReplicaNews(Phase.STOPPED, new_spell(), membership, may_bootstrap=may_bootstrap)
         self.seats: Sequence[Seat] = ()
         """etcd's membership, as the running member has it."""
+        self.promised = 0
+        """The latest era that it has backed. Set it from the disk."""
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
         """Set when so many are empty that a write may be gone, and only an operator can go on."""
         self._new_spell = new_spell
         self._heard: dict[str, tuple[float, ReplicaNews]] = {}
         self._backed_another = False
+        self._question: object = None
         self._led_at = 0.0
         self._listed_at = 0.0
         self._override_until = 0.0
@@ -116,9 +126,9 @@ class Rejoin:
 
     def step(self, now: float, wall_s: float) -> Action | None:
         heard = self.recent(now)
-        generation = max(news.generation for news in heard.values())
-        # Someone who knows a later generation has seen this leader's cluster given up.
-        leaders = [news for news in heard.values() if news.lead and news.generation == generation]
+        generation, era = self.known_generation(now), max(news.era for news in heard.values())
+        # Someone who knows a later era has seen this leader's cluster given up.
+        leaders = [news for news in heard.values() if news.lead and news.era == era]
         lapsed = now > self._override_until and self.own.phase != Phase.FOUNDING
         if (own := self.own.override) and (own.generation <= generation or lapsed):
             self.update(override=None)
@@ -184,7 +194,7 @@ class Rejoin:
                 return Join(invitation)
         return None
 
-    def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Found | None:
+    def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Action | None:
         positions = {n: s.position for n, s in heard.items() if s.phase == Phase.STOPPED and s.position}
         if len(positions) < len(heard):
             return None
@@ -204,19 +214,26 @@ class Rejoin:
             # The other may still be acting on this spell's earlier ballot.
             self.stopped()
             return None
-        ballot = Ballot({name: news.spell for name, news in heard.items()}, override)
-        self.update(ballot=ballot)
-        if founder != self.name or any(news.ballot != ballot for n, news in heard.items() if n != self.name):
+        spells = {name: news.spell for name, news in heard.items()}
+        if self._question != (spells, override):
+            # An earlier founder may have vanished with its disk, and the disk may yet come back. Only our
+            # promises remember it. The clock helps after a loss, when those with promises may be absent.
+            self._question = (spells, override)
+            self.update(floor=max(self.promised, self.own.era, int(wall_s)))
+        ballot = Ballot(spells, 1 + max(self.own.floor, *(news.floor for news in heard.values())), override)
+        if ballot != self.own.ballot:
+            self.promised = max(self.promised, ballot.era)
+            return Promise(ballot)
+        if founder != self.name or any(news.ballot != ballot for news in heard.values()):
             return None
 
         self.update(phase=Phase.FOUNDING)
         needed = min(voters_needed(controllers), len(heard))
-        generation = override.generation if override else best.generation or _next_generation(0, wall_s)
+        generation = override.generation if override else self.own.generation or _next_generation(0, wall_s)
         if override and override.restorer:
-            return Found(generation, needed, None, after_loss=True, restore=True)
-        # The clock only tells apart two foundings of which the first was wiped before anyone joined it.
-        term = max(int(wall_s * 1000), *(max(p.term, p.latest_term) + 1 for p in positions.values()))
-        return Found(generation, needed, None if best == EMPTY else term, after_loss=override is not None)
+            return Found(ballot.era, generation, needed, None, after_loss=True, restore=True)
+        term = None if best == EMPTY else max(best.term, best.latest_term) + 1
+        return Found(ballot.era, generation, needed, term, after_loss=override is not None)
 
 
 def _next_generation(known: int, wall_s: float) -> int:

@@ -17,7 +17,7 @@ from weightline.catalog.founding import found
 from weightline.catalog.member import Member, WrongMemberError
 from weightline.catalog.news import EMPTY, Membership, Phase, Position, ReplicaNews
 from weightline.catalog.process import EtcdProcess, listen_urls
-from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Rejoin, Stop, Survey
+from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Promise, Rejoin, Stop, Survey
 from weightline.catalog.upkeep import Limits, keep_up
 from weightline.protocol.config import ControllerConfig, MemberConfig
 from weightline.protocol.files import write_secret
@@ -132,13 +132,17 @@ class Replica:
             await asyncio.to_thread(self.disk.open)
             if label := self.disk.label:
                 rejoin.learn(label.membership)
-                rejoin.update(generation=label.generation)
+                rejoin.update(generation=label.generation, era=label.era)
+            rejoin.promised = self.disk.promised
             await asyncio.to_thread(listen_urls, self.config)
             self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary)
             while True:
                 match action := self._step():
                     case Survey():
                         rejoin.surveyed(await asyncio.to_thread(self._survey))
+                    case Promise(ballot):
+                        await asyncio.to_thread(self.disk.promise, rejoin.promised)
+                        rejoin.update(ballot=ballot)
                     case Join() | Found():
                         await self._run_member(binary, action)
                     case _:
