@@ -71,7 +71,10 @@ class Stripes:
     def __init__(self, manifest: Manifest, files: Mapping[str, ArrivingFile]) -> None:
         self.count = stripe_count(manifest.bytes)
         self._bounds = {files[digest]: edges for digest, edges in cut(manifest).items() if digest in files}
-        self._stripes = [_Stripe(number, self._bounds, self.count - 1) for number in range(self.count)]
+        self._stripes = []
+        for number in range(self.count):
+            ordered = (files[digest] for digest in file_order(manifest, number) if digest in files)
+            self._stripes.append(_Stripe(number, {f: self._bounds[f] for f in ordered}, self.count - 1))
         self._lock = threading.Lock()
         self.lacking_bytes = [
             sum(_share_bytes(file.entry, edges, stripe) for file, edges in self._bounds.items())
