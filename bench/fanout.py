@@ -286,7 +286,7 @@ def run(name: str, options: argparse.Namespace) -> dict[str, object]:
         models[0].bytes / rates.link_bytes_per_s, sum(m.bytes for m in models) / rates.origin_bytes_per_s
     )
     with scratch_folder(options.dir) as folder, ExitStack() as exits:
-        fleet = Fleet(workload, folder, options, exits)
+        fleet = pkgutil.resolve_name(options.fleet)(workload, folder, options, exits)
         conductor = Conductor(workload, fleet, options)
         for version, source in write_models(models, folder / "models").items():
             conductor.versions[version] = asyncio.run(fleet.publish(version, source))
@@ -310,6 +310,7 @@ def main() -> None:
     add("--plain", action="store_true", help="turn encryption off")
     add("--engine", default="weightline.transfer.service:Transfers")
     add("--planner", default="weightline.policy.fanout:Fanout")
+    add("--fleet", default="__main__:Fleet")
     add("--limit", type=float, default=2.5, help="give up after this many floors")
     add("--dir", type=Path, default=Path("/dev/shm"))
     add("--trace", action="store_true", help="print percentiles of pace and progress as it goes")

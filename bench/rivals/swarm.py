@@ -1,0 +1,306 @@
+"""A swarm built for this one job, on the shipped stream, caps and chunk checks.
+
+Every machine pulls from a few neighbours, one piece at a time from each, rarest first. A reply carries the
+sender's news, so there is no gossip. The graph is regular, so all uplinks are asked for equally. A few
+machines bring in one copy from the origin between them. A far neighbour is asked only for what no near one
+has. SWARM_NEAR and SWARM_FAR in the environment set the number of neighbours within and outside the rack.
+"""
+
+import asyncio
+import os
+import random
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Mapping
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from rivals.planners import Planner
+from weightline.protocol.channel import split_address
+from weightline.protocol.config import AgentConfig
+from weightline.protocol.gate import Gate
+from weightline.records.manifests import Manifest
+from weightline.records.plans import Peer
+from weightline.records.reports import CopyWork, Phase
+from weightline.transfer.files import ArrivingFile
+from weightline.transfer.station import Station
+from weightline.transfer.stream import Stream
+from weightline.transfer.wire import CHUNK_LIST, Note
+
+NEAR = int(os.environ.get("SWARM_NEAR", 8))
+FAR = int(os.environ.get("SWARM_FAR", 2))
+ORIGIN_READERS = 24
+ORIGIN_LINKS = 3
+"""How fast the copy is brought in. Ahead of the links, it gives neighbours different pieces to trade."""
+TIMEOUT_S = 5.0
+QUIET_S = 0.25
+LISTS = 0
+"""The piece that holds all the chunk lists. It comes first."""
+NEWS_ONLY = -1
+GREETING = struct.Struct("!256p256p")
+NUMBER = struct.Struct("!i")
+
+
+class Plan(NamedTuple):
+    neighbours: frozenset[Peer]
+    duties: tuple[tuple[int, float], ...]
+    """Pieces to read from the origin, and how long after the start."""
+
+
+def pieces_of(manifest: Manifest) -> list[tuple[str, int]]:
+    files = manifest.distinct_files()
+    chunks = ((d, chunk) for d, file in files.items() for chunk in range(-(-file.bytes // file.chunk_bytes)))
+    return [("", CHUNK_LIST), *chunks]
+
+
+class Tracker(Planner):
+    """Neighbours and duties come from hash rings, so a death or a new leader changes few of them."""
+
+    def __init__(self, *arguments) -> None:
+        super().__init__(*arguments)
+        self._members: dict[str, set[Peer]] = {}
+
+    def design(self, version, receivers, holders, now):
+        members = {each.peer for each in receivers.values()} | set(holders.values())
+        if members == self._members.get(version.name):
+            return {}
+        self._members[version.name] = members
+        neighbours = {peer: set() for peer in members}
+        racks = [[peer for peer in members if peer.rack == rack] for rack in {peer.rack for peer in members}]
+        for number in range(NEAR + FAR):
+            for group in racks if number < NEAR else [members]:
+                ring = sorted(group, key=lambda peer: place(number, peer.name))
+                for peer, successor in zip(ring, ring[1:] + ring[:1], strict=True):
+                    neighbours[peer] |= {successor} - {peer}
+        readers = sorted(members, key=lambda peer: place("origin", peer.name))[:ORIGIN_READERS]
+        duties = {peer: [(LISTS, 0.0)] for peer in readers}
+        total = len(pieces_of(version.manifest))
+        gap_s = version.manifest.bytes / total / (ORIGIN_LINKS * self.link_bytes_per_s)
+        for piece in range(1, total):
+            duties[max(readers, key=lambda peer: place(piece, peer.name))].append(
+                (piece, (piece - 1) * gap_s)
+            )
+        return {
+            name: Plan(frozenset(neighbours[each.peer]), tuple(duties.get(each.peer, ())))
+            for name, each in receivers.items()
+        }
+
+
+def place(ring: object, name: str) -> bytes:
+    return blake3(f"{ring}/{name}".encode()).digest(8)
+
+
+def spawn(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+def sleep_until(due: float) -> None:
+    if (delay := due - time.monotonic()) > 0:
+        time.sleep(delay)
+
+
+def read(stream: Stream, size: int) -> memoryview:
+    stream.read_into(view := memoryview(bytearray(size)))
+    return view
+
+
+class Swarm:
+    """Stands in for Transfers. It serves only what it has fetched."""
+
+    def __init__(self, config: AgentConfig, gate: Gate) -> None:
+        self.station = Station(config, gate)
+        self._fetches: dict[str, Fetch] = {}
+
+    @property
+    def fetched_bytes(self) -> int:
+        return self.station.inbound.total_bytes
+
+    async def start(self) -> None:
+        spawn(self._accept, socket.create_server(split_address(self.station.config.peer_address)))
+
+    def offer(self, *_: object) -> None:
+        pass
+
+    def fetch(self, manifest: Manifest, targets: Mapping[str, Path], *_: object) -> "Fetch":
+        self._fetches[manifest.version] = Fetch(self.station, manifest, targets)
+        return self._fetches[manifest.version]
+
+    def _accept(self, listener: socket.socket) -> None:
+        while True:
+            spawn(self._serve, listener.accept()[0])
+
+    def _serve(self, connection: socket.socket) -> None:
+        with suppress(OSError), closing(self.station.streams.accept(connection, TIMEOUT_S)) as stream:
+            version, rack = map(bytes.decode, GREETING.unpack(read(stream, GREETING.size)))
+            stream.set_timeout(3600)
+            while version not in self._fetches:
+                time.sleep(0.01)
+            self._fetches[version].serve(stream, rack)
+
+
+class Fetch:
+    """Sets of pieces are the bits of an integer."""
+
+    def __init__(self, station: Station, manifest: Manifest, targets: Mapping[str, Path]) -> None:
+        self._station, self._manifest = station, manifest
+        entries = manifest.distinct_files()
+        self._files = {d: ArrivingFile(entries[d], path, lambda *_: Note()) for d, path in targets.items()}
+        for file in self._files.values():
+            file.prepare()
+        self._pieces = pieces_of(manifest)
+        self._lacking = self._unclaimed = (1 << len(self._pieces)) - 1
+        self._asked_at: dict[int, float] = {}
+        self._round_s = QUIET_S
+        self._held: list[int] = []
+        self._theirs: dict[Peer, int] = {}
+        self._plan = Plan(frozenset(), ())
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._changed = threading.Condition()
+        self._began = time.monotonic()
+        self._loop, self._ended = asyncio.get_running_loop(), asyncio.Event()
+
+    def update(self, plan: Plan, urgent: bool) -> None:
+        newcomers, self._plan = plan.neighbours - self._plan.neighbours, plan
+        for piece, after_s in plan.duties:
+            if piece not in self._tasks:
+                self._tasks[piece] = asyncio.create_task(self._bring_in(piece, after_s))
+        for peer in newcomers:
+            spawn(self._pull, peer)
+
+    def work(self) -> CopyWork:
+        size = self._manifest.bytes
+        return CopyWork(
+            self._manifest.version, Phase.FETCHING, size * len(self._held) // len(self._pieces), size
+        )
+
+    async def wait(self) -> dict[str, bytes]:
+        await self._ended.wait()
+        return {digest: file.chunk_list for digest, file in self._files.items()}
+
+    async def close(self) -> None:
+        pass
+
+    def serve(self, stream: Stream, rack: str) -> None:
+        told, buffer = 0, bytearray()
+        while True:
+            (piece,) = NUMBER.unpack(read(stream, NUMBER.size))
+            size = 0 if piece == NEWS_ONLY else self._size(piece)
+            sleep_until(self._station.outbound.reserve(size, rack) if size else 0)
+            with self._changed:
+                if not size and told == len(self._held):
+                    self._changed.wait(QUIET_S)
+                news, told = self._held[told:], len(self._held)
+            head = struct.pack(f"!i{len(news)}i", len(news), *news)
+            if len(buffer) < len(head) + size:
+                buffer = bytearray(len(head) + size + 1024)
+            reply = memoryview(buffer)[: len(head) + size]
+            reply[: len(head)] = head
+            if piece == LISTS:
+                reply[len(head) :] = b"".join(file.chunk_list for file in self._files.values())
+            elif size:
+                digest, chunk = self._pieces[piece]
+                self._files[digest].read(chunk, reply[len(head) :])
+            stream.write(reply)
+
+    def _pull(self, peer: Peer) -> None:
+        while self._lacking and peer in self._plan.neighbours:
+            with suppress(OSError), closing(self._station.streams.connect(peer.address, TIMEOUT_S)) as stream:
+                stream.write(
+                    GREETING.pack(self._manifest.version.encode(), self._station.config.rack.encode())
+                )
+                self._theirs[peer] = 0
+                buffer = memoryview(bytearray(max(map(self._size, range(len(self._pieces))))))
+                while self._lacking and peer in self._plan.neighbours:
+                    self._trade(stream, peer, buffer)
+            self._theirs.pop(peer, None)
+            time.sleep(1)
+
+    def _trade(self, stream: Stream, peer: Peer, buffer: memoryview) -> None:
+        with self._changed:
+            piece, began = self._choose(peer), time.monotonic()
+            if piece != NEWS_ONLY:
+                self._unclaimed &= ~(1 << piece)
+                self._asked_at[piece] = began
+        try:
+            stream.write(NUMBER.pack(piece))
+            (news,) = NUMBER.unpack(read(stream, NUMBER.size))
+            numbers = NUMBER.iter_unpack(read(stream, news * NUMBER.size))
+            self._theirs[peer] = self._theirs.get(peer, 0) | sum(1 << number for (number,) in numbers)
+            if piece != NEWS_ONLY:
+                stream.read_into(data := buffer[: self._size(piece)])
+                self._asked_at.pop(piece, None)
+                self._round_s += 0.05 * (time.monotonic() - began - self._round_s)
+                sleep_until(self._station.inbound.reserve(len(data), peer.rack))
+                self._keep(piece, data)
+        except OSError:
+            with self._changed:
+                self._unclaimed |= self._lacking & (1 << piece if piece != NEWS_ONLY else 0)
+            raise
+
+    def _choose(self, peer: Peer) -> int:
+        offered, rack = self._theirs.get(peer, 0), self._station.config.rack
+        if self._lacking & 1 << LISTS:
+            return LISTS if offered & self._unclaimed & 1 << LISTS else NEWS_ONLY
+        # Those that at least one, two and three other neighbours have.
+        once = twice = thrice = near = 0
+        for other, theirs in tuple(self._theirs.items()):
+            if other != peer:
+                once, twice, thrice = once | theirs, twice | once & theirs, thrice | twice & theirs
+                near |= theirs if other.rack == rack else 0
+        wanted = offered & self._unclaimed & ~(near if NEAR and peer.rack != rack else 0)
+        for choices in (wanted & ~once, wanted & ~twice, wanted & ~thrice, wanted):
+            if choices:
+                start = random.randrange(len(self._pieces))
+                choices = choices >> start << start or choices
+                return (choices & -choices).bit_length() - 1
+        # At the end, ask again for whatever is stuck with a slow neighbour.
+        late = time.monotonic() - 2 * self._round_s
+        asked = tuple(self._asked_at.items()) if not self._unclaimed else ()
+        return next((p for p, at in asked if at < late and (offered & self._lacking) >> p & 1), NEWS_ONLY)
+
+    async def _bring_in(self, piece: int, after_s: float) -> None:
+        await asyncio.sleep(self._began + after_s - time.monotonic())
+        origin = self._station.origin
+        with self._changed:
+            known = piece != LISTS and any(theirs >> piece & 1 for theirs in tuple(self._theirs.values()))
+            if known or not self._lacking >> piece & 1:
+                return
+            self._unclaimed &= ~(1 << piece)
+        if piece == LISTS:
+            parts = await asyncio.gather(*(origin.chunk_list(file.entry) for file in self._files.values()))
+        else:
+            digest, chunk = self._pieces[piece]
+            entry = self._files[digest].entry
+            parts = [part async for part in origin.read(entry, chunk * entry.chunk_bytes, self._size(piece))]
+            await self._tasks[LISTS]
+        await asyncio.sleep(self._station.inbound.reserve(self._size(piece), None) - time.monotonic())
+        self._keep(piece, memoryview(b"".join(parts)))
+
+    def _size(self, piece: int) -> int:
+        digest, chunk = self._pieces[piece]
+        files = self._files.values() if piece == LISTS else [self._files[digest]]
+        return sum(file.piece_bytes(chunk) for file in files)
+
+    def _keep(self, piece: int, data: memoryview) -> None:
+        digest, chunk = self._pieces[piece]
+        for file in self._files.values() if piece == LISTS else [self._files[digest]]:
+            part, data = data[: file.piece_bytes(chunk)], data[file.piece_bytes(chunk) :]
+            if not file.matches(chunk, part):
+                raise ConnectionError("wrong bytes")
+            if piece == LISTS:
+                file.chunk_list = bytes(part)
+            else:
+                file.write(chunk, part)
+        with self._changed:
+            if self._lacking >> piece & 1:
+                self._lacking &= ~(1 << piece)
+                self._unclaimed &= self._lacking
+                self._held.append(piece)
+                self._changed.notify_all()
+        if not self._lacking:
+            self._loop.call_soon_threadsafe(self._ended.set)
