@@ -6,15 +6,18 @@ import multiprocessing
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
+from typing import Any
 
 import psutil
+from aetcd import rpc
 
 from bench.control_plane.light_agent import LINK_BYTES_PER_S, Share, run_share
+from weightline.catalog.etcd import Etcd
 from weightline.client import Client
 from weightline.controller.mesh import DECODER
 from weightline.controller.messages import Submit
@@ -22,6 +25,7 @@ from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
 from weightline.protocol.authority import Authority
 from weightline.protocol.channel import Channel, connect
+from weightline.protocol.config import ControllerConfig, load
 from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND, Gate
 from weightline.protocol.identity import Role
 from weightline.records.commands import SaveVersion
@@ -33,6 +37,8 @@ COPIES_A_MACHINE = 50
 LIVE_VERSIONS = 400
 FILES_A_VERSION = 20
 WORKERS = 16
+FIRST_RACK = -1
+MACHINES_A_RACK = 40
 
 
 @dataclass
@@ -50,22 +56,23 @@ class Fleet:
         self.most_popular = self._live[0]
         self._zipf = list(itertools.accumulate(1 / rank for rank in range(1, len(self._live) + 1)))
 
-    def popular_version(self) -> str:
-        return self.rng.choices(self._live, cum_weights=self._zipf)[0]
+    def popular_version(self, among: int = LIVE_VERSIONS) -> str:
+        return self.rng.choices(self._live[:among], cum_weights=self._zipf[:among])[0]
 
     def initial_copies(self) -> list[str]:
         """Mostly by popularity, with a few old versions left over."""
         copies = dict.fromkeys(self.rng.sample(self._live, 2) + self.rng.sample(self._all, 3))
         while len(copies) < COPIES_A_MACHINE:
-            copies[self.popular_version()] = None
-        return list(copies)
+            copies |= dict.fromkeys(self.rng.choices(self._live, cum_weights=self._zipf, k=20))
+        return list(copies)[:COPIES_A_MACHINE]
 
-    def gate_file(self, worker: int) -> Path:
-        return self.cluster.layout.run / f"light-{worker}.gate"
+    def gate_file(self, group: int) -> Path:
+        return self.cluster.layout.run / f"light-{group}.gate"
 
-    def cut_workers(self, workers: range, cut: bool) -> None:
-        for worker in workers:
-            with open(self.gate_file(worker), "r+b") as gate:
+    def cut(self, groups: Iterable[int], cut: bool) -> None:
+        """A group is FIRST_RACK, or the other machines of one worker."""
+        for group in groups:
+            with open(self.gate_file(group), "r+b") as gate:
                 gate.write(bytes([CUT_INBOUND | CUT_OUTBOUND if cut else 0]))
 
     def controllers(self) -> dict[str, psutil.Process]:
@@ -75,7 +82,23 @@ class Fleet:
             for node in self.cluster.nodes(Kind.CONTROLLER)
         }
 
-    def wait_until(self, holds: Callable[[StatusView], bool], timeout_s: float = 180) -> float:
+    def etcd_statuses(self, make_leader: str | None = None) -> dict[str, Any]:
+        async def ask() -> dict[str, Any]:
+            members = {
+                node.name: Etcd(load(str(self.cluster.layout.config(node.name)), ControllerConfig))
+                for node in self.cluster.nodes(Kind.CONTROLLER)
+            }
+            statuses = {name: await etcd.status() for name, etcd in members.items()}
+            for name, etcd in members.items():
+                if make_leader and statuses[name].leader == statuses[name].header.member_id:
+                    request = rpc.MoveLeaderRequest(targetID=statuses[make_leader].header.member_id)
+                    await etcd.call(etcd.maintenance.MoveLeader, request, 5.0)
+                await etcd.close()
+            return statuses
+
+        return asyncio.run(ask())
+
+    def wait_until(self, holds: Callable[[StatusView], bool], timeout_s: float = 90) -> float:
         """Returns the seconds that it took."""
         began = time.monotonic()
         while time.monotonic() - began < timeout_s:
@@ -102,17 +125,21 @@ def light_fleet(
         with cluster.client() as client:
             fleet = Fleet(cluster, client, machines, sizes, rng)
             asyncio.run(_save_versions(fleet))
-            began = time.monotonic()
+            spawn = multiprocessing.get_context("spawn")
+            together = spawn.Barrier(WORKERS + 1)
+            fleet.gate_file(FIRST_RACK).write_bytes(b"\0")
             addresses = [node.addresses["nodes"] for node in cluster.nodes(Kind.CONTROLLER)]
             for worker in range(WORKERS):
                 indexes = range(machines * worker // WORKERS, machines * (worker + 1) // WORKERS)
                 fleet.gate_file(worker).write_bytes(b"\0")
                 copies = {index: fleet.initial_copies() for index in indexes}
-                share = Share(copies, sizes, addresses, cluster.layout.configs, str(fleet.gate_file(worker)))
-                workers.append(multiprocessing.get_context("spawn").Process(target=run_share, args=(share,)))
+                gates = str(fleet.gate_file(worker)), str(fleet.gate_file(FIRST_RACK))
+                rack_size = min(MACHINES_A_RACK, machines // 10)
+                share = Share(copies, sizes, addresses, rack_size, cluster.layout.configs, *gates)
+                workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
-            fleet.wait_until_ready()
-            fleet.up_s = time.monotonic() - began
+            together.wait()
+            fleet.up_s = fleet.wait_until_ready()
             yield fleet
     finally:
         for process in workers:

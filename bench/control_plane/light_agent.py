@@ -6,6 +6,7 @@ import itertools
 import logging
 import time
 from dataclasses import dataclass
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 from random import Random
 
@@ -24,7 +25,6 @@ from weightline.records.starts import Start, State
 
 DISK_BYTES = 5 * 10**12
 LINK_BYTES_PER_S = 3 * 10**9
-MACHINES_A_RACK = 40
 
 
 @dataclass(frozen=True)
@@ -34,8 +34,10 @@ class Share:
     copies: dict[int, list[str]]
     sizes: dict[str, int]
     controllers: list[str]
+    rack_size: int
     configs: Path
     gate_file: str
+    first_rack_gate_file: str
 
 
 class LightAgent:
@@ -50,7 +52,7 @@ class LightAgent:
         self._incarnation = 0
         self._sequence = itertools.count(1)
         self._beat_at = time.monotonic()
-        rack = f"r{index // MACHINES_A_RACK}"
+        rack = f"r{index // share.rack_size}"
         spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = Link(share.controllers, context, gate, spec, self._hear, Random(), self._advance)
@@ -118,11 +120,18 @@ class LightAgent:
         return Phase.EXITED if start.state is State.STOPPING else Phase.READY
 
 
-def run_share(share: Share) -> None:
+def run_share(share: Share, together: Barrier) -> None:
     async def run() -> None:
         authority, gate = Authority(share.configs / "authorities" / "nodes"), Gate(share.gate_file)
-        agents = [LightAgent(index, share, authority, gate) for index in share.copies]
+        first_rack = Gate(share.first_rack_gate_file)
+        agents = [
+            LightAgent(index, share, authority, gate if index >= share.rack_size else first_rack)
+            for index in share.copies
+        ]
         gc.freeze()
+        # The collector's pauses would be those of hundreds of agents at once.
+        gc.set_threshold(100_000, 50, 1_000)
+        together.wait()
         await asyncio.gather(*(agent.link.run() for agent in agents))
 
     logging.disable(logging.WARNING)

@@ -28,7 +28,7 @@ class Answers:
         shares = {"p50": 0.5, "p99": 0.99, "max": 1.0}
         return {
             **{
-                f"answer_{name}_ms": round(1000 * waits[round(share * (len(waits) - 1))])
+                f"{name}_ms": round(1000 * waits[round(share * (len(waits) - 1))])
                 for name, share in shares.items()
             },
             "starts": len(self.ids),

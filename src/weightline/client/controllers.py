@@ -21,6 +21,7 @@ from weightline.records.views import Failure
 
 HEDGE_S = 0.7
 """Short enough that two silent controllers of five still leave time for a third within 3 s."""
+BUSY_PATIENCE = 4
 RETRY_S = 0.2
 MAX_IDLE_CONNECTIONS = 64
 
@@ -168,7 +169,8 @@ class Controllers:
                     if wake_at <= now:
                         del free_at[controller]
                         running.append(Attempt(controller, call, finished))
-                        hedge_at = now + hedge_s
+                        # A silent majority means that all are busy, and more copies would make it worse.
+                        hedge_at = now + hedge_s * (1 if 2 * len(running) <= len(order) else BUSY_PATIENCE)
                         continue
                 try:
                     attempt = finished.get(timeout=wake_at - now)

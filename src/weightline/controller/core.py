@@ -20,7 +20,7 @@ from weightline.controller.submitter import GIVE_UP_S, RETRY_S, Submitter
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.state import Transition
-from weightline.policy.telemetry import Telemetry
+from weightline.policy.telemetry import FAILOVER_S, Telemetry
 from weightline.protocol.channel import Channel
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.gate import Gate
@@ -47,6 +47,7 @@ class Core:
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._generation: int | None = None
+        self._loaded_at = 0.0
         self.replica = Replica(config)
         self.catalog = catalog = Catalog(self.replica)
         self.origin = Origin(config.origin, self._gate)
@@ -85,6 +86,11 @@ class Core:
             except WeightlineError:
                 if self.now() >= give_up_at:
                     raise
+            await asyncio.sleep(RETRY_S)
+
+    async def await_fleet(self) -> None:
+        """After a restart of all controllers, lets agents report before anyone hears that they are silent."""
+        while self.now() < self._loaded_at + FAILOVER_S and not self._leadership.scheduler.liveness.settled:
             await asyncio.sleep(RETRY_S)
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
@@ -162,7 +168,7 @@ class Core:
             self.telemetry.reports.clear()
             self.telemetry.inventories.clear()
             self._leadership.start_over()
-        self._generation = self.catalog.generation
+        self._generation, self._loaded_at = self.catalog.generation, self.now()
 
     def _catalog_changed(self, transitions: list[Transition]) -> None:
         now = self.now()

@@ -25,8 +25,11 @@ from weightline.records.reports import Presence, Report
 
 PATIENCE_S = 0.8
 PATIENCE_IF_GONE_S = 0.35
+PATIENCE_IF_IN_TOUCH_S = 1.6
+"""A leader that still talks and listens is probably waiting for the catalog, as its successor would."""
 PATIENCE_A_RECENT_TERM_S = 0.4
 """If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
+CAMPAIGN_TIMEOUT_S = 2.0
 RECENT_S = 8.0
 STAGGER_S = 0.15
 WATCH_S = 0.025
@@ -64,7 +67,8 @@ class Leadership:
                 self._rebuild()
             if self._catalog.loaded and self._clock.awake_s - self._fence_moved_s >= self._patience_s():
                 with suppress(WeightlineError):
-                    await self._campaign()
+                    if fence := await self._campaign():
+                        await self._lead(fence)
 
     def submit(self, sender: str, submit: Submit) -> None:
         if self._term:
@@ -113,17 +117,24 @@ class Leadership:
         if fence is None or mesh.has_hung_up(fence.leader):
             return PATIENCE_IF_GONE_S + stagger_s
         recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
-        return PATIENCE_S + stagger_s + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
+        patience_s = PATIENCE_IF_IN_TOUCH_S if mesh.is_in_touch_with(fence.leader) else PATIENCE_S
+        return patience_s + stagger_s + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
 
-    async def _campaign(self) -> None:
+    async def _campaign(self) -> Fence | None:
         catalog = self._catalog
         old = catalog.fence
         new = Fence(self._mesh.name, old.epoch + 1 if old else 1, 0)
         # Winning proves that the mirror is whole: no other write can have followed the fence that it shows.
-        if await catalog.commit(old, new, [], PATIENCE_S) is None:
+        if await catalog.commit(old, new, [], CAMPAIGN_TIMEOUT_S) is None:
             await catalog.barrier()
-        if catalog.fence != new:
-            return
+            last = catalog.fence
+            # An election in etcd commits the old leader's last transaction, which is no sign of life.
+            if old and last and last.epoch == old.epoch and not self._mesh.is_in_touch_with(last.leader):
+                await catalog.commit(last, new, [], CAMPAIGN_TIMEOUT_S)
+        return new if catalog.fence == new else None
+
+    async def _lead(self, new: Fence) -> None:
+        catalog = self._catalog
         log.info("leading", extra={"epoch": new.epoch})
         self._term = Term(new, self._clock, catalog, self.scheduler, self._send_guidance)
         with self._guard(), suppress(DeposedError):

@@ -54,6 +54,10 @@ class Mesh:
             name in self._inbound and self._clock.awake_s - self._heard_s[name] < QUIET_S
         )
 
+    def is_in_touch_with(self, name: str) -> bool:
+        pulse = self.pulses.get(name)
+        return pulse is not None and pulse.loaded and self.name in pulse.hears and self.hears(name)
+
     def has_hung_up(self, name: str) -> bool:
         return name in self._heard_s and name not in self._inbound
 

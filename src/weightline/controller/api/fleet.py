@@ -29,6 +29,7 @@ async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
     """List machines by name."""
     after = query.after
     await api.catch_up()
+    await api.core.await_fleet()
     machines = _rendered(api, api.names.after(Machine, after), query)
     return await api.pacer.page(machines, query.limit, lambda machine: machine.name)
 
@@ -37,6 +38,7 @@ async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
 async def get_machine(api: Api, name: str) -> MachineView:
     """Read a machine."""
     await api.catch_up()
+    await api.core.await_fleet()
     return api.render.machine(api.machine(name))
 
 
@@ -93,6 +95,7 @@ async def get_status(api: Api) -> views.StatusView:
     """Sum up the cluster."""
     cluster = await get_cluster(api)
     await api.live_indexed.wait()
+    await api.core.await_fleet()
     return await sum_up(api, cluster)
 
 

@@ -13,6 +13,7 @@ from weightline.records.starts import State
 SUSPICION_PATIENCE = 3
 """Silence must last this many times longer to count while the controllers suspect themselves."""
 MIN_SUSPICIOUS_MACHINES = 3
+AWAITED_SHARE = 0.02
 
 
 class Liveness:
@@ -31,7 +32,8 @@ class Liveness:
 
     @property
     def settled(self) -> bool:
-        return not self._awaited
+        """In a large fleet some agent is always restarting, which must not hold up every start."""
+        return len(self._awaited) <= AWAITED_SHARE * len(self.usable)
 
     @property
     def suspects_itself(self) -> bool:

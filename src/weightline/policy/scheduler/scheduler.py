@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from random import Random
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, versions
@@ -218,13 +220,13 @@ class Scheduler:
             # Every new copy is known before any start looks for a better place.
             for name in due:
                 inventory = self._inventories.get(name)
-                if inventory and name in known and inventory.incarnation == known[name].incarnation:
-                    saved = self.state.inventories.get(name)
-                    if not saved or (inventory.incarnation, inventory.sequence) > (
-                        saved.incarnation,
-                        saved.sequence,
-                    ):
-                        ledger.write(inventory)
+                if (
+                    inventory
+                    and name in known
+                    and inventory.incarnation == known[name].incarnation
+                    and _supersedes(inventory, self.state.inventories.get(name))
+                ):
+                    ledger.write(inventory)
             for name in due:
                 if name in known and known[name].dead:
                     self.liveness.revive_if_reconciled(known[name])
@@ -251,3 +253,10 @@ class Scheduler:
             self._due[record.name] = None
             if new is None:
                 self._inventories.pop(record.name, None)
+
+
+def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
+    """An agent repeats its inventory to each controller that it moves to, which is no reason to commit it."""
+    if saved is None or inventory.incarnation != saved.incarnation:
+        return saved is None or inventory.incarnation > saved.incarnation
+    return inventory.sequence > saved.sequence and replace(inventory, sequence=saved.sequence) != saved

@@ -1,0 +1,87 @@
+"""Cases without a fault."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+from bench.control_plane.fleet import Fleet
+from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_usage
+from bench.control_plane.traffic import send
+
+
+def idle(fleet: Fleet) -> Figures:
+    # Agents make their standby connections in the first seconds.
+    time.sleep(4)
+    with watch_usage(fleet) as usage:
+        time.sleep(5)
+    return usage
+
+
+def steady(fleet: Fleet) -> Figures:
+    with watch_usage(fleet) as usage:
+        answers = send(fleet, STARTS_PER_S, 1, 15, hold_s=hold_s(fleet))
+    return answers.summary() | usage
+
+
+def throughput(fleet: Fleet) -> Figures:
+    """Fills half the GPUs with requests of 25, faster than they can be placed, and times the first 90%."""
+    count = 4 * fleet.machines
+    with watch_usage(fleet) as usage:
+        answers = send(fleet, 200, 25, count / 5000, hold_s=None)
+        fleet.wait_until(lambda status: status.starts.get("queued", 0) < count / 10)
+    starts = fleet.client.lookup(answers.ids)
+    placed = sorted(start.placed_at for start in starts if start.placed_at)[: len(starts) * 9 // 10]
+    rate = len(placed) / (placed[-1] - min(start.created_at for start in starts))
+    return (
+        {"placed_per_s": round(rate), "fetched": sum(s.fetched for s in starts)} | answers.summary() | usage
+    )
+
+
+def burst(fleet: Fleet) -> Figures:
+    """300 warm replicas in one request, until the last is placed."""
+    began = time.time()
+    starts = fleet.client.wait(fleet.client.start(fleet.most_popular, min(300, fleet.machines)))
+    return {"placed_ms": round(1000 * (max(start.placed_at for start in starts) - began))}
+
+
+def lists(fleet: Fleet) -> Figures:
+    client = fleet.client
+    client.start(fleet.most_popular, min(1000, fleet.machines))
+    calls: dict[str, Callable[[], object]] = {
+        "status": client.status,
+        "machines_100": lambda: client.call("GET", "/v1/machines?limit=100", dict),
+        "copies_100": lambda: client.call("GET", "/v1/copies?limit=100", dict),
+        "starts_100": lambda: client.call("GET", "/v1/starts?limit=100", dict),
+        "versions_100": lambda: client.call("GET", "/v1/versions?limit=100", dict),
+        "copies_of_machine": lambda: list(client.copies(machine="m7")),
+        "all_machines": lambda: list(client.machines()),
+        "explain": lambda: client.explain(next(islice(client.starts(), 1)).id),
+    }
+    return {f"{name}_ms": sorted(time_ms(call) for _ in range(5))[2] for name, call in calls.items()}
+
+
+def warm(fleet: Fleet) -> Figures:
+    """One start at a time, until the client sees it running."""
+    with fleet.client.tracker() as tracker:
+        waits = sorted(
+            time_ms(lambda: tracker.wait(fleet.client.start(fleet.most_popular))) for _ in range(100)
+        )
+    return {"p50_ms": waits[49], "p99_ms": waits[98]}
+
+
+def weeks(fleet: Fleet) -> Figures:
+    """Three weeks of 30,000 starts a day, as fast as they go. Sizes are taken after each half week."""
+    client, sizes = fleet.client, {"etcd_in_use_mb": [], "etcd_file_mb": [], "controller_mb": []}
+
+    def start_and_stop(_: int) -> None:
+        client.stop(start.id for start in client.wait(client.start(fleet.most_popular, 100)))
+
+    for _ in range(6):
+        with watch_usage(fleet) as usage, ThreadPoolExecutor(4) as threads:
+            list(threads.map(start_and_stop, range(1_050)))
+        statuses = fleet.etcd_statuses().values()
+        sizes["etcd_in_use_mb"].append(max(status.dbSizeInUse for status in statuses) // 10**6)
+        sizes["etcd_file_mb"].append(max(status.dbSize for status in statuses) // 10**6)
+        sizes["controller_mb"].append(max(usage["memory_mb"]))
+    return {**sizes}

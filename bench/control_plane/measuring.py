@@ -1,0 +1,61 @@
+"""What the cases share."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from itertools import chain
+
+from bench.control_plane.fleet import Fleet
+
+Figures = dict[str, object]
+STARTS_PER_S = 200
+
+
+def hold_s(fleet: Fleet) -> float:
+    return min(5.0, 2 * fleet.machines / STARTS_PER_S)
+
+
+def time_ms(call: Callable[[], object]) -> float:
+    began = time.monotonic()
+    call()
+    return round(1000 * (time.monotonic() - began), 1)
+
+
+@contextmanager
+def watch_usage(fleet: Fleet) -> Iterator[Figures]:
+    """Each controller's share of a core and its memory, the leader first."""
+    leader = fleet.client.cluster().leader
+    processes = [
+        process for name, process in sorted(fleet.controllers().items(), key=lambda p: p[0] != leader)
+    ]
+    porters = [[child for child in each.children() if "etcd" not in child.name()] for each in processes]
+    for process in chain(processes, *porters):
+        process.cpu_percent()
+    usage: Figures = {}
+    yield usage
+    usage["cpu_percent"] = [round(process.cpu_percent()) for process in processes]
+    usage["porters_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in porters]
+    usage["memory_mb"] = [
+        sum(each.memory_info().rss for each in (process, *some)) // 10**6
+        for process, some in zip(processes, porters, strict=True)
+    ]
+
+
+@contextmanager
+def watch_silence(fleet: Fleet) -> Iterator[Figures]:
+    worst = {"most_silent": 0, "most_dead": 0}
+    done = threading.Event()
+
+    def note(status) -> bool:
+        for state in ("silent", "dead"):
+            worst[f"most_{state}"] = max(worst[f"most_{state}"], status.machines.get(state, 0))
+        return done.is_set()
+
+    watcher = threading.Thread(target=fleet.wait_until, args=(note,))
+    watcher.start()
+    try:
+        yield worst
+    finally:
+        done.set()
+        watcher.join()

@@ -1,0 +1,111 @@
+"""Cases with a fault or a flood."""
+
+import multiprocessing
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from itertools import chain
+
+from bench.api_load import quantiles, run_hammer
+from bench.control_plane.fleet import FIRST_RACK, WORKERS, Fleet
+from bench.control_plane.light_agent import LINK_BYTES_PER_S
+from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence
+from bench.control_plane.traffic import LEAD_S, send
+from weightline.client import ClusterFile, State
+from weightline.lab.blueprint import Kind
+
+
+def failover(action: str, undo: str) -> Callable[[Fleet], Figures]:
+    """Of the controller that leads both the scheduler and etcd."""
+
+    def case(fleet: Fleet) -> Figures:
+        leader = fleet.client.cluster().leader
+        fleet.etcd_statuses(make_leader=leader)
+        fault = threading.Timer(LEAD_S + 2, fleet.cluster.fault, (action, leader))
+        fault.start()
+        with watch_silence(fleet) as silence:
+            answers = send(fleet, STARTS_PER_S, 1, 10, hold_s=hold_s(fleet))
+        missing = len(answers.ids) - len(fleet.client.lookup(answers.ids))
+        fleet.cluster.fault(undo, leader)
+        back_s = fleet.wait_until(lambda status: all(each.state == "voting" for each in status.controllers))
+        # Until agents have standby connections again.
+        time.sleep(4)
+        return answers.summary() | silence | {"missing": missing, "back_s": round(back_s, 1)}
+
+    return case
+
+
+def half_cut(fleet: Fleet) -> Figures:
+    fleet.cut(range(WORKERS // 2), True)
+    answers = send(fleet, STARTS_PER_S, 1, 10, hold_s=hold_s(fleet))
+    fleet.cut(range(WORKERS // 2), False)
+    with watch_silence(fleet) as silence:
+        healed_s = fleet.wait_until_ready()
+    return answers.summary() | {"all_ready_after_s": round(healed_s, 1), "most_dead": silence["most_dead"]}
+
+
+def restart(fleet: Fleet) -> Figures:
+    """Every controller at once, while servers run."""
+    before = fleet.client.wait(fleet.client.start(fleet.most_popular, fleet.machines // 4))
+    names = [node.name for node in fleet.cluster.nodes(Kind.CONTROLLER)]
+    fleet.cluster.fault("kill", *names)
+    began = time.monotonic()
+    fleet.cluster.fault("restart", *names)
+    fleet.wait_until_ready()
+    ready_s = time.monotonic() - began
+    stopped = sum(start.state is not State.RUNNING for start in fleet.client.lookup(s.id for s in before))
+    return {"all_ready_after_s": round(ready_s, 1), "servers_stopped": stopped}
+
+
+def reconnect(fleet: Fleet) -> Figures:
+    """Every agent is cut off until it has dropped both its connections, and then all return at once."""
+    fleet.cut(range(FIRST_RACK, WORKERS), True)
+    time.sleep(6)
+    fleet.cut(range(FIRST_RACK, WORKERS), False)
+    return {"all_ready_after_s": round(fleet.wait_until_ready(), 1)}
+
+
+def rack(fleet: Fleet) -> Figures:
+    """Deployments hold 80% of the GPUs, and one rack is lost. Times their return to full count."""
+    client = fleet.client
+    wanted = Counter(fleet.popular_version(among=10) for _ in range(fleet.machines * 8 // 5))
+    for number, (version, replicas) in enumerate(wanted.items()):
+        client.scale(f"d{number}", version, replicas, gpus=4, drain_s=0)
+    fleet.wait_until(lambda status: status.starts["running"] == wanted.total())
+    lost = sum(machine.starts for machine in client.machines(rack="r0"))
+    began = time.time()
+    fleet.cut([FIRST_RACK], True)
+    back_s = fleet.wait_until(lambda status: status.starts["running"] == wanted.total() + lost)
+    fetched = [
+        start.version
+        for start in client.starts(state=State.RUNNING)
+        if start.created_at > began and start.fetched
+    ]
+    floor_s = max(map(fleet.sizes.get, fetched), default=0) / LINK_BYTES_PER_S
+    fleet.cut([FIRST_RACK], False)
+    for number in range(len(wanted)):
+        client.delete_deployment(f"d{number}")
+    fleet.wait_until_ready()
+    return {"lost": lost, "back_s": round(back_s, 1), "fetched": len(fetched), "floor_s": round(floor_s, 1)}
+
+
+def flood(fleet: Fleet) -> Figures:
+    """Each controller gets starts on 2,000 connections that ignore Retry-After, beside ordinary clients."""
+    described, leader = ClusterFile.load(fleet.cluster.layout.cluster_file), fleet.client.cluster().leader
+    body = f'{{"version": "{fleet.most_popular}", "replicas": 1}}'
+    head = f"Host: x\r\nAuthorization: Bearer {described.token}\r\nContent-Length: {len(body)}"
+    request = f"POST /v1/starts HTTP/1.1\r\n{head}\r\n\r\n{body}".encode()
+    seconds, taken = 8, defaultdict(list)
+    with (
+        multiprocessing.get_context("spawn").Pool(len(described.api)) as pool,
+        watch_silence(fleet) as silence,
+    ):
+        floods = pool.starmap_async(run_hammer, [(url, request, 2_000, seconds) for url in described.api])
+        answers = send(fleet, 20, 1, seconds - LEAD_S, hold_s=None)
+        for status, times in chain.from_iterable(each.items() for each in floods.get()):
+            taken[status] += times
+    replies = {status: f"{len(times) // seconds}/s, {quantiles(times)} ms" for status, times in taken.items()}
+    after_ms = time_ms(lambda: fleet.client.start(fleet.most_popular))
+    kept = fleet.client.cluster().leader == leader
+    return answers.summary() | replies | silence | {"next_answer_ms": after_ms, "same_leader": kept}
