@@ -1,0 +1,43 @@
+"""Many real agents on one machine: the time to bring them up, and what each costs while idle.
+
+python bench/agent_fleet.py [MACHINES]
+"""
+
+import statistics
+import sys
+import tempfile
+import time
+
+import psutil
+from agent_costs import cpu_s
+
+from weightline.lab.cluster import LocalCluster
+
+IDLE_S = 15
+
+
+def measure(cluster: LocalCluster) -> None:
+    root = str(cluster.layout.root)
+    commands = {process: process.info["cmdline"] or [] for process in psutil.process_iter(["cmdline"])}
+    agents = [
+        p for p, words in commands.items() if "weightline.agent" in words and words[-1].startswith(root)
+    ]
+    time.sleep(5)
+    before = [cpu_s(agent) for agent in agents]
+    time.sleep(IDLE_S)
+    shares = [(cpu_s(agent) - spent) / IDLE_S for agent, spent in zip(agents, before, strict=True)]
+    sizes = [agent.memory_info().rss / 1e6 for agent in agents]
+    print(f"{len(agents)} agents; start-up took a median of {statistics.median(before):.2f} CPU-s each")
+    print(f"idle: mean {statistics.mean(shares):.3%} of a core, most {max(shares):.3%}; {max(sizes):.1f} MB")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory(prefix="agent-bench-", dir="/dev/shm") as name:
+        cluster = LocalCluster(f"{name}/cluster")
+        began = time.perf_counter()
+        cluster.up(machines=int(sys.argv[1]) if sys.argv[1:] else 1000, racks=10)
+        print(f"up in {time.perf_counter() - began:.1f} s")
+        try:
+            measure(cluster)
+        finally:
+            cluster.down()
