@@ -11,6 +11,7 @@ from pathlib import Path
 from cyclopts import App
 
 from tests.faults.checks import judge
+from tests.faults.hosts import Hosts
 from tests.faults.local import Local
 from tests.faults.models import runtimes_toml
 from tests.faults.nemesis import disturb
@@ -29,21 +30,30 @@ def run(
     machines: int = 8,
     controllers: int = 3,
     only: list[str] = [],  # noqa: B006
+    hosts: bool = False,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, load it under random faults, and judge the record.
 
     Args:
         only: Draw only this kind of fault, as nemesis.py names it. Repeats.
+        hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
     if PRIVATE not in os.environ:
-        command = ["unshare", "--map-root-user", "--mount", sys.executable, "-m", "tests.faults"]
+        command = [
+            "unshare",
+            "--net" if hosts else "--map-root-user",
+            "--mount",
+            sys.executable,
+            "-m",
+            "tests.faults",
+        ]
         os.execvpe("unshare", command + sys.argv[1:], os.environ | {PRIVATE: "1"})
     folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix="weightline-faults-"))
     (folder / "record").mkdir(parents=True)
     print(f"seed {seed}, in {folder}", flush=True)
-    local = Local(folder, machines, controllers)
+    local = (Hosts if hosts else Local)(folder, machines, controllers)
 
     async def live() -> None:
         try:

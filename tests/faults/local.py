@@ -27,6 +27,9 @@ async def must(*command: object, env: dict[str, str] | None = None) -> None:
 
 
 class Local:
+    CANNOT: tuple[str, ...] = ("sever",)
+    """Kinds of fault that this sort of cluster does not have."""
+
     def __init__(self, folder: Path, machines: int, controllers: int) -> None:
         self.folder = folder
         self.home = folder / "cluster"

@@ -20,7 +20,9 @@ CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
 OWN_DISK = {"wipe": 1, "old_disk": 1, "clock_jump": 1}
 AGENT = ANY_NODE | OWN_DISK | {"flip": 2, "lie": 2}
-CONTROLLER = ANY_NODE | OWN_DISK | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1}
+CONTROLLER = (
+    ANY_NODE | OWN_DISK | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2}
+)
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
 
 
@@ -65,6 +67,10 @@ class Lane:
 
     async def cut_out(self, node: str) -> None:
         await self._break("cut-out", "heal", node)
+
+    async def sever(self, node: str) -> None:
+        """Two controllers lose each other, and both still reach the rest."""
+        await self._break("sever", "heal", *self._majority_with(node)[:2])
 
     async def kill_most(self, node: str) -> None:
         await self._break("kill", "restart", *self._majority_with(node))
@@ -235,7 +241,8 @@ async def disturb(local: Local, load: Load, seed: int, seconds: float, only: lis
     ]
     async with asyncio.TaskGroup() as tasks:
         for nodes, kinds, rest_s in lanes:
-            if allowed := {kind: share for kind, share in kinds.items() if not only or kind in only}:
+            wanted = set(only or kinds) - set(local.CANNOT)
+            if allowed := {kind: share for kind, share in kinds.items() if kind in wanted}:
                 lane = Lane(local, load, nodes, allowed, Random(f"{seed} {nodes}"))
                 tasks.create_task(lane.run(deadline, rest_s))
         measuring = tasks.create_task(local.measure_disks(load.caller.recorder))

@@ -1,0 +1,179 @@
+"""A cluster set up as docs/operating.md says, on hosts that are network namespaces with a disk image each.
+
+Here a cut drops real packets, and `kill` is a power loss: unsynced writes vanish and no connection is closed.
+It needs real root, and must run in private mount and network namespaces.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.load import DISK_BYTES
+from tests.faults.local import DEAD_AFTER_S, Local, must
+from tests.faults.models import runtimes_toml
+from tests.faults.record import Recorder
+from tests.faults.scenario import RECOVERY_S, until
+
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+NOBODY = "02:00:00:00:00:00"
+# Loopback addresses are routed between the hosts, so nothing here names a real network.
+NETWORK = """
+ip link set lo up; ip address del 127.0.0.1/8 dev lo; ip address add 127.0.0.1/32 dev lo
+echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet
+ip address add $0/24 dev wire scope link; ip link set wire up
+"""
+
+
+class Hosts(Local):
+    CANNOT = ("full_disk", "clock_jump", "lie")
+
+    def __init__(self, folder: Path, machines: int, controllers: int) -> None:
+        super().__init__(folder, machines, controllers)
+        nodes = [*self.controllers, "origin", *self.machines]
+        self._addresses = {node: f"127.9.0.{index + 2}" for index, node in enumerate(nodes)}
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._dropped: dict[str, set[tuple[str, str]]] = {}
+        self._images = folder / "images"
+        self._roots = {node: folder / "hosts" / node for node in nodes}
+
+    async def up(self) -> None:
+        for scratch in (self._images, self._copies):
+            scratch.mkdir()
+            await must("mount", "-t", "tmpfs", "none", scratch)
+        (self.folder / "runtimes.toml").write_text(runtimes_toml(self.folder / "record"))
+        await must("ip", "link", "add", "wire", "type", "bridge")
+        await must("sh", "-ec", NETWORK, "127.9.0.1")
+        sites = [
+            "--controller",
+            *map(self._addresses.get, self.controllers),
+            "--origin",
+            self._addresses["origin"],
+        ]
+        await must(*WEIGHTLINE, "init", "--dir", self.home, *sites)
+        for node in self._addresses:
+            await self._install(node)
+        async with asyncio.timeout(RECOVERY_S):
+            await self.act("restart", *self.controllers, "origin")
+            await until(lambda: self._shows("status", "voting", len(self.controllers)))
+            await self.act("restart", *self.machines)
+            await until(lambda: self._shows("machines", "ready", len(self.machines)))
+
+    async def down(self) -> None:
+        for node in self._processes:
+            await self._end_all(node)
+
+    async def measure_disks(self, recorder: Recorder) -> None:
+        """These file systems also hold a journal and credentials, so their use says nothing of the cap."""
+
+    async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
+        if action == "kill":
+            for node in nodes:
+                self._cut_power(node)
+        for node in nodes:
+            match action:
+                case "kill":
+                    await self._reboot(node)
+                case "crash":
+                    self._processes[node].kill()
+                    await asyncio.to_thread(self._processes[node].wait)
+                case "restart":
+                    self._start(node)
+                case "pause" | "resume":
+                    self._signal_all(node, signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+                case _:
+                    await self._rewire(action, node, nodes)
+
+    async def _install(self, node: str) -> None:
+        root, net = self._roots[node], self._images / f"{node}.net"
+        root.mkdir(parents=True)
+        net.touch()
+        await must("unshare", f"--net={net}", "true")
+        await must(*f"ip link add to-{node} up master wire type veth peer name wire netns".split(), net)
+        await must(*self._on(node), "sh", "-ec", NETWORK, self._addresses[node])
+        await must("mkfs.ext4", "-q", self._images / node, "2g")
+        await must("mount", "-o", "loop,discard", self._images / node, root)
+        if node in self.machines:
+            (root / "node").mkdir()
+            shutil.copy(self.home / "join.token", root / "node")
+        else:
+            shutil.move(self.home / node, root / "node")
+        if node in self.controllers:
+            config = root / "node" / "config.toml"
+            kept = [line for line in config.read_text().splitlines() if not line.startswith("dead_after_s")]
+            config.write_text("\n".join([f"dead_after_s = {DEAD_AFTER_S}", *kept]))
+        await must("sync", "--file-system", root)
+        self.disks[node] = root / "node" / ("store" if node in self.machines else "data")
+
+    async def _shows(self, command: str, state: str, count: int) -> bool:
+        _, output = await run_program(*WEIGHTLINE, command, "--cluster", self.cluster_file, "--json")
+        return output.count(f'"state":"{state}"') == count
+
+    def _on(self, node: str) -> list[str]:
+        return ["nsenter", f"--net={self._images / node}.net"]
+
+    def _start(self, node: str) -> None:
+        role = "agent" if node in self.machines else "origin" if node == "origin" else "controller"
+        command = [*self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
+        if role == "agent":
+            command += f"--join {self._addresses['c0']} --name {node} --rack r{int(node[1:]) % 2}".split()
+            command += f"--gpus 8 --disk {DISK_BYTES} --link 15MB/s --default-runtime plain".split()
+            command += ["--runtimes", self.folder / "runtimes.toml"]
+        with (self.folder / f"{node}.log").open("a") as log:
+            self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def _signal_all(self, node: str, number: int) -> bool:
+        """Signals the processes in this host's network namespace, and says whether there were any."""
+        namespace, found = (self._images / f"{node}.net").stat(), False
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if os.path.samestat(os.stat(f"/proc/{pid}/ns/net"), namespace):
+                    os.kill(int(pid), number)
+                    found = True
+        return found
+
+    async def _end_all(self, node: str) -> None:
+        while self._signal_all(node, signal.SIGKILL):
+            await asyncio.sleep(0.05)
+        self._processes[node].wait()
+
+    def _cut_power(self, node: str) -> None:
+        self._signal_all(node, signal.SIGSTOP)
+        folder = os.open(self._roots[node], os.O_RDONLY)
+        if os.fstat(folder).st_dev == self._roots[node].parent.stat().st_dev:
+            raise RuntimeError(
+                f"{node} has no disk mounted, so this would stop the machine's own file system"
+            )
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(folder)
+
+    async def _reboot(self, node: str) -> None:
+        await must("ip", "link", "set", f"to-{node}", "nomaster")
+        await self._end_all(node)
+        # Other hosts' servers keep the dead file system mounted in their own views, so it takes a new image.
+        image = self._images / node
+        await must("cp", "--sparse=always", image, f"{image}.new")
+        os.replace(f"{image}.new", image)
+        await must("umount", "--lazy", self._roots[node])
+        await must("mount", "-o", "loop,discard", image, self._roots[node])
+        await must("ip", "link", "set", f"to-{node}", "master", "wire")
+
+    async def _rewire(self, action: str, node: str, side: tuple[str, ...]) -> None:
+        """Packets are dropped by sending them to a hardware address that nobody has."""
+        others = side if action == "sever" else self._addresses.keys() - side
+        sent = {(node, other) for other in others if other != node}
+        received = {(other, node) for other in others if other != node}
+        before = self._dropped.pop(node, set())
+        if action != "heal":
+            self._dropped[node] = {"cut-in": received, "cut-out": sent}.get(action, sent | received)
+        for sender, receiver in before | self._dropped.get(node, set()):
+            dropped = any((sender, receiver) in pairs for pairs in self._dropped.values())
+            entry = f"lladdr {NOBODY} nud permanent" if dropped else "nud none"
+            command = f"ip neighbour replace {self._addresses[receiver]} dev wire {entry}"
+            await must(*self._on(sender), *command.split())
