@@ -1,5 +1,6 @@
 """Generating workloads, and playing them on the simulator."""
 
+import gc
 import sys
 from pathlib import Path
 from typing import Annotated, Literal
@@ -109,6 +110,8 @@ def simulate(
     settings = PlannerSettings(policy, without=frozenset(map(Lever, without or ())))
     if warming_writes is not None:
         settings = replace(settings, warming_writes_per_day=warming_writes)
+    # A large fleet is millions of objects that live to the end. Collecting would only walk them.
+    gc.disable()
     run = partial(simulator.simulate, loaded, seed=seed)
     if compare:
         with ProcessPoolExecutor(2) as pool:

@@ -101,6 +101,8 @@ class SimulatedMachine:
             self._renew(self.wants)
             now = self.memory.verify(version, size, now)
             self._expect_fresh(now)
+            if now > self._clock.now:
+                self.report()
         return self.memory.read(version, size, now)
 
     def unpin(self, version: str) -> None:
@@ -169,6 +171,9 @@ class SimulatedMachine:
             )
         if len(work) < len(self.wants.fetch):
             work += [each for each in self.store.work() if each.reason]
+        work += [
+            CopyWork(version, Phase.VERIFYING, 0, 0) for version in self.memory.verifying(world.clock.now)
+        ]
         self._renew(self.wants)
         report = Report(
             self.name,

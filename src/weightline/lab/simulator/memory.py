@@ -45,6 +45,9 @@ class Memory:
         self.verified_at = {version: at for version, at in self.verified_at.items() if at + FRESH_S > now}
         return tuple(version for version, at in self.verified_at.items() if at <= now)
 
+    def verifying(self, now: float) -> list[str]:
+        return [version for version, at in self.verified_at.items() if at > now]
+
     def forget(self, version: str) -> None:
         self._cached.pop(version, None)
         self.verified_at.pop(version, None)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from weightline.lab.simulator.clock import Clock
 from weightline.lab.workloads.model import Fleet
 
-EFFICIENCY = 0.95
+EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
 
 

@@ -1,12 +1,17 @@
 """Turns the planner's view of a machine into what its agent is told."""
 
+from itertools import islice
+
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.value import Values
 from weightline.records.guidance import Wants
 
-_URGENT_COPIES_PER_CALL = 25_000
-_OTHER_COPIES_PER_CALL = 2_000
+_URGENT_WORK_PER_CALL = 40_000
+_OTHER_WORK_PER_CALL = 4_000
+"""In units of sorting one copy, which takes about half a microsecond."""
+_MACHINE_WORK = 30
+_VALUATION_WORK = 30
 _NOTHING = Wants()
 
 
@@ -28,19 +33,19 @@ class Advisor:
         ledger = self._ledger
         changes = {}
         for queue, allowance in (
-            (ledger.redirected, _URGENT_COPIES_PER_CALL),
-            (ledger.outdated, _OTHER_COPIES_PER_CALL),
+            (ledger.redirected, _URGENT_WORK_PER_CALL),
+            (ledger.outdated, _OTHER_WORK_PER_CALL),
         ):
-            served = []
-            for host in queue:
+            for host in list(islice(queue, allowance // _MACHINE_WORK)):
                 if allowance <= 0:
                     break
-                allowance -= len(host.held) + 10
-                served.append(host)
-            for host in served:
                 ledger.redirected.pop(host, None)
                 ledger.outdated.pop(host, None)
+                valuations = self._values.valuations
                 wants = self._wants(host, now)
+                allowance -= (
+                    _MACHINE_WORK + len(host.held) + _VALUATION_WORK * (self._values.valuations - valuations)
+                )
                 if wants != self._sent.get(host, _NOTHING):
                     changes[host.name] = self._sent[host] = wants
         return changes

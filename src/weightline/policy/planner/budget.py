@@ -10,7 +10,7 @@ _DAY_S = 86_400
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 _WEAR_SAVED_DAYS = 0.25
-_BYTES_PER_MISSED_BYTE = 2.1
+_BYTES_PER_MISSED_BYTE = 2.4
 _SAVED_SHARE_OF_DISKS = 0.02
 _BURST_OVERDRAFT_COPIES_PER_MACHINE = 0.3
 _LEAST_PRICE = 0.03
@@ -21,8 +21,8 @@ _PRICE_RISE = 30.0
 class Budget:
     """Two accounts. Every fetch draws on both, and every miss of the shadow cache pays in.
 
-    Traffic gets about twice the miss, so all fetching stays near that multiple of fetching on demand, however
-    wrong the forecasts are. Wear gets the miss once, and a daily allowance on top.
+    Traffic gets a small multiple of the miss, which bounds all fetching however wrong the forecasts are.
+    Wear gets the miss once, and a daily allowance on top.
     """
 
     def __init__(self, settings: PlannerSettings, fleet: Fleet, popularity: Popularity) -> None:

@@ -72,6 +72,7 @@ class Host:
     called_off: set[str] = field(default_factory=set)
     """Fetches that were ended here but may still show in its reports."""
     fresh: tuple[str, ...] = ()
+    verifying: tuple[str, ...] = ()
     used_bytes: int = 0
     read_bytes_per_s: float = 0.0
 
@@ -143,6 +144,9 @@ class Stock:
     incoming: Mask = 0
     fresh: Mask = 0
     rereading: Mask = 0
+    """Asked to keep it fresh."""
+    verifying: Mask = 0
+    """Reading it just now."""
     slow: Mask = 0
     protected: Mask = 0
     leaving: Mask = 0

@@ -34,6 +34,8 @@ class Ledger:
         self.leading = False
         self.fetching: Mask = 0
         self.background: Mask = 0
+        """Machines whose only fetches are standing ones."""
+        self.reading: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
         self.in_flight: dict[Stock, None] = {}
@@ -207,8 +209,16 @@ class Ledger:
             for name in set(report.fresh).symmetric_difference(host.fresh):
                 self.stock(name).fresh ^= host.bit
             host.fresh = report.fresh
-        if not (report.work or host.fetches or host.called_off):
-            return
+        verifying = tuple([work.version for work in report.work if work.phase is Phase.VERIFYING])
+        if verifying != host.verifying:
+            for name in set(verifying).symmetric_difference(host.verifying):
+                self.stock(name).verifying ^= host.bit
+            host.verifying = verifying
+            self.reading = without(self.reading, host.bit) | (host.bit if verifying else 0)
+        if report.work or host.fetches or host.called_off:
+            self._hear_of_fetches(host, report, now)
+
+    def _hear_of_fetches(self, host: Host, report: Report, now: float) -> None:
         fetching = {work.version: work for work in report.work if work.phase is Phase.FETCHING}
         host.called_off &= fetching.keys()
         shown = {work.version: work for work in report.work}

@@ -64,10 +64,13 @@ class SoonestReady:
             return
         # Using a copy never counts as worse than fetching another: that would cost bytes and evict something.
         reread_s = min(reread_s, fetch_s - 2 * negligible_s)
-        if rereading := warm & stock.rereading:
+        calm = without(warm, without(ledger.reading, stock.verifying))
+        if rereading := calm & (stock.rereading | stock.verifying):
             yield reread_s / 2, rereading, "holds a copy, which it is verifying"
+        elif calm:
+            yield reread_s, calm, "holds a copy"
         elif warm:
-            yield reread_s, warm, "holds a copy"
+            yield 2 * reread_s, warm, "holds a copy, although its disk is busy"
         if arriving := without(candidates & stock.incoming, stock.slow):
             for ready_at, cohort in stock.cohorts:
                 if found := cohort & arriving:
@@ -77,10 +80,10 @@ class SoonestReady:
                         "is already fetching it",
                     )
                     break
-        if warm:
+        if calm:
             return
         hindered = ledger.awaited | self._fleet.slow | stock.slow
-        clear = without(candidates, hindered)
+        clear = without(candidates, hindered | warm)
         for other, shared in ledger.kinship.relatives(stock):
             if found := clear & other.holders:
                 share = shared / stock.bytes

@@ -6,6 +6,9 @@ from weightline.policy.planner.entities import Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, any_member, members, prefer, without
 
+_MOST_ON_ONE_MACHINE = 2
+"""More would crowd each other out of the page cache, and hold up the reads that starts wait for."""
+
 
 def keep_fresh(ledger: Ledger, stock: Stock, slots: int, suited: Mask, rng: Random) -> None:
     """Keeps between this many and twice this many of the version's free slots freshly verified."""
@@ -19,11 +22,11 @@ def keep_fresh(ledger: Ledger, stock: Stock, slots: int, suited: Mask, rng: Rand
         if supply - host.slots(stock) >= 2 * slots:
             supply -= host.slots(stock)
             ledger.set_reread(host, stock, False)
-    candidates = without(open_copies, stock.rereading)
+    candidates = without(open_copies, stock.rereading | ledger.reading)
     while supply < slots and candidates:
         tightest = fleet.tightest(prefer(candidates, stock.fresh), stock.gpus)
-        pair = [fleet.hosts[any_member(tightest, rng)] for _ in range(2)]
-        host = min(pair, key=lambda host: len(host.rereads))
+        host = fleet.hosts[any_member(tightest, rng)]
         candidates ^= host.bit
-        supply += host.slots(stock)
-        ledger.set_reread(host, stock, True)
+        if len(host.rereads) < _MOST_ON_ONE_MACHINE:
+            supply += host.slots(stock)
+            ledger.set_reread(host, stock, True)

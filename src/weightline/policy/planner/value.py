@@ -21,12 +21,15 @@ class Values:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._popularity = popularity
+        self.valuations = 0
+        """A count of the costly step, by which callers bound their work."""
         self.expected: dict[Stock, float] = {}
         """A value below which a version's copies do not fall for now, because an operator asked for them."""
 
     def of_copy(self, stock: Stock, now: float) -> float:
         """What is lost with one of its copies."""
         if now >= stock.value_until:
+            self.valuations += 1
             stock.value = self.marginal(stock, existing=True)
             stock.value_until = now + self._ledger.fetch_s(stock)
         return max(stock.value, self.expected.get(stock, 0.0)) if self.expected else stock.value

@@ -1,0 +1,67 @@
+"""Simulates named workloads under both policies, or with one lever off, and prints a Markdown table.
+
+Usage: python bench/mixed_traffic.py [--levers] [--seeds 3 4 5] [--jobs N] WORKLOAD...
+"""
+
+import argparse
+import gc
+from concurrent.futures import ProcessPoolExecutor
+from statistics import fmean
+
+from weightline.lab.simulator import simulate
+from weightline.lab.workloads.named import generate
+from weightline.policy.planner import Lever, PlannerSettings
+
+POLICIES = {"weightline": PlannerSettings(), "kubernetes": PlannerSettings("kubernetes")}
+LEVERS = {f"without {lever}": PlannerSettings(without=frozenset({lever})) for lever in Lever} | {
+    "only seconds": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS}),
+    "only seconds, value": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS, Lever.VALUE}),
+    "without release, standing": PlannerSettings(without=frozenset({Lever.RELEASE, Lever.STANDING})),
+}
+
+
+def run(name: str, seed: int, settings: PlannerSettings) -> dict[str, float]:
+    gc.disable()
+    result = simulate(generate(name, seed), settings, seed)
+    summary = result.summary
+    if summary.violations:
+        raise RuntimeError(f"{name}, seed {seed}: {summary.violations} violations")
+    return {
+        "fetch wait s": summary.fetch_wait_mean_s,
+        "wait s": summary.wait_mean_s,
+        "p99 s": summary.wait_p99_s,
+        "longest s": summary.wait_max_s,
+        "waited %": 100 * summary.waited_share,
+        "refused %": 100 * (summary.refused + summary.failed) / summary.starts,
+        "GB": summary.fetched_bytes / 1e9,
+        "writes a day": result.drive_writes_per_day,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="+")
+    parser.add_argument("--levers", nargs="*", choices=LEVERS, help="default: all")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[3, 4, 5])
+    parser.add_argument("--jobs", type=int)
+    options = parser.parse_args()
+    variants = POLICIES if options.levers is None else {key: LEVERS[key] for key in options.levers or LEVERS}
+    with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
+        rows = {
+            (name, label): [pool.submit(run, name, seed, settings) for seed in options.seeds]
+            for name in options.workloads
+            for label, settings in variants.items()
+        }
+        for index, (labels, futures) in enumerate(rows.items()):
+            runs = [future.result() for future in futures]
+            if index == 0:
+                print("| workload | policy |", " | ".join(runs[0]), "| fetch wait by seed |")
+                print("|---" * (len(runs[0]) + 3) + "|")
+            means = [fmean(each[figure] for each in runs) for figure in runs[0]]
+            cells = [f"{mean:,.0f}" if mean >= 100 else f"{mean:.3g}" for mean in means]
+            by_seed = ", ".join(f"{each['fetch wait s']:.3g}" for each in runs)
+            print("|", " | ".join((*labels, *cells, by_seed)), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
