@@ -9,7 +9,7 @@ from weightline.catalog.replica import Replica
 from weightline.catalog.store import Catalog
 from weightline.controller import hub as agents
 from weightline.controller import porters
-from weightline.controller.clock import TICK_S, Clock
+from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.leadership import Leadership
 from weightline.controller.mesh import Mesh
@@ -47,7 +47,7 @@ class Core:
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._generation: int | None = None
-        self._loaded_at = 0.0
+        self._loaded_s = 0.0
         self.replica = Replica(config)
         self.catalog = catalog = Catalog(self.replica)
         self.origin = Origin(config.origin, self._gate)
@@ -79,18 +79,20 @@ class Core:
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
-        give_up_at = self.now() + GIVE_UP_S - 1
+        clock = asyncio.get_running_loop().time
+        give_up_at = clock() + GIVE_UP_S - 1
         while True:
             try:
                 return await self.catalog.barrier()
             except WeightlineError:
-                if self.now() >= give_up_at:
+                if clock() >= give_up_at:
                     raise
             await asyncio.sleep(RETRY_S)
 
     async def await_fleet(self) -> None:
         """After a restart of all controllers, lets agents report before anyone hears that they are silent."""
-        while self.now() < self._loaded_at + FAILOVER_S and not self._leadership.scheduler.liveness.settled:
+        until_s = self._loaded_s + FAILOVER_S
+        while self._clock.awake_s < until_s and not self._leadership.scheduler.liveness.settled:
             await asyncio.sleep(RETRY_S)
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
@@ -109,6 +111,10 @@ class Core:
 
     def notices(self) -> list[str]:
         notices = list(self.catalog.notices())
+        if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
+            notices.append(
+                f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"
+            )
         if self._leadership.scheduler.liveness.suspects_itself:
             notices.append(
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
@@ -128,6 +134,9 @@ class Core:
         while True:
             for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay):
                 part.tick()
+            if self._clock.agree(at_once=not self.catalog.loaded) and self.catalog.loaded:
+                log.warning("the controllers' clocks have jumped, so the scheduler starts over")
+                self._leadership.start_over()
             await asyncio.sleep(TICK_S)
 
     def _accept(self, channel: Channel[Any]) -> None:
@@ -168,7 +177,7 @@ class Core:
             self.telemetry.reports.clear()
             self.telemetry.inventories.clear()
             self._leadership.start_over()
-        self._generation, self._loaded_at = self.catalog.generation, self.now()
+        self._generation, self._loaded_s = self.catalog.generation, self._clock.awake_s
 
     def _catalog_changed(self, transitions: list[Transition]) -> None:
         now = self.now()

@@ -1,6 +1,7 @@
 """Records outside the mirror: indexing them as they are written, and deleting them when they are old."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from weightline.catalog.store import Catalog
@@ -10,6 +11,8 @@ from weightline.records.starts import EndedStart, Request
 DAY_S = 86_400.0
 START_KEY_PREFIX = "start/"
 ONCE_KEY_PREFIX = "once/"
+CLOCK = "head/clock"
+SAVE_CLOCK_S = 60.0
 INDEX_PAGE = 500
 MAX_DELETIONS_A_BATCH = 1_000
 
@@ -37,10 +40,16 @@ class _Series:
 
 
 class History:
-    """Lives for one term of leadership."""
+    """Lives for one term of leadership.
 
-    def __init__(self, catalog: Catalog) -> None:
+    Records age by a clock that each leader takes over from the last, so no wrong wall clock can expire them.
+    """
+
+    def __init__(self, catalog: Catalog, monotonic: Callable[[], float]) -> None:
         self._catalog = catalog
+        self._monotonic = monotonic
+        self._offset = 0.0
+        self._saved_at = 0.0
         self._series = [
             _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000),
             _Series("start/", Request, START_KEY_PREFIX, DAY_S),
@@ -48,11 +57,14 @@ class History:
         ]
 
     async def open(self) -> None:
-        heads = await self._catalog.read(Expiry, [series.head for series in self._series])
+        heads = await self._catalog.read(Expiry, [CLOCK, *(series.head for series in self._series)])
+        self._saved_at = max((head.at for head in heads.values()), default=0.0)
+        self._offset = self._saved_at - self._monotonic()
         for series in self._series:
             series.total = heads[series.head].total if series.head in heads else 0
 
-    async def read_ahead(self, now: float) -> None:
+    async def read_ahead(self) -> None:
+        now = self._offset + self._monotonic()
         for series in self._series:
             if not series.oldest and now >= series.read_again_at:
                 page = await self._catalog.scan(Expiry, series.read_up_to, INDEX_PAGE, prefix=series.name)
@@ -60,9 +72,13 @@ class History:
                 series.read_up_to = page[-1].name if page else series.read_up_to
                 series.read_again_at = now if len(page) == INDEX_PAGE else now + 10.0
 
-    def upkeep(self, batch: list[Change], now: float) -> list[Change]:
+    def upkeep(self, batch: list[Change]) -> list[Change]:
         """What to commit along with `batch`."""
         upkeep: list[Change] = []
+        now = self._offset + self._monotonic()
+        if now - self._saved_at > SAVE_CLOCK_S:
+            self._saved_at = now
+            upkeep.append(Expiry(CLOCK, now, (), 0))
         for series in self._series:
             names = tuple(
                 change.name

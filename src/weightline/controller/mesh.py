@@ -88,7 +88,14 @@ class Mesh:
     def pulse(self) -> None:
         hears = tuple(filter(self.hears, self._inbound))
         self.send_to_others(
-            Pulse(self._catalog.revision, hears, self._replica.describe(), self._catalog.loaded)
+            Pulse(
+                self._catalog.revision,
+                hears,
+                self._replica.describe(),
+                self._catalog.loaded,
+                self._clock.wall(),
+                self._clock.awake_s,
+            )
         )
 
     def tick(self) -> None:
@@ -127,6 +134,8 @@ class Mesh:
             self.pulses[name] = message
             if self.name in message.hears:
                 self._heard_by_s[name] = self._clock.awake_s
+            if message.wall is not None:
+                self._clock.hear(name, message.wall, message.awake_s)
             self._replica.hear(name, message.replica)
         else:
             self.on_message(name, message)

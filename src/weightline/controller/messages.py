@@ -14,6 +14,8 @@ class Pulse(Data, tag="pulse"):
     hears: tuple[str, ...]
     replica: ReplicaNews
     loaded: bool = False
+    wall: float | None = None
+    awake_s: float = 0.0
 
 
 class AgentNews(Data, tag="agents"):

@@ -77,11 +77,10 @@ class Relay:
     def _flush_soon(self) -> None:
         if not self._flush_due:
             self._flush_due = True
-            wait_s = self._flushed_at + BATCH_S - self._clock.now()
-            asyncio.get_running_loop().call_later(max(wait_s, 0), self._flush)
+            asyncio.get_running_loop().call_at(self._flushed_at + BATCH_S, self._flush)
 
     def _flush(self) -> None:
-        self._flush_due, self._flushed_at = False, self._clock.now()
+        self._flush_due, self._flushed_at = False, asyncio.get_running_loop().time()
         arrived, left, silent = (
             tuple(machine for machine, presence in self._presence.items() if presence is wanted)
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)

@@ -22,7 +22,7 @@ from weightline.records.catalog import Change, Fence
 from weightline.records.commands import CreateStarts, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.starts import Request
+from weightline.records.starts import EndedStart, Request, Start
 
 T = TypeVar("T")
 
@@ -64,7 +64,8 @@ class Term:
         self._scheduler = scheduler
         self._send_guidance = send_guidance
         self._generation = catalog.generation
-        self._history = History(catalog)
+        self._monotonic = asyncio.get_running_loop().time
+        self._history = History(catalog, self._monotonic)
         self._waiting: deque[_Waiting] = deque()
         self._woken = asyncio.Event()
 
@@ -91,18 +92,18 @@ class Term:
             with DECIDING.time():
                 outcomes, changes = self._decide(taken, used)
             # Even a refusal waits for a commit: only that proves that this scheduler's view was current.
-            if changes or outcomes or self._clock.now() >= beat_at:
-                beat_at = self._clock.now() + BEAT_S
+            if changes or outcomes or self._monotonic() >= beat_at:
+                beat_at = self._monotonic() + BEAT_S
                 with COMMITTING.time():
                     revision = await self._commit(changes)
                 for waiting, outcome in zip(taken, outcomes, strict=False):
                     waiting.reply(outcome, revision)
                 with suppress(WeightlineError):
-                    await self._history.read_ahead(self._clock.now())
+                    await self._history.read_ahead()
             else:
                 await asyncio.sleep(IDLE_STEP_S)
             with suppress(TimeoutError):
-                async with asyncio.timeout(beat_at - self._clock.now()):
+                async with asyncio.timeout_at(beat_at):
                     await self._woken.wait()
 
     def _take_commands(self) -> list[_Waiting]:
@@ -132,7 +133,7 @@ class Term:
         step = self._scheduler.step(self._clock.now())
         self._send_guidance(step.guidance)
         changes += step.changes
-        return outcomes, changes + self._history.upkeep(changes, self._clock.now())
+        return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
         digest = blake3(_canonical(submit.command)).hexdigest(16)
@@ -175,6 +176,18 @@ class Term:
                     raise
                 await asyncio.sleep(0.02)
         raise DeposedError
+
+
+def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcome]:
+    """A start can change again within its batch, and nobody may be shown a state that is never committed."""
+    if not any(outcome.starts for outcome in outcomes):
+        return outcomes
+    final = {change.name: change for change in changes if type(change) is Start}
+    final |= {change.name: change.start for change in changes if type(change) is EndedStart}
+    return [
+        replace(outcome, starts=tuple(final.get(start.name, start) for start in outcome.starts))
+        for outcome in outcomes
+    ]
 
 
 def _keys_of(submit: Submit) -> list[str]:

@@ -1,0 +1,52 @@
+"""One wrong wall clock must change nothing."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from weightline.controller import clock as module
+from weightline.controller.clock import TICK_S, Clock
+
+TRUE_S = 1_800_000_000.0
+DAY_S = 86_400.0
+
+
+@pytest.fixture
+def host(monkeypatch):
+    host = SimpleNamespace(elapsed_s=0.0, error_s=0.0)
+    time = SimpleNamespace(
+        monotonic=lambda: host.elapsed_s, time=lambda: TRUE_S + host.elapsed_s + host.error_s
+    )
+    monkeypatch.setattr(module, "time", time)
+    return host
+
+
+def error_after(seconds: float, clock: Clock, host, others: list[float]) -> float:
+    for _ in range(round(seconds / TICK_S)):
+        host.elapsed_s += TICK_S
+        clock.tick()
+        for number, error_s in enumerate(others):
+            clock.hear(f"c{number}", TRUE_S + host.elapsed_s + error_s, 1000 + host.elapsed_s)
+        clock.agree(at_once=False)
+    return round(clock.now() - TRUE_S - host.elapsed_s)
+
+
+@pytest.mark.parametrize("error_s", [-DAY_S, DAY_S])
+@pytest.mark.parametrize("others", [[0.0], [0.0, 0.0], [0.0, 0.0, DAY_S, 0.0]])
+def test_a_controller_that_starts_with_a_wrong_clock_takes_the_others_time(host, error_s, others):
+    host.error_s = error_s
+    assert error_after(3, Clock(), host, others) == 0
+
+
+def test_neither_one_wrong_peer_nor_delayed_readings_move_it(host):
+    clock = Clock()
+    assert error_after(10, clock, host, [DAY_S, 0.0]) == 0
+    assert error_after(1, clock, host, [-60.0, -60.0]) == 0
+
+
+def test_it_follows_when_all_clocks_are_put_right(host):
+    host.error_s = DAY_S
+    clock = Clock()
+    assert error_after(3, clock, host, [DAY_S, DAY_S]) == DAY_S
+    host.error_s = 0.0
+    assert error_after(3, clock, host, [0.0, 0.0]) == 0
