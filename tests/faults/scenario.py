@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -84,6 +85,10 @@ async def converge(load: Load) -> None:
         await caller.insist("DELETE", f"/v1/starts/{start}")
         return served
 
+    async def serve_each(versions: Iterator[str]) -> None:
+        for version in versions:
+            await until(partial(serves, version))
+
     async with expecting(recorder, "every machine is ready"):
         await until(machines_ready)
     async with expecting(recorder, "deployments are at their count, and nothing else is live"):
@@ -91,8 +96,8 @@ async def converge(load: Load) -> None:
     async with expecting(recorder, "every version runs"):
         for name in DEPLOYMENTS:
             await caller.insist("DELETE", f"/v1/deployments/{name}", key=load.new_key())
-        for version in load.models:
-            await until(lambda version=version: serves(version))
+        waiting = iter(load.models)
+        await asyncio.gather(*(serve_each(waiting) for _ in range(3)))
     async with expecting(recorder, "no start, pin or GPU is held"):
         await until(nothing_held)
     async with expecting(recorder, "the catalog can be listed"):
