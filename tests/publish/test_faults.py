@@ -4,7 +4,7 @@ import asyncio
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import count, takewhile
 
 from tests.support.clusters import eventually
@@ -50,10 +50,11 @@ def test_every_acknowledged_version_has_its_bytes_until_it_is_purged(up, tmp_pat
                 time.sleep(rng.uniform(0, 0.05))
                 assert persist(lambda name: asyncio.run(read_back(name)), version) == files
                 persist(client.retire, version)
-                persist(client.purge, version)
+                freed.append(persist(client.purge, version).freed_bytes)
                 purged.append(version)
 
     purged: list[str] = []
+    freed: list[int] = []
     with ThreadPoolExecutor(4) as threads:
         lanes = [threads.submit(churn, lane) for lane in range(4)]
         try:
@@ -62,9 +63,13 @@ def test_every_acknowledged_version_has_its_bytes_until_it_is_purged(up, tmp_pat
                 cluster.fault(fault, node)
                 time.sleep(1.5)
                 cluster.fault(undo, node)
+            # Each lane was at work through the faults, and gets on after them.
+            last = len(purged)
+            eventually(lambda: any(map(Future.done, lanes)) or len({v[:5] for v in purged[last:]}) == 4)
         finally:
             stopping.set()
         for lane in lanes:
             lane.result()
     assert {f"lane{lane}:0" for lane in range(4)} <= set(purged)
+    assert sum(freed) > 0
     print(f"{len(purged)} versions were published, read back and purged")

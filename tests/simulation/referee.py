@@ -1,10 +1,13 @@
 """The invariants, checked after each commit and each step of an agent."""
 
+import asyncio
 from collections.abc import Sequence
 
 from tests.support.fake_agent import FakeAgent
 from weightline.policy.state import CatalogState
+from weightline.policy.telemetry import Progress
 from weightline.records.catalog import Change
+from weightline.records.reasons import Reason
 from weightline.records.reports import Phase, Report
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
@@ -17,6 +20,9 @@ class Referee:
         self.state = CatalogState()
         self.ended: dict[str, Start] = {}
         self.agents: dict[str, FakeAgent] = {}
+        self.harmed: set[str] = set()
+        """Machines that suffered a fault which can end a server."""
+        self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
         self._pins: set[tuple[str, int, str, int]] = set()
         self._placed_on: dict[str, str] = {}
         self._told_to_stop: set[str] = set()
@@ -25,6 +31,18 @@ class Referee:
         for held in report.holdings:
             if held.phase is Phase.PINNED:
                 self._pins.add((held.start_id, held.attempt, report.machine, report.incarnation))
+
+    def shown(self, viewer: object, start: Start, progress: Progress | None, reason: Reason | None) -> None:
+        if start.state is not State.QUEUED:
+            return
+        now = asyncio.get_running_loop().time()
+        mark = start.machine, start.attempt, progress.phase, progress.done_bytes
+        last_mark, since, last_seen = self._shown.get((viewer, start.name), (None, now, now))
+        # Between two looks that are far apart, it may have moved and come back to the same mark.
+        if reason or mark != last_mark or now - last_seen > 3:
+            since = now
+        self._shown[viewer, start.name] = mark, since, now
+        assert now - since < 10, f"{start.name} showed no progress and no reason for 10 s"
 
     def committed(self, changes: Sequence[Change]) -> None:
         for change in changes:
@@ -69,6 +87,8 @@ class Referee:
     def _check_end(self, start: Start) -> None:
         assert start.name not in self.ended, f"{start.name} ended twice"
         assert start.reason or start.state is State.STOPPED, f"{start.name} is {start.state} with no reason"
+        if start.state is State.FAILED and start.placed_at:
+            assert start.machine in self.harmed, f"{start.name} failed with no cause: {start.reason}"
         self.ended[start.name] = start
         if start.state is State.LOST:
             self._told_to_stop.add(start.name)

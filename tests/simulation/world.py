@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from random import Random
 
 from tests.simulation.catalog import Consensus
@@ -52,6 +53,8 @@ class World:
             await self._until("all machines join", lambda: len(self.referee.state.machines) == MACHINES)
             async with asyncio.TaskGroup() as storm:
                 storm.create_task(self._autoscale())
+                storm.create_task(self._repeat(storm, self._race_to_publish, 8.0))
+                storm.create_task(self._repeat(storm, self._read, 0.2))
                 storm.create_task(self._repeat(storm, self._request, self.rng.uniform(0.1, 0.6)))
                 storm.create_task(self._repeat(storm, self._fault, self.rng.uniform(0.5, 3.0)))
             self.consensus.is_flaky = False
@@ -102,6 +105,27 @@ class World:
         if rng.random() < 0.97:
             await self._insist(commands.StopStarts(tuple(start.name for start in outcome.starts)))
 
+    async def _race_to_publish(self) -> None:
+        name = f"raced:{self.rng.getrandbits(32)}"
+        rivals = [manifest_of(name, **{f"{name}-{side}": MB}) for side in "xy"]
+        outcomes = await asyncio.gather(*(self._insist(commands.SaveVersion(each, 1, 0)) for each in rivals))
+        winners = [manifest for manifest, outcome in zip(rivals, outcomes, strict=True) if outcome]
+        assert winners == [self.referee.state.versions[name].manifest], f"{name} was saved for {winners}"
+
+    async def _read(self) -> None:
+        """What a controller would show behind its barrier is current, and explains every wait."""
+        controller = self.rng.choice(self.controllers)
+        core, process, committed = controller.core, controller.process, len(self.consensus.log)
+
+        async def read() -> None:
+            with suppress(WeightlineError):
+                await core.barrier()
+                assert core.catalog.revision >= committed, f"{controller.name} answered from a stale mirror"
+                for start in core.catalog.state.starts.values():
+                    self.referee.shown(process, start, *core.telemetry.progress(start, 1, core.now()))
+
+        process.spawn(read()).add_done_callback(asyncio.Task.result)
+
     async def _autoscale(self) -> None:
         for _ in range(4):
             spec, self._wanted_replicas = StartSpec(self.rng.choice(["a:1", "a:2"])), self.rng.randint(0, 3)
@@ -122,6 +146,8 @@ class World:
             return
         self._afflicted.add(node.name)
         self.counts["faults"] += 1
+        if kind in ("crash", "power", "rot", "exit", "disk"):
+            self.referee.harmed.add(node.name)
         process, lasting = (
             node.process,
             asyncio.sleep(rng.choice([0.1, 1.0, 3.0, 9.0]) * rng.uniform(0.5, 1.5)),
@@ -237,7 +263,8 @@ def simulate(seed: int) -> Counter[str]:
         def emit(self, record: logging.LogRecord) -> None:
             fail(record.exc_info[1] if record.exc_info else AssertionError(record.getMessage()))
 
-    loop.set_exception_handler(lambda _, context: context.get("handle") and fail(context["exception"]))
+    # The only complaints without an exception are about the tasks of killed processes.
+    loop.set_exception_handler(lambda _, context: context.get("exception") and fail(context["exception"]))
     logger, handler = logging.getLogger("weightline"), Errors(logging.ERROR)
     logger.addHandler(handler)
     main = loop.create_task(world.run())
