@@ -2,6 +2,8 @@
 
 from itertools import islice
 
+from msgspec.structs import replace
+
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.value import Values
@@ -40,9 +42,10 @@ class Advisor:
                 if allowance <= 0:
                     break
                 ledger.redirected.pop(host, None)
+                outdated = host in ledger.outdated
                 ledger.outdated.pop(host, None)
                 valuations = self._values.valuations
-                wants = self._wants(host, now)
+                wants = self._wants(host, outdated, now)
                 allowance -= (
                     _MACHINE_WORK + len(host.held) + _VALUATION_WORK * (self._values.valuations - valuations)
                 )
@@ -50,7 +53,13 @@ class Advisor:
                     changes[host.name] = self._sent[host] = wants
         return changes
 
-    def _wants(self, host: Host, now: float) -> Wants:
+    def _wants(self, host: Host, outdated: bool, now: float) -> Wants:
+        reread = tuple([stock.name for stock in host.rereads])
+        protect = tuple([stock.name for stock in host.protected])
+        sent = self._sent.get(host)
+        if sent and not (outdated or host.fetches or sent.fetch) and protect == sent.protect:
+            # Nothing is about to be evicted, so the old ranking will do.
+            return replace(sent, reread=reread)
         values = self._values
         order = values.eviction_order(host, now) if self._by_value else []
         incoming = sum([stock.bytes for stock in host.fetches])
@@ -60,10 +69,10 @@ class Advisor:
             order = list(host.held)
         return Wants(
             fetch=tuple([stock.name for stock in host.fetches]),
-            reread=tuple([stock.name for stock in host.rereads]),
+            reread=reread,
             evict=tuple([stock.name for stock in order]),
             evict_for_warming=self._allowance(host, order, worth, now),
-            protect=tuple([stock.name for stock in host.protected]),
+            protect=protect,
         )
 
     def _allowance(self, host: Host, order: list[Stock], worth: float, now: float) -> int:
