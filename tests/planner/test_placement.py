@@ -51,6 +51,15 @@ def test_shared_files_draw_a_start_and_count_once_against_the_disk():
     assert bench.start("a:2")[0].machine == "m3"
 
 
+def test_a_start_does_not_pin_the_copy_that_an_earlier_start_must_evict():
+    bench = Bench(1, disk=15 * GB)
+    bench.publish("old:1", gpus=1)
+    bench.publish("new:1", gpus=1)
+    bench.hold("m0", "old:1")
+    bench.start("new:1")
+    assert bench.start("old:1")[0].code is Code.NO_DISK_SPACE
+
+
 def test_a_fresh_copy_wins_only_where_rereading_takes_time():
     for read_bytes_per_s, expected in ((2 * GB, "m1"), (1000 * GB, "m0")):
         bench = Bench(2)
@@ -133,7 +142,8 @@ def _has_room(bench, usable, machine, spec):
         and spec.labels.items() <= machine.spec.labels.items()
         and len(set(range(machine.spec.gpus)) - busy) >= spec.gpus
         and (
-            spec.version in bench.held(machine.name) or sum(map(_FILES.get, files)) <= machine.spec.disk_bytes
+            {spec.version, *(s.spec.version for s in starts)} <= set(bench.held(machine.name))
+            or sum(map(_FILES.get, files)) <= machine.spec.disk_bytes
         )
     )
 

@@ -168,3 +168,17 @@ def test_a_roll_warms_the_machines_that_it_names():
     bench.planner.warm_on("a:2", [])
     bench.step()
     assert not bench.fetching("a:2")
+
+
+def test_fetching_ahead_spares_the_copies_that_an_operator_asked_for():
+    bench = Bench(30, disk=10 * GB)
+    bench.publish("asked:1", warm=20)
+    bench.publish("a:1")
+    bench.step()
+    bench.finish("asked:1")
+    for _ in range(8):
+        bench.start("a:1")
+        bench.step(0.5)
+    used = {start.machine for start in bench.state.starts.values()}
+    assert bench.fetching("a:1") - used
+    assert not any(bench.held(name) for name in bench.fetching("a:1") - used)

@@ -55,7 +55,7 @@ class SoonestReady:
         ledger = self._ledger
         fetch_s, reread_s = ledger.fetch_s(stock), ledger.reread_s(stock)
         negligible_s = NEGLIGIBLE_SHARE * fetch_s
-        warm = candidates & stock.holders
+        warm = shun(candidates & stock.holders, stock.leaving)
         if warm and reread_s <= negligible_s:
             yield reread_s, warm, "holds a copy"
             return

@@ -155,9 +155,11 @@ class Planner:
         return self._spot(stock, gpus, choice)
 
     def _choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice | None:
-        while candidates := without(candidates, without(self._fleet.cramped(stock), stock.holders)):
+        # A copy proves that there is room, unless another start's fetch is about to need that room.
+        proven = without(stock.holders, self._ledger.awaited)
+        while candidates := without(candidates, without(self._fleet.cramped(stock), proven)):
             choice = self._chooser.choose(stock, gpus, candidates, now)
-            if stock in choice.host.held or choice.host.has_room(stock):
+            if proven & choice.host.bit or choice.host.has_room(stock):
                 return choice
             self._fleet.rule_out_cramped(stock, candidates)
         return None
@@ -265,6 +267,10 @@ class Planner:
         for stock in self._ledger.in_flight:
             for fetch in stock.fetches.values():
                 fetch.advanced_at = now
+        for stock in list(self._ledger.stirred):
+            # No machine may be told anything before its protected copies are known.
+            if stock.version and (stock.version.keep or stock.version.origin_broken):
+                self._requests.steer(stock, now)
         self._advisor.start_over()
 
     def follow(self) -> None:

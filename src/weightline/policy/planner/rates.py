@@ -35,6 +35,11 @@ class Rates:
         self.origin = settings.origin_bytes_per_s or math.inf
         self.read = math.inf
 
+    @property
+    def known(self) -> bool:
+        """Whether `link` is good enough to call a fetch slow by."""
+        return self._configured_link is not None or len(self._fetches.latest) > 1
+
     def saw_fetch(self, machine: str, bytes_per_s: float) -> None:
         self._fetches.add(machine, bytes_per_s)
         if self._configured_link is None:

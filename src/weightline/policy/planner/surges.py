@@ -19,6 +19,10 @@ _NEARLY_DONE_SHARE = 0.25
 _HORIZON_FETCH_TIMES = 1.25
 _MEMORY_FETCH_TIMES = 2.0
 _LAGGING_FETCH_TIMES = 1.5
+_LEAST_LAG_S = 5.0
+"""A shorter wait is within the noise of reports, and not worth a second copy."""
+_BURST_WORTH = 1_000.0
+"""Starts that are seconds away outweigh any forecast from history, but not an operator's request."""
 _MOST_BEGUN_AT_ONCE = 200
 
 
@@ -96,7 +100,7 @@ class Surges:
             )
             for other in self._bursting:
                 candidates = shun(candidates, other.holders)
-            host = warmer.begin(stock, candidates, Purpose.BURST, math.inf, now)
+            host = warmer.begin(stock, candidates, Purpose.BURST, _BURST_WORTH, now)
             if host is None:
                 break
             supply += host.slots(stock)
@@ -110,7 +114,8 @@ class Surges:
         fetch_s = self._ledger.fetch_s(stock)
         awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting and not fetch.blocked]
         early = sum(fetch.ready_at - now > 0.8 * fetch_s for fetch in awaited)
-        lagging = sum(fetch.ready_at - now > _LAGGING_FETCH_TIMES * fetch_s for fetch in awaited)
+        lag_s = max(_LEAST_LAG_S, _LAGGING_FETCH_TIMES * fetch_s) if self._ledger.rates.known else math.inf
+        lagging = sum(fetch.ready_at - now > lag_s for fetch in awaited)
         if not awaited:
             return 0, 0
         slots_each = max(len(fetch.waiting) for fetch in awaited)

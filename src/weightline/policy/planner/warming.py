@@ -65,7 +65,7 @@ class Warmer:
             loss = self._values.of_copy(victims[-1], now) if victims else 0.0
             if loss < worth and (best is None or loss < best[0]):
                 best = loss, host, victims
-                if loss < worth / 10:
+                if loss < min(worth, 1.0) / 10:
                     break
         if best is None:
             return None
