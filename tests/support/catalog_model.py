@@ -73,6 +73,7 @@ class Model:
         self.cuts: set[tuple[str, str]] = set()
         self.news: list[tuple[float, Node, str, ReplicaNews]] = []
         self.acknowledged: set[int] = set()
+        self.committed_seats: set[tuple[Seat, ...]] = set()
         self.started: set[int] = set()
         self.seen: Counter[str] = Counter()
         for node in self.nodes:
@@ -191,6 +192,8 @@ class Model:
         for peer in reached:
             peer.log, peer.term, peer.leads = etcd.log, etcd.term, peer is etcd
         etcd.committed = sum(peer.id in etcd.voters for peer in reached) >= quorum
+        if etcd.committed:
+            self.committed_seats.add(last.seats)
         if etcd.committed and is_open:
             writes = {entry.write for entry in etcd.log if entry.write}
             assert self.acknowledged <= writes, "an acknowledged write was lost"
@@ -230,7 +233,8 @@ class Model:
         rejoin.seats = last.seats
         lead = Lead(tuple(seat.id for seat in last.seats), etcd.invitation)
         rejoin.update(phase=Phase.VOTING, lead=lead if etcd.leads else None)
-        if len(etcd.voters) >= self.needed:
+        # etcd lists a voter only once its promotion is committed.
+        if len(etcd.voters) >= self.needed and last.seats in self.committed_seats:
             etcd.opened, node.may_bootstrap = True, False
             rejoin.update(may_bootstrap=False)
         if etcd.leads and etcd.committed:
