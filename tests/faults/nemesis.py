@@ -19,7 +19,7 @@ CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
 # Kinds of fault, and how often each is drawn.
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
 OWN_DISK = {"wipe": 1, "old_disk": 1, "clock_jump": 1}
-AGENT = ANY_NODE | OWN_DISK | {"flip": 2, "lie": 2}
+AGENT = ANY_NODE | OWN_DISK | {"flip": 2, "lie": 2, "flip_arriving": 2}
 CONTROLLER = (
     ANY_NODE | OWN_DISK | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2}
 )
@@ -143,6 +143,17 @@ class Lane:
         """Another program writes to weights, and puts the modification time back."""
         await self._damage("flip", node)
 
+    async def flip_arriving(self, node: str) -> None:
+        """The same, for three seconds, to each file while it is being fetched."""
+        choices, blobs = Random(self.rng.random()), self.local.disks[node] / "blobs"
+        async with self._noted("flip", node):
+            known = set(blobs.glob("*"))
+            for _ in range(100):
+                await asyncio.sleep(0.03)
+                for path in sorted(set(blobs.glob("*")) - known):
+                    known.add(path)
+                    await self._plant("flip", node, path, choices.random() / 4)
+
     async def lie(self, node: str) -> None:
         """Weights rot with no time stamp moving, so the agent gives peers wrong bytes in good faith."""
         await self._damage("lie", node)
@@ -170,12 +181,13 @@ class Lane:
         async with self._noted(kind, node):
             for copy in choices.sample(copies, min(3, len(copies))):
                 path = Path(copy["path"], choices.choice(["shard-0.bin", "more/shard-1.bin", "config.json"]))
-                with contextlib.suppress(FileNotFoundError):  # It was evicted meanwhile.
-                    offset = choices.randrange(path.stat().st_size)
-                    digest = flip_byte(path, offset, quietly=kind == "lie")
-                    self.load.caller.recorder.note(
-                        "damage", how=kind, machine=node, version=copy["version"], digest=digest[:16]
-                    )
+                await self._plant(kind, node, path, choices.random())
+
+    async def _plant(self, how: str, node: str, path: Path, share: float) -> None:
+        with contextlib.suppress(FileNotFoundError, ValueError, IndexError):  # It is evicted, or still empty.
+            offset = int(path.stat().st_size * share)
+            digest = await asyncio.to_thread(flip_byte, path, offset, quietly=how == "lie")
+            self.load.caller.recorder.note("damage", how=how, machine=node, digest=digest[:16])
 
     async def _break(self, action: str, undo: str, *nodes: str) -> None:
         async with self._noted(action, *nodes):
