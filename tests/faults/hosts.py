@@ -14,6 +14,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+import psutil
+
 from tests.faults.caller import WEIGHTLINE, run_program
 from tests.faults.load import DISK_BYTES
 from tests.faults.local import DEAD_AFTER_S, Local, must
@@ -71,6 +73,9 @@ class Hosts(Local):
 
     async def measure_disks(self, recorder: Recorder) -> None:
         """These file systems also hold a journal and credentials, so their use says nothing of the cap."""
+
+    def children(self, node: str) -> list[psutil.Process]:
+        return psutil.Process(self._processes[node].pid).children()
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         if action == "kill":

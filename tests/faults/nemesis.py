@@ -11,6 +11,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from random import Random
 
+import psutil
+
 from tests.faults.load import Load
 from tests.faults.local import DEAD_AFTER_S, ROOMY, Local
 from tests.faults.scenario import all_controllers_vote
@@ -18,10 +20,10 @@ from tests.faults.scenario import all_controllers_vote
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
 # Kinds of fault, and how often each is drawn.
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
-OWN_DISK = {"wipe": 1, "old_disk": 1, "clock_jump": 1}
-AGENT = ANY_NODE | OWN_DISK | {"flip": 2, "lie": 2, "flip_arriving": 2}
+NOT_ORIGIN = {"wipe": 1, "old_disk": 1, "clock_jump": 1, "kill_child": 1, "pause_child": 1}
+AGENT = ANY_NODE | NOT_ORIGIN | {"flip": 2, "lie": 2, "flip_arriving": 2}
 CONTROLLER = (
-    ANY_NODE | OWN_DISK | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2}
+    ANY_NODE | NOT_ORIGIN | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2}
 )
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
 
@@ -84,6 +86,21 @@ class Lane:
                 await self.local.act("pause", node)
                 await asyncio.sleep(1)
                 await self.local.act("resume", node)
+
+    async def kill_child(self, node: str) -> None:
+        """Only one of the processes that the node started, such as etcd or a server's keeper."""
+        async with self._noted("kill_child", node):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for child in self._a_child(node):
+                    child.kill()
+
+    async def pause_child(self, node: str) -> None:
+        async with self._noted("pause_child", node):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for child in self._a_child(node):
+                    child.suspend()
+                    await self._a_while()
+                    child.resume()
 
     async def wipe(self, node: str) -> None:
         async with self._killed("wipe", node):
@@ -195,7 +212,15 @@ class Lane:
             await self._a_while()
             await self.local.act(undo, *nodes)
 
+    def _a_child(self, node: str) -> list[psutil.Process]:
+        children = self.local.children(node)
+        return Random(self.rng.random()).sample(children, min(1, len(children)))
+
     async def _photograph(self, node: str) -> None:
+        if node in self.local.machines:  # Reading a frozen agent's leased files would wait 45 s for each.
+            async with self._killed("kill", node):
+                await self.local.copy_disk(node)
+            return
         async with self._noted("pause", node):
             await self.local.act("pause", node)
             await self.local.copy_disk(node)

@@ -20,6 +20,15 @@ async def poll(caller: Caller, controller: str) -> None:
         await asyncio.sleep(0.3 * len(caller.urls))
 
 
+async def note_stalls(caller: Caller) -> None:
+    """A starved client times calls too long. That excuses nothing, but helps to explain a late answer."""
+    while True:
+        due = time.monotonic() + 0.1
+        await asyncio.sleep(0.1)
+        if (late_s := time.monotonic() - due) > 0.5:
+            caller.recorder.note("stall", seconds=late_s)
+
+
 async def follow_events(caller: Caller, states: dict[str, str]) -> None:
     """Records every event and keeps `states` current. It resumes elsewhere every few seconds."""
     last_id = None

@@ -10,7 +10,7 @@ from random import Random
 
 from tests.faults.caller import Caller
 from tests.faults.load import DEPLOYMENTS, Load
-from tests.faults.observers import follow_events, poll
+from tests.faults.observers import follow_events, note_stalls, poll
 from tests.faults.record import Recorder
 
 # How long each step of recovery may take once nothing is broken.
@@ -124,6 +124,7 @@ async def play(
         async with asyncio.TaskGroup() as tasks:
             observers = [tasks.create_task(poll(caller, name)) for name in caller.urls]
             observers.append(tasks.create_task(follow_events(caller, load.states)))
+            observers.append(tasks.create_task(note_stalls(caller)))
             playing = tasks.create_task(load.play())
             await disturb(load)
             load.running = False

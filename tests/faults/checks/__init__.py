@@ -45,6 +45,7 @@ def _coverage(history: History) -> Entry:
         for call in history.answers("GET /v1/machines")
         for machine in call["reply"]["items"]
     ]
+    stalls = [stall["seconds"] for stall in history.of["stall"]]
     recoveries = [goal["at"] - goal["began"] for goal in history.of["goal"]]
     return {
         "faults": len(history.faults),
@@ -59,5 +60,6 @@ def _coverage(history: History) -> Entry:
         "versions": len(versions.saved_contents(history)),
         "calls by status": Counter(str(call["status"]) for call in history.of["call"]),
         "longest silence, s": round(max((one[0] for one in answers.silences(history)), default=0), 1),
+        "longest stall of the client itself, s": round(max(stalls, default=0), 1),
         "longest recovery, s": round(max(recoveries, default=0), 1),
     }

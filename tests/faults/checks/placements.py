@@ -206,7 +206,7 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         if end.state == "lost":
             causes = UNHEARD | {"declare-dead"}
         elif end.state == "failed":
-            causes = RESTARTED | {"flip", "lie"}
+            causes = RESTARTED | {"flip", "lie", "kill_child"}
         elif end.start["deployment"] or stop_sent.get(name, end.at) < min(
             end.at, sigterms.get(name, end.at) + 0.2
         ):
