@@ -51,6 +51,7 @@ def lists(fleet: Fleet) -> Figures:
     calls: dict[str, Callable[[], object]] = {
         "status": client.status,
         "machines_100": lambda: client.call("GET", "/v1/machines?limit=100", dict),
+        "dead_machines": lambda: list(client.machines(state="dead")),
         "copies_100": lambda: client.call("GET", "/v1/copies?limit=100", dict),
         "starts_100": lambda: client.call("GET", "/v1/starts?limit=100", dict),
         "versions_100": lambda: client.call("GET", "/v1/versions?limit=100", dict),

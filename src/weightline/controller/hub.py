@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 
 from msgspec import msgpack
@@ -13,7 +13,7 @@ from weightline.controller.clock import Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.relay import Relay
 from weightline.policy.orders import orders_for, orphans_in
-from weightline.policy.state import Transition
+from weightline.policy.state import Transition, machines_in
 from weightline.protocol.channel import Channel
 from weightline.protocol.messages import (
     Answer,
@@ -31,7 +31,6 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
-from weightline.records.starts import Start
 
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
@@ -108,20 +107,14 @@ class Hub:
         for session in list(self._sessions.values()):
             session.channel.close()
 
-    def catalog_changed(self, transitions: Iterable[Transition]) -> None:
-        touched: dict[str | None, None] = {}
-        for transition in transitions:
-            for record in transition:
-                if isinstance(record, Start):
-                    touched[record.machine] = None
-                elif isinstance(record, Machine):
-                    touched[record.name] = None
-                elif isinstance(record, Enrolment):
-                    self._revoked |= dict.fromkeys(record.revoked)
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        for _, record in transitions:
+            if isinstance(record, Enrolment):
+                self._revoked |= dict.fromkeys(record.revoked)
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
-        for name in touched:
-            if session := self._sessions.get(name or ""):
+        for name in dict.fromkeys(machines_in(transitions, (Machine,))):
+            if session := self._sessions.get(name):
                 self._send_orders(session)
 
     def tick(self) -> None:

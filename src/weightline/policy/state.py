@@ -1,6 +1,7 @@
 """The mirrored records, with the indexes that every reader needs."""
 
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from weightline.records.catalog import Change, Deletion, MirroredRecord
@@ -12,6 +13,18 @@ from weightline.records.versions import Version
 
 Transition = tuple[MirroredRecord | None, MirroredRecord | None]
 """A record before and after a change."""
+
+
+def machines_in(
+    transitions: Iterable[Transition], kinds: tuple[type[Machine | Inventory], ...]
+) -> Iterator[str]:
+    """The machines of the starts that changed, and those whose record of one of these kinds did."""
+    for transition in transitions:
+        for record in transition:
+            if isinstance(record, kinds):
+                yield record.name
+            elif isinstance(record, Start) and record.machine:
+                yield record.machine
 
 
 class CatalogState:

@@ -32,6 +32,8 @@ class Telemetry:
     def __init__(self, on_presence: Callable[[str, Presence], None] = lambda *_: None) -> None:
         self.reports: dict[str, Report] = {}
         self.inventories: dict[str, Inventory] = {}
+        self.on_change: Callable[[str], None] = lambda _: None
+        """A machine has a new report or presence."""
         self._on_presence = on_presence
         self._claimed: dict[str, dict[str, None]] = {}
         self._relaying: set[str] = set()
@@ -100,6 +102,7 @@ class Telemetry:
         if not _is_newer(news, last):
             return False
         self.reports[news.machine] = news
+        self.on_change(news.machine)
         times = self._advanced_at.pop(news.machine, {})
         if news.work:
             before = {(work.version, work.phase, work.done_bytes) for work in last.work} if last else set()
@@ -156,6 +159,7 @@ class Telemetry:
         if self._presence.get(machine) is not presence:
             self._presence[machine] = presence
             self._on_presence(machine, presence)
+            self.on_change(machine)
 
 
 def work_on(report: Report | None, version: str) -> CopyWork | None:

@@ -10,11 +10,12 @@ from weightline.controller.api.index import Names, StartIndex
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.render import Renderer
 from weightline.controller.api.routes import Role
+from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
-from weightline.policy.state import Transition
+from weightline.policy.state import Transition, machines_in
 from weightline.protocol.tokens import TokenFile
 from weightline.records.catalog import Record
-from weightline.records.machines import Machine
+from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Start
@@ -35,6 +36,7 @@ class Api:
         self.events = EventLog(self.render.start)
         self.names = Names(self.state)
         self.starts = StartIndex()
+        self._tally = FleetTally(self.state, self.render)
         self.live_indexed = asyncio.Event()
         self.history_indexed = asyncio.Event()
         self.closing = False
@@ -46,6 +48,7 @@ class Api:
             self._rebuild()
         self._unsubscribe = core.subscribe(self._changed)
         core.catalog.on_expired = self._expired
+        core.telemetry.on_change = lambda machine: self._tally.touch((machine,))
 
     def close(self) -> None:
         self.closing = True
@@ -61,6 +64,11 @@ class Api:
     async def catch_up(self) -> None:
         """Returns once the mirror has all that any client has been shown."""
         await self.core.barrier()
+
+    async def tally(self) -> FleetTally:
+        tally = self._tally
+        await self.pacer.collect(tally.refresh())
+        return tally
 
     def version(self, name: str) -> Version:
         if version := self.state.versions.get(name):
@@ -105,6 +113,7 @@ class Api:
             # Part of a load, all of which the rebuilding saw.
             return
         self.names.update(transitions)
+        self._tally.touch(machines_in(transitions, (Machine, Inventory)))
         starts = [new for _, new in transitions if isinstance(new, Start)] + ended
         for start in starts:
             self.starts.put(start)
@@ -120,6 +129,7 @@ class Api:
         self.events.restart(catalog.generation, catalog.revision)
         self.names = Names(self.state)
         self.starts = StartIndex()
+        self._tally = FleetTally(self.state, self.render)
         self.live_indexed.clear()
         self.history_indexed.clear()
         if self._indexing:

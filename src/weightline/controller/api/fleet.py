@@ -1,7 +1,6 @@
 """Calls about machines, and the cluster as a whole."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from weightline.controller.api.context import Api
@@ -30,7 +29,10 @@ async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
     after = query.after
     await api.catch_up()
     await api.core.await_fleet()
-    machines = _rendered(api, api.names.after(Machine, after), query)
+    names: Iterable[str] = api.names.after(Machine, after)
+    if query.state and query.state is not MachineState.READY:
+        names = sorted(name for name in (await api.tally()).machines[query.state] if name > after)
+    machines = _rendered(api, names, query)
     return await api.pacer.page(machines, query.limit, lambda machine: machine.name)
 
 
@@ -100,21 +102,19 @@ async def get_status(api: Api) -> views.StatusView:
 
 
 async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
-    machines = await api.pacer.collect(_rendered(api, list(api.state.machines)))
-    states = Counter(machine.state for machine in machines)
-    alive = [machine for machine in machines if machine.state is not MachineState.DEAD]
+    tally = await api.tally()
     return views.StatusView(
         leader=cluster.leader,
         controllers=cluster.controllers,
         notices=cluster.notices,
-        machines={state.value: states[state] for state in MachineState},
+        machines={state.value: len(tally.machines[state]) for state in MachineState},
         starts={state.value: api.starts.count(state) for state in LIVE_STATES},
-        gpus=sum(machine.gpus for machine in alive),
-        free_gpus=sum(machine.free_gpus for machine in alive if machine.state is MachineState.READY),
-        disk_bytes=sum(machine.disk_bytes for machine in alive),
-        used_bytes=sum(machine.used_bytes for machine in alive),
+        gpus=tally.totals["gpus"],
+        free_gpus=tally.totals["free_gpus"],
+        disk_bytes=tally.totals["disk_bytes"],
+        used_bytes=tally.totals["used_bytes"],
         versions=len(api.state.versions),
-        copies=sum(machine.copies for machine in alive),
+        copies=tally.totals["copies"],
         deployments=len(api.state.deployments),
     )
 

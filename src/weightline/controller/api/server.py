@@ -31,7 +31,7 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 8.0
-MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 1024, Lane.LONG: 512, Lane.STREAM: 1024}
+MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
 OPEN_PATHS = ("/v1/enrolment", "/console")
 """Enrolment checks its own credentials, and the console's static files hold no data."""
 
