@@ -5,13 +5,14 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
+from weightline.transfer.share import OriginShare
 from weightline.transfer.sources import OriginSource, PeerSource, Source
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
@@ -47,6 +48,7 @@ class Feed:
         route: Route,
         stop: threading.Event,
         outranked: Callable[[], bool],
+        feeds: Sequence["Feed"],
     ) -> None:
         self.awaited = False
         self.reading: Choice = None
@@ -60,6 +62,8 @@ class Feed:
         self._router = Router(station.config.name, route, time.monotonic())
         self._stop = stop
         self._outranked = outranked
+        self._feeds = feeds
+        self._share = OriginShare()
         self._wake = threading.Event()
         self._source: Source | None = None
         self._meter = copy.meters[stripe]
@@ -239,6 +243,10 @@ class Feed:
 
     def _keep(self, piece: Piece, data: memoryview, peer: Peer | None) -> None:
         due = self._station.inbound.reserve(piece.size, peer.rack if peer else None)
+        if peer is None:
+            now = time.monotonic()
+            others = [feed.state(now) for feed in self._feeds if feed is not self]
+            due = max(due, self._share.reserve(piece.size, others, now))
         if not piece.file.matches(piece.chunk, data):
             self._reject(piece, peer)
         if (delay := due - time.monotonic()) > IDLE_S:

@@ -43,8 +43,9 @@ class Fetch:
         self._plan = FetchPlan((Route(origin_after_s=random.uniform(*PLAN_WAIT_S)),))
         self._copy = ArrivingCopy(manifest, targets, station.shelf, self._explain)
         self._stop = threading.Event()
-        self._feeds = [
-            Feed(station, self._copy, stripe, self._plan.routes[0], self._stop, self._outranked)
+        self._feeds: list[Feed] = []
+        self._feeds += [
+            Feed(station, self._copy, stripe, self._plan.routes[0], self._stop, self._outranked, self._feeds)
             for stripe in range(self._copy.stripes.count)
         ]
         self._threads: list[threading.Thread] = []
