@@ -45,6 +45,8 @@ class Leadership:
             policy=config.policy,
             link_bytes_per_s=config.link_bytes_per_s,
             origin_bytes_per_s=config.origin_bytes_per_s,
+            warming_writes_per_day=config.warming_writes_per_day,
+            warming_share=config.warming_share,
         )
         self._settings = SchedulerSettings(
             config.dead_after_s, config.stall_timeout_s, config.rack_bytes_per_s, planner

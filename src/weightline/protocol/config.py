@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field, inspect
 
 from weightline.protocol.files import write_secret
 from weightline.records.limits import MAX_GPUS
+from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_bytes
 
@@ -79,6 +80,8 @@ class ControllerConfig(Config, kw_only=True):
     """The fleet's nominal link. Without it the rate is learnt from reports."""
     rack_bytes_per_s: Size | None = None
     origin_bytes_per_s: Size | None = None
+    warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
+    warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
     gate_file: FilePath | None = None
     local: bool = False
     """Made by `weightline up`."""

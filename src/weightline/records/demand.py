@@ -6,6 +6,9 @@ Counts are of waves (a version's starts within one fetch time), and fade as late
 from weightline.records.base import Data
 
 DEMAND_NAME = "demand"
+WARMING_WRITES_PER_DAY = 0.05
+WARMING_SHARE = 0.25
+"""The default budgets for acting on that history."""
 
 
 class Demand(Data, tag="demand"):

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from weightline.records.base import Data
+from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 
 
 class Lever(StrEnum):
@@ -24,9 +25,9 @@ class PlannerSettings(Data):
     """Or "kubernetes", the baseline, which has every lever off."""
     link_bytes_per_s: float | None = None
     origin_bytes_per_s: float | None = None
-    warming_writes_per_day: float = 0.05
+    warming_writes_per_day: float = WARMING_WRITES_PER_DAY
     """Drive writes a day, averaged over the fleet, for copies that no start turns out to need."""
-    warming_share: float = 0.25
+    warming_share: float = WARMING_SHARE
     """The share of machines that may be fetching in the background, outside bursts."""
     without: frozenset[Lever] = frozenset()
 
