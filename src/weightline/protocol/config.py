@@ -10,8 +10,8 @@ import msgspec
 from msgspec import Meta, Struct, field, inspect
 
 from weightline.protocol.files import write_secret
-from weightline.records.limits import MAX_GPUS
 from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
+from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_bytes
 
