@@ -2,7 +2,7 @@
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent.events import FetchFailed
+from weightline.policy.agent.events import FetchFailed, Welcomed
 from weightline.policy.agent.layout import Budget
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -81,6 +81,19 @@ def test_eviction_follows_the_schedulers_order_and_takes_no_more_than_it_needs()
     scene.want(evict=("kept:1", "tiny:1", "new:1"), protect=("kept:1",))
     scene.run(model("x", 300))
     assert scene.inventory == ("kept:1", "old:1", "tiny:1", "x:1")
+
+
+def test_a_restarted_agent_evicts_nothing_before_it_has_heard_what_to_keep():
+    scene = Scene()
+    scene.cache(model("kept", 400), model("spare", 400))
+    scene.agent.restart()
+    scene.agent.tell(Welcomed(1, 2))
+    start = scene.queue(model("x", 400))
+    scene.settle()
+    assert (scene.phase(start), scene.inventory) == (Phase.WAITING, ("kept:1", "spare:1"))
+    scene.want(protect=("kept:1",))
+    scene.settle()
+    assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("kept:1", "x:1"))
 
 
 def test_warming_evicts_only_what_it_is_allowed_to_and_says_when_that_is_too_little():

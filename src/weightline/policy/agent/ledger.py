@@ -11,7 +11,8 @@ from weightline.policy.agent import layout
 from weightline.policy.agent.events import Stamp
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
-from weightline.records.reports import CopyWork
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Phase
 
 
 @dataclass(slots=True)
@@ -143,6 +144,35 @@ class Ledger:
                 victims.remove(copy)
         freed = dict.fromkeys(digest for copy in victims for digest in freed_with(copy))
         return Eviction(victims, [*leftovers, *freed])
+
+    def obstacle(self, manifest: Manifest) -> Reason | None:
+        """A repair would have to rewrite what a server is reading."""
+        blocked = {version: ("its folder is incomplete", d) for version, d in self.stranded.items()}
+        for copy in self.copies.values():
+            if copy.stage is Stage.WITHDRAWN:
+                blocked[copy.version] = (copy.fault, list(copy.files))
+        for version, (fault, digests) in blocked.items():
+            broken = {digest for digest in digests if not self.blobs[digest].whole}
+            if version == manifest.version or any(file.digest in broken for file in manifest.files):
+                message = f"the copy of {version} is damaged ({fault}); it is repaired once its servers stop"
+                return Reason(Code.DISK_ERROR, message)
+        return None
+
+    def rivals(self, copy: Copy) -> list[Copy]:
+        return [other for other in self.copies.values() if any(d in copy.files for d in other.targets)]
+
+    def work_on(self, copy: Copy) -> CopyWork:
+        if copy.progress:
+            return copy.progress
+        total = sum(file.bytes for file in copy.files.values())
+        done = sum(file.bytes for digest, file in copy.files.items() if self.blobs[digest].whole)
+        if copy.stage is Stage.RESERVED:
+            for rival in self.rivals(copy):
+                if shared := rival.progress:
+                    done += (total - done) * shared.done_bytes // max(1, shared.total_bytes)
+                    return CopyWork(copy.version, Phase.WAITING, done, total, reason=shared.reason)
+            return CopyWork(copy.version, Phase.WAITING, done, total)
+        return CopyWork(copy.version, Phase.FETCHING, done, total)
 
     def _shortfall(self, file: FileEntry) -> int:
         blob = self.blobs.get(file.digest)

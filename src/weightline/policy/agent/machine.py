@@ -1,6 +1,7 @@
 """One agent's state: it routes events to the parts, and turns their state into reports."""
 
 from collections.abc import Iterable
+from math import inf
 
 from msgspec import structs
 
@@ -18,6 +19,8 @@ from weightline.records.orders import Orders
 from weightline.records.reports import Phase, Report
 
 KEEP_MANIFESTS_S = 60.0
+GUIDANCE_WAIT_S = 8.0
+"""With none this long after the first orders, the scheduler has nothing to say about this machine."""
 _WAITING = frozenset({Phase.WAITING})
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
 
@@ -44,6 +47,7 @@ class AgentState:
         self._position = (0, 0)
         """The generation and revision of the orders in force."""
         self._guidance = _NO_GUIDANCE
+        self._guided_from = inf
         self._manifests: dict[str, tuple[Manifest, float]] = {}
         self._last_named: dict[type, set[str]] = {}
         self._fetched_bytes = 0
@@ -100,7 +104,7 @@ class AgentState:
                 self.store.survey()
             case events.Welcomed():
                 if event.generation != self.generation:
-                    self._guidance = _NO_GUIDANCE
+                    self._guidance, self._guided_from = _NO_GUIDANCE, inf
                 self.generation, self.incarnation = event.generation, event.incarnation
                 self._sent_versions = self._sent_report = None
             case events.ManifestsArrived():
@@ -109,11 +113,12 @@ class AgentState:
                 self._last_named[Orders] = {start.spec.version for start in event.starts}
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
                     self._position = (event.generation, event.revision)
+                    self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
                     self.holdings.obey(event)
             case Guidance():
                 self._last_named[Guidance] = set(event.wants.fetch)
                 if (event.epoch, event.sequence) >= (self._guidance.epoch, self._guidance.sequence):
-                    self._guidance = event
+                    self._guidance, self._guided_from = event, now
             case events.VerifyAsked():
                 self.inspector.verify(event)
             case events.Surveyed():
@@ -151,7 +156,8 @@ class AgentState:
         awaited = self._manifests_of(self.holdings.versions(_WAITING))
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
-            needs = Needs(awaited, pinned, self._manifests_of(wants.fetch), wants, self._guidance.plans)
+            ahead = self._manifests_of(wants.fetch)
+            needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, now >= self._guided_from)
             self.store.advance(needs, now)
             self._reject_hopeless()
         self.inspector.advance(self._manifests_of(self.holdings.awaited()), wants.reread, now)

@@ -42,6 +42,8 @@ class Needs(NamedTuple):
     """Versions that the scheduler wants here, whether or not a start waits."""
     wants: Wants
     plans: Mapping[str, FetchPlan]
+    guided: bool = True
+    """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
 
 
 class Condition(Enum):
@@ -164,7 +166,7 @@ class Store:
     def work(self) -> Iterator[CopyWork]:
         for copy in self.ledger.copies.values():
             if copy.stage in (Stage.RESERVED, Stage.FETCHING, Stage.COMMITTING):
-                yield self._work_on(copy)
+                yield self.ledger.work_on(copy)
         yield from (setback.work for setback in self._setbacks.values())
 
     def _release(self, needs: Needs) -> None:
@@ -177,10 +179,8 @@ class Store:
                 self._agenda.on_disk(durable.remove([copy.manifest]))
                 copy.stage = Stage.RESERVED
                 self._repairs[version] = saved
-            if (saved != copy.manifest and not copy.has_folder) or (
-                not copy.has_folder
-                and not any(version in wanted for wanted in (needs.awaited, needs.ahead, self._repairs))
-            ):
+            wanted = version in needs.awaited or version in needs.ahead or version in self._repairs
+            if not copy.has_folder and (not wanted or saved != copy.manifest):
                 self._give_up(copy)
 
     def _reserve_all(self, needs: Needs, now: float) -> None:
@@ -191,7 +191,7 @@ class Store:
             for version, setback in self._setbacks.items()
             if now < setback.retry_at and version in needs.ahead and version not in needs.awaited
         }
-        if self.ledger.used_bytes > self.ledger.capacity_bytes:
+        if needs.guided and self.ledger.used_bytes > self.ledger.capacity_bytes:
             # The cap was lowered, or something else has put files here.
             victims = self._victims(needs, urgent=True)
             leftovers = [digest for digest, blob in self.ledger.blobs.items() if not blob.users]
@@ -199,7 +199,7 @@ class Store:
         for squeezed in [copy for copy in self.ledger.copies.values() if copy.shortfall_bytes]:
             self._free_file_system(squeezed, needs, now)
         for version, manifest in wanted.items():
-            if reason := self._obstacle(manifest):
+            if reason := self.ledger.obstacle(manifest):
                 if (copy := self.ledger.copies.get(version)) and not copy.has_folder:
                     self._give_up(copy)
                 self._fail(manifest, reason, now)
@@ -209,8 +209,9 @@ class Store:
     def _reserve(self, copy: Copy, needs: Needs, now: float) -> None:
         urgent = copy.version in needs.awaited
         if eviction := self.ledger.plan_eviction(copy, self._victims(needs, urgent)):
-            self._evict(eviction, needs)
-            self.ledger.add(copy)
+            if needs.guided or not eviction.copies:
+                self._evict(eviction, needs)
+                self.ledger.add(copy)
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
         message = (
@@ -225,7 +226,9 @@ class Store:
         shortfall, copy.shortfall_bytes = copy.shortfall_bytes, 0
         if self.ledger.copies.get(copy.version) is not copy:
             return
-        victims = [v for v in self._victims(needs, copy.version in needs.awaited) if v.has_folder]
+        victims = [
+            v for v in self._victims(needs, copy.version in needs.awaited) if v.has_folder and needs.guided
+        ]
         if eviction := self.ledger.plan_eviction(None, victims, shortfall):
             self._evict(eviction, needs)
         else:
@@ -263,19 +266,6 @@ class Store:
             self._agenda.add(Withdraw(tuple(eviction.digests)))
             self._agenda.on_disk(durable.remove(folders, eviction.digests))
 
-    def _obstacle(self, manifest: Manifest) -> Reason | None:
-        """A repair would have to rewrite what a server is reading."""
-        blocked = {version: ("its folder is incomplete", d) for version, d in self.ledger.stranded.items()}
-        for copy in self.ledger.copies.values():
-            if copy.stage is Stage.WITHDRAWN:
-                blocked[copy.version] = (copy.fault, list(copy.files))
-        for version, (fault, digests) in blocked.items():
-            broken = {digest for digest in digests if not self.ledger.blobs[digest].whole}
-            if version == manifest.version or any(file.digest in broken for file in manifest.files):
-                message = f"the copy of {version} is damaged ({fault}); it is repaired once its servers stop"
-                return Reason(Code.DISK_ERROR, message)
-        return None
-
     def _fetch_all(self, needs: Needs, now: float) -> None:
         for copy in sorted(self.ledger.copies.values(), key=lambda copy: copy.version not in needs.awaited):
             steering = (needs.plans.get(copy.version, copy.steering[0]), copy.version in needs.awaited)
@@ -292,29 +282,13 @@ class Store:
             copy.stage, copy.job = Stage.COMMITTING, self._agenda.on_disk(durable.commit_copy(copy.manifest))
             return
         # One fetch at a time writes a blob. A start takes it over from a fetch that nobody waits for.
-        rivals = self._rivals(copy)
+        rivals = self.ledger.rivals(copy)
         if rivals and (copy.version not in needs.awaited or any(r.version in needs.awaited for r in rivals)):
             return
         for rival in rivals:
             self._end_fetch(rival)
         copy.stage, copy.job, copy.targets = Stage.FETCHING, self._agenda.new_job(), missing
         self._agenda.add(BeginFetch(copy.job, copy.manifest, missing, *copy.steering))
-
-    def _rivals(self, copy: Copy) -> list[Copy]:
-        return [other for other in self.ledger.copies.values() if any(d in copy.files for d in other.targets)]
-
-    def _work_on(self, copy: Copy) -> CopyWork:
-        if copy.progress:
-            return copy.progress
-        total = sum(file.bytes for file in copy.files.values())
-        done = sum(file.bytes for digest, file in copy.files.items() if self.ledger.blobs[digest].whole)
-        if copy.stage is Stage.RESERVED:
-            for rival in self._rivals(copy):
-                if shared := rival.progress:
-                    done += (total - done) * shared.done_bytes // max(1, shared.total_bytes)
-                    return CopyWork(copy.version, Phase.WAITING, done, total, reason=shared.reason)
-            return CopyWork(copy.version, Phase.WAITING, done, total)
-        return CopyWork(copy.version, Phase.FETCHING, done, total)
 
     def _end_fetch(self, copy: Copy) -> None:
         if copy.stage is Stage.FETCHING:

@@ -1,0 +1,49 @@
+# The seconds around the fetch
+
+**Problem.** The standard burst has a floor of 21.5 s and a target of 1.15x, so everything that is not moving bytes must fit in
+3.2 s. In one run the servers alone took 2.3 s. Agents log when they evict, begin a fetch, finish it, launch and see a server
+ready, and the medians below come from those lines, over 300 agents with their disks in tmpfs.
+
+The VM's 32 cores were shared with other heavy work (load average 50 to 390). The phases below moved by far more than the noise;
+the bursts' totals, from 1.21x to 1.78x, did not, and say nothing about these changes.
+
+## After: from the last chunk to a ready server
+
+| Checksum server | Fetched to launched | Launched to ready | Last fetch to last ready |
+|---|---|---|---|
+| `read` into a buffer | 0.67 s | 1.90 s | 3.1 s |
+| `mmap` with `MADV_SEQUENTIAL` | 0.22 s | 0.21 s | 0.16 s |
+
+Four more runs with `mmap`, under heavier load, had 0.25 to 0.69 s from launch to ready.
+
+We first suspected Python's start-up, but the server takes 13 ms of CPU to start, and alone it hashes 128 MiB in 21-34 ms whether it
+reads or maps. The difference appears only with many processes on pages that have never been read. With 64 at once, each:
+
+| Access | Kernel time, first pass | Second pass |
+|---|---|---|
+| `read` | 276-330 ms | 30 ms |
+| `mmap`, with or without `MAP_POPULATE` | 271-290 ms | 26-31 ms |
+| `mmap` with `MADV_SEQUENTIAL` | 26 ms | 26-28 ms |
+
+That fits the kernel moving each page to its active list under one lock, which the advice turns off; we did not profile the kernel
+to confirm it. It is a cost of 300 machines sharing one kernel, and a server that reads plainly still pays it in a local cluster.
+
+The agent's own part was kept short from the start: [no record is synced](pins-and-adoption.md), the fetch's hashes stand in for a
+re-read, and the keeper is already running.
+
+## Before: eviction
+
+Every machine in the burst must first evict about 144 MB. Freeing 43 GB of pages at once held every fetch back.
+
+| Freeing | From deciding to evict to beginning the fetch, two runs |
+|---|---|
+| All before the fetch | 2.14 s, 2.94 s |
+| Beside the fetch | 0.04 s, 0.04 s |
+
+The agent now unlinks a victim while holding it open, frees one second's worth of the link's rate, begins the fetch, and shortens
+the victim at 1.5 times that rate. The work is the same, but it is off the path and spread over the transfer. The names are gone
+before the first new byte, and the blocks stay within the cap unless that thread alone stalls for over a second.
+
+Freeing at full speed in the background was the simpler choice, and was not built: it would take the same cores at the moment when
+the fetches shake hands, and nothing would keep it ahead of them. With no cap on the link, or with imports, there is no rate to stay
+ahead of, so victims are freed first. A victim that is open or linked elsewhere is never shortened.

@@ -1,0 +1,54 @@
+# Pins without a record on disk
+
+**Problem.** A pin must outlive an agent crash, a start must launch at most once, and a warm start may add only 100 ms. The first
+design had a synced pin record before `placed` and a synced launch record before the launch: two flushes on every start's path,
+queued behind whatever a fetch is writing to the same disk.
+
+## Why neither is needed
+
+| The agent dies | What protects the copy | Why it cannot launch twice |
+|---|---|---|
+| After pinning, before `placed` | A new agent evicts nothing before its first orders. They show the start as queued, so it holds the copy, verifies it and pins again. | Nothing was launched |
+| After `placed`, before the launch | Nothing needs to: the start fails with `machine_restarted` | `placed` names the incarnation that pinned, and no other may launch |
+| After the launch | The server's keeper holds the start's record, and the new agent finds it before it looks at the disk | The same |
+| With the machine | No server is left | The same |
+
+A record would matter only if a new agent could launch what its predecessor pinned. That would save the starts caught between
+`placed` and the launch, some tens of milliseconds, and it would rest "at most once" on a disk that may have been rolled back.
+The catalog's incarnation cannot be. So a warm start writes no record and syncs nothing.
+
+## Where the record of a running server lives
+
+| Option | Trouble |
+|---|---|
+| A file with a process id, and a lock | Wrong after an old or emptied disk under live servers: their GPUs would be booked twice. Ids are reused. |
+| A cgroup or a systemd unit | Needs delegation or root |
+| A PID namespace | Kills the tree neatly, but the server's own idea of its id is wrong for every outside tool |
+| **A keeper process that holds the record in a memory file** | One small process for each server, and a scan of `/proc` when the agent starts |
+
+The keeper is a subreaper, so it outlives every descendant, however they detach; "the keeper has exited" is the fact that frees the
+pin and the GPUs. The record cannot be stale, since it ends with the process. A launch is one step: the agent writes the record and
+closes a pipe, and the keeper runs the server only if the record is whole, so a crash at any point leaves either no server or one
+that can be adopted. If a keeper is killed, the agent finds the start's processes by their environment and kills them first; a
+descendant that has cleared its environment is then missed.
+
+A keeper takes 19 ms of CPU to start, so it is started while the copy is being fetched or re-read.
+
+## What does reach the disk
+
+A new copy takes two rounds of syncs: its blobs, lists, manifest and folder together, then the rename that makes it exist. Blobs are
+fetched in place and have no rename of their own, since only a copy's folder says that they are whole.
+
+We did not sync deletions, thinking that a deleted file which comes back does no harm. Cutting the power after each step on a fake
+disk showed victims coming back beside the file that had taken their space, over the cap. Deletions are now synced before the
+space is reused.
+
+## Costs
+
+On a shared 32-core VM (`bench/agent_costs.py`, `bench/agent_fleet.py`):
+
+| | Measured | Load average |
+|---|---|---|
+| Warm start of a small model, request to `running`, checksum server | p50 57 ms, p99 89 ms; the server alone 11 and 16 ms | 50-65 |
+| The same with a confined Python server | p50 76 ms, p99 241 ms; alone 29 and 37 ms | 50-65 |
+| 1,000 agents | up in 24 s; idle, each 0.17% of a core (at most 0.21%) and 33 MB | 95-140 |

@@ -1,0 +1,81 @@
+# Verify before the pin
+
+**Problem.** A server may start only on a copy that matches its manifest byte for byte. A copy was right when it was fetched,
+perhaps weeks ago. At 140 GB, reading it again is most of a warm start, so it matters whether that is needed and what it costs.
+
+All figures are from a shared 32-core VM with a load average of 50 to 190. Differences under about 20% are noise.
+
+## Re-read, or trust change times and scrub
+
+`python bench/warm_start.py --cap RATE`: 2 GB in four shards on ext4, reads capped by the kernel, median of three, from the
+request to `running`. "Trusting" is a start within 60 s of the last read, when the agent only compares stamps: exactly what the
+other design would do every time. The checksum server reads its shards in parallel; the serial one reads one after another.
+
+| Page cache, disk | Server | By hand | Re-reading | Trusting |
+|---|---|---|---|---|
+| Empty, 400 MB/s | checksum | 5.09 s | 5.51 s (1.08x) | 5.18 s (1.02x) |
+| Empty, 400 MB/s | serial | 5.72 s | 5.87 s (1.03x) | 5.50 s (0.96x) |
+| Empty, 1 GB/s | checksum | 2.14 s | 2.34 s (1.09x) | 2.55 s (1.19x) |
+| Empty, 1 GB/s | serial | 3.09 s | 2.71 s (0.88x) | 4.94 s (1.60x) |
+| Full | checksum | 0.21 s | 0.34 s | 0.25 s |
+| Full | serial | 0.48 s | 0.64 s | 0.67 s |
+
+The 1.60x is unexplained; an earlier run showed 3.1x in the same cell. That earlier run, with the thread-only re-read described
+below and a luckier 2.04 s by hand, had the serial server at 1.32x for re-reading.
+
+With an empty cache the re-read takes the place of the server's own disk read, and what it adds is the server's pass over cached
+pages. With a full cache it adds about 0.1 s for 2 GB. The sum is disk time plus the server's cached time, so a server that is
+about as slow as the disk loses most: up to 2x in theory, where by hand the two would overlap. A model larger than memory is
+read from the disk twice.
+
+Trusting stamps catches every write through the file system, even one that restores the size and modification time. It cannot
+catch rot, a restored disk image, or a torn write after a loss of power, until the scrub comes round: 3.5 days on average at the
+default period. That is a wrong answer to save under a tenth of a start, so **we re-read**, and keep the scrub only so that idle
+copies are repaired before anyone waits for them.
+
+It also makes a restart cheap and simple. Freshness lives only in memory, so a new agent believes nothing, reads nothing at
+start-up, and re-reads each copy when it is first wanted. From `restart` to a server run and stopped, with 50 copies: 0.37-0.83 s.
+
+## Threads or processes
+
+We guessed that threads would scale, since both `preadv` and BLAKE3 release the interpreter lock. 2 GB, median of three:
+
+| Readers | Cached | Not cached, no cap |
+|---|---|---|
+| 1 thread | 0.38 s | 0.90 s |
+| 4 threads | 0.15 s | 0.76 s |
+| 16 threads | 0.31 s | 0.75 s |
+| 8 processes | 0.10 s | 0.67 s |
+| 15 processes | 0.09 s | 0.58 s |
+
+Each MiB takes the lock twice, and on a busy machine its holder is often not running. With 16 threads (commit da4d9c3) a warm
+start from a full cache took 0.96 s; with processes, 0.34 s. Reads of 640 MiB or more now go to short-lived workers, which also
+leaves the agent's event loop alone; smaller ones use at most four threads. Mapping the files would halve the hand-offs, but a bad
+sector would then kill the agent with SIGBUS.
+
+## Holes in "recently read"
+
+Random orders and faults on a fake disk (`tests/agent/test_random_lives.py`), and thinking about what they showed, found these.
+
+| Hole | Fix |
+|---|---|
+| A write between the pin and the launch, which can be minutes apart while the catalog is down | The same check runs again just before the launch. It is normally a few `stat` calls. |
+| Linking a shared file into another version moves its change time, so the agent took the new time on trust, and with it any write of the same moment | A read lease covers the linking, and the modification time must not have moved |
+| A write to a file that is still being fetched: its chunks were hashed before they were written, and the fetch moves the stamps anyway | A write lease on the fetch's one descriptor |
+| A manifest on disk that rotted, or came from another cluster, would have been verified against and repaired towards | It carries a checksum, and is compared with the catalog's before each pin |
+
+For the third we first weakened the test and documented the gap. That was wrong: flipping a byte in every unpinned file is a
+fault that we claim to survive. The options were:
+
+- Read everything back after the fetch. Sound, but a whole extra pass on the path of every cold start (by arithmetic, 7 s on 47 s
+  for 140 GB at 20 GB/s, if it is all still cached).
+- inotify. It cannot tell a foreign `truncate` from our own writes, and a user gets 128 instances by default.
+- Compare change times around each of our own writes. Blind during the write itself.
+- A lease. The kernel breaks it on any foreign open or truncate, and refuses it if the file is open already. Either way the file
+  is simply read again, so the clean path reads nothing twice (a test checks the counter). Its cost: a program that opens an
+  arriving file waits for the agent's signal handler, or 45 s if the agent is frozen.
+
+One change to that test's checker stayed. It counted a file as known bad from the moment that another, unfinished read had
+passed over the rot, which the state machine cannot know; it now counts from the end of that read (3 seeds in 1,000).
+
+What remains is rot beneath the file system within 60 s of a read, or under a running server.
