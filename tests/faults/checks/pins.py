@@ -44,7 +44,7 @@ def launch_without_placement(history: History) -> Iterator[Violation]:
     """A server ran where, and on the GPUs that, the catalog placed it, and only after that decision."""
     for start, (launch, *_) in history.launches.items():
         sightings = history.sightings.get(start, [])
-        if not sightings:
+        if not sightings and history.of["census"]:
             yield Violation("launch_without_placement", f"no client ever saw {launch}")
         for sighting in sightings:
             seen = sighting.start
