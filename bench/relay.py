@@ -23,7 +23,7 @@ import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from multiprocessing.connection import wait
 from pathlib import Path
 from random import SystemRandom
@@ -35,7 +35,7 @@ from blake3 import blake3
 from rivals import ssl_stream
 from torrent_node import add_torrent, connect, make_torrent, open_session
 
-from weightline.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of
+from weightline.chunks import HASH_BYTES, chunk_bytes_for, digest_of
 from weightline.lab.scratch import scratch_folder
 from weightline.protocol.authority import Authority
 from weightline.protocol.channel import split_address
@@ -49,7 +49,7 @@ from weightline.transfer.stream import Streams
 from weightline.transfer.stripes import cut, file_order
 from weightline.transfer.wire import Hello, Want, Wire
 
-CHUNK = MAX_CHUNK_BYTES
+MIB = 1 << 20
 FILES = 4
 CORES = 8
 TICK_S = 0.01
@@ -63,51 +63,43 @@ def in_threads(work: Callable[[int], object], count: int) -> list:
 
 
 class Model:
-    """Fresh incompressible files."""
+    """The source's files, cut into chunks of one size."""
 
-    def __init__(self, folder: Path, size: int) -> None:
-        self.folder = folder
-        self.chunks = size // CHUNK // FILES
-        self.path("source", "").mkdir(parents=True)
-        self.path("relay", "").mkdir(parents=True)
-        self.chunk_lists = dict(in_threads(self._write, FILES))
-        files = [
-            FileEntry(path, self.chunks * CHUNK, "", CHUNK, digest_of(hashes))
-            for path, hashes in self.chunk_lists.items()
-        ]
-        self.manifest = Manifest(1, "relayed:1", tuple(files))
-        Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
+    def __init__(self, folder: Path, file_bytes: int, chunk_bytes: int) -> None:
+        self.folder, self.chunk_bytes, self.chunks = folder, chunk_bytes, file_bytes // chunk_bytes
         self.credentials = Credentials(folder / "credentials")
+        self.chunk_lists = self._hash("source")
+        files = (
+            FileEntry(name, file_bytes, "", chunk_bytes, digest_of(hashes))
+            for name, hashes in self.chunk_lists.items()
+        )
+        self.manifest = Manifest(1, "relayed:1", tuple(files))
 
     def path(self, machine: str, name: str) -> Path:
         return self.folder / machine / "model" / name
 
-    def blank_relay(self) -> None:
-        def blank(index: int) -> None:
-            with open(
-                os.open(self.path("relay", f"shard-{index}"), os.O_WRONLY | os.O_CREAT, 0o644), "wb"
-            ) as file:
-                file.writelines([bytes(CHUNK)] * self.chunks)
-
-        in_threads(blank, FILES)
-
     def check_relay(self) -> None:
-        def is_right(index: int) -> bool:
-            with open(self.path("relay", f"shard-{index}"), "rb") as file:
-                hashes = b"".join(blake3(chunk).digest() for chunk in iter(lambda: file.read(CHUNK), b""))
-            return hashes == self.chunk_lists[f"shard-{index}"]
-
-        if not all(in_threads(is_right, FILES)):
+        if self._hash("relay") != self.chunk_lists:
             raise SystemExit("the relay stored wrong bytes")
 
-    def _write(self, index: int) -> tuple[str, bytes]:
-        noise, hashes = blake3(os.urandom(32)), []
-        with open(self.path("source", f"shard-{index}"), "wb") as file:
-            for chunk in range(self.chunks):
-                data = noise.digest(CHUNK, seek=chunk * CHUNK)
-                hashes.append(blake3(data).digest())
-                file.write(data)
-        return f"shard-{index}", b"".join(hashes)
+    def _hash(self, machine: str) -> dict[str, bytes]:
+        def hash_file(index: int) -> tuple[str, bytes]:
+            with open(self.path(machine, f"shard-{index}"), "rb") as file:
+                chunks = iter(lambda: file.read(self.chunk_bytes), b"")
+                return f"shard-{index}", b"".join(blake3(chunk).digest() for chunk in chunks)
+
+        return dict(in_threads(hash_file, FILES))
+
+
+def write_files(folder: Path, file_bytes: int, block: Callable[[], bytes]) -> None:
+    """In place, so that the pages stay touched."""
+
+    def write(index: int) -> None:
+        with open(os.open(folder / f"shard-{index}", os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+            file.writelines(block() for _ in range(file_bytes // MIB))
+
+    folder.mkdir(parents=True, exist_ok=True)
+    in_threads(write, FILES)
 
 
 class Run:
@@ -185,7 +177,9 @@ class AgentRun(Run):
         async def relay() -> None:
             transfers, manifest = await self._start("relay", self.streams), self.model.manifest
             targets = {file.digest: self.model.path("relay", file.path) for file in manifest.files}
-            fetch = transfers.fetch(manifest, targets, FetchPlan((Route(origin_after_s=LIMIT_S),)), True)
+            handles = {digest: path.open("r+b", buffering=0) for digest, path in targets.items()}
+            no_source = FetchPlan((Route(origin_after_s=LIMIT_S),))
+            fetch = transfers.fetch(manifest, targets, no_source, True, handles)
             # It first hashes what the touched pages hold, in case that is of use.
             await asyncio.sleep(0.5)
             while fetch.work().detail is None:
@@ -213,7 +207,7 @@ class AgentRun(Run):
                 edges = cut(manifest)[digest]
                 wire.send(Want(digest, edges[stripe], edges[stripe + 1] - edges[stripe], True, True))
                 for _ in range(*edges[stripe : stripe + 2]):
-                    while not isinstance(wire.receive(CHUNK)[0], memoryview):
+                    while not isinstance(wire.receive(self.model.chunk_bytes)[0], memoryview):
                         pass
 
         self.begin()
@@ -274,20 +268,20 @@ class BareRun(Run):
         def relay(lane: int) -> None:
             inbound, outbound = self._connect("source", lane), self._accept("relay", lane)
             name, chunks = self._share(lane)
-            buffer, hashes = memoryview(bytearray(CHUNK)), self.model.chunk_lists[name]
+            buffer, hashes = memoryview(bytearray(self.model.chunk_bytes)), self.model.chunk_lists[name]
             with open(self.model.path("relay", name), "r+b") as file:
                 for chunk in chunks:
                     self._fill(inbound, buffer)
                     if not hashes.startswith(blake3(buffer).digest(), chunk * HASH_BYTES):
                         raise SystemExit("wrong bytes")
-                    os.pwrite(file.fileno(), buffer, chunk * CHUNK)
+                    os.pwrite(file.fileno(), buffer, chunk * self.model.chunk_bytes)
                     self._send(outbound, file, chunk, buffer)
 
         self._in_lanes(relay, report=True)
 
     def sink(self) -> None:
         def drain(lane: int) -> None:
-            connection, buffer = self._connect("relay", lane), memoryview(bytearray(CHUNK))
+            connection, buffer = self._connect("relay", lane), memoryview(bytearray(self.model.chunk_bytes))
             for _ in self._share(lane)[1]:
                 self._fill(connection, buffer)
 
@@ -326,8 +320,15 @@ class BareRun(Run):
         self, connection: socket.socket, file: BinaryIO, chunk: int, data: memoryview | None = None
     ) -> None:
         if self.encrypt:
-            connection.sendall(data or os.pread(file.fileno(), CHUNK, chunk * CHUNK))
-        elif os.sendfile(connection.fileno(), file.fileno(), chunk * CHUNK, CHUNK) != CHUNK:
+            connection.sendall(
+                data or os.pread(file.fileno(), self.model.chunk_bytes, chunk * self.model.chunk_bytes)
+            )
+        elif (
+            os.sendfile(
+                connection.fileno(), file.fileno(), chunk * self.model.chunk_bytes, self.model.chunk_bytes
+            )
+            != self.model.chunk_bytes
+        ):
             raise SystemExit("a short send")
 
     def _fill(self, connection: socket.socket, view: memoryview) -> None:
@@ -345,7 +346,7 @@ class TorrentRun(Run):
         path = model.folder / "torrent"
         if not path.exists():
             maker = forking.Process(
-                target=lambda: path.write_bytes(make_torrent(model.path("source", ""), 4 * CHUNK))
+                target=lambda: path.write_bytes(make_torrent(model.path("source", ""), 4 * MIB))
             )
             maker.start()
             maker.join()
@@ -389,24 +390,29 @@ WAYS = {
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("ways", nargs="+", choices=WAYS)
+    parser.add_argument("ways", nargs="+", metavar="WAY[:MIB]", help="MIB overrides the chunk size")
     parser.add_argument("--gib", type=int, default=8, help="needs twice as much memory; libtorrent, thrice")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
     runs = {way: [] for way in options.ways}
     with scratch_folder(options.dir) as folder:
-        model = Model(folder, options.gib << 30)
+        file_bytes = (options.gib << 30) // FILES
+        Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
+        write_files(folder / "source/model", file_bytes, lambda: blake3(os.urandom(32)).digest(MIB))
+        cut_into = cache(partial(Model, folder, file_bytes))
         for way in options.ways * options.rounds:
-            model.blank_relay()
-            runs[way].append(WAYS[way](model).measure())
+            name, _, mib = way.partition(":")
+            model = cut_into(int(mib) * MIB if mib else chunk_bytes_for(file_bytes))
+            write_files(folder / "relay/model", file_bytes, lambda: bytes(MIB))
+            runs[way].append(WAYS[name](model).measure())
             model.check_relay()
     for way, figures in runs.items():
         columns = {name: [each[name] for each in figures] for name in figures[0]}
         print(
             f"{way:14}",
             *(
-                f"{n} {statistics.median(v):.3g} ({min(v):.3g}-{max(v):.3g})"
+                f"{n} {statistics.median(v):.3g}" + f" ({min(v):.3g}-{max(v):.3g})" * (len(v) > 1)
                 for n, v in columns.items()
                 if any(v)
             ),
