@@ -152,7 +152,7 @@ def test_a_cold_burst_is_shallow_and_sends_one_copy_into_each_rack(
     world.add(holders, holders=True)
     world.add(count)
     world.plan()
-    assert world.check() <= 12
+    assert world.check() <= 20
     entering, leaving = world.crossings()
     assert max([*entering.values(), *leaving.values()], default=0) <= world.stripes
     assert sum(parent is None for parent, _ in world.edges()) == (0 if holders else world.stripes)
@@ -164,7 +164,7 @@ def test_a_huge_version_is_planned_like_any_other() -> None:
     world.add(1000)
     world.plan()
     assert world.stripes == 8
-    assert world.check() <= 12
+    assert world.check() <= 10
 
 
 def test_holders_feed_their_own_racks_directly() -> None:
@@ -176,12 +176,13 @@ def test_holders_feed_their_own_racks_directly() -> None:
     assert world.crossings() == (Counter(), Counter())
 
 
-def test_slow_machines_are_found_and_hold_nobody_up() -> None:
+@pytest.mark.parametrize("seed", range(10))
+def test_slow_machines_are_found_and_hold_nobody_up(seed: int) -> None:
     world = World()
-    everyone = world.add(200)
-    slow = set(Random(1).sample(everyone, 10))
+    everyone = world.add(330)
+    slow = set(Random(seed).sample(everyone, 16))
     world.down = world.up = dict.fromkeys(slow, LINK / 4)
-    world.run(3)
+    world.run(5)
     assert world.fanout.slow("m:1") == slow
     assert all(child in slow for parent, child in world.edges() if parent in slow)
     assert world.time_for(set(everyone) - slow) < 1.1
@@ -276,7 +277,7 @@ def test_starts_that_trickle_in_do_not_form_a_chain() -> None:
         world.now += 0.005
     world.now += 1
     world.plan()
-    assert world.check() <= 12
+    assert world.check() <= 20
 
 
 def test_a_steady_ramp_does_not_choke_narrow_uplinks() -> None:

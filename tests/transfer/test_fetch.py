@@ -3,14 +3,18 @@
 import asyncio
 import os
 import time
+import tracemalloc
 from random import Random
 
 import pytest
+from msgspec import msgpack
 
 from tests.support.origin import noise
-from tests.support.transfer import Model, Rig, until, via
+from tests.support.transfer import Machine, Model, Rig, until, via
+from weightline.chunks import MAX_CHUNK_BYTES, digest_of, hash_chunks
 from weightline.policy.fanout import Fanout, Receiver
-from weightline.records.plans import FetchPlan
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import FetchPlan, Route
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
 
@@ -47,7 +51,13 @@ async def test_a_planned_burst_takes_one_copy_from_the_origin(rig: Rig, model: M
     receivers = {machine.peer.name: Receiver(machine.peer, True) for machine in machines}
     plans = Fanout(Random(0)).plan(Version("model:1", model.manifest, 1, 0.0), receivers, {}, 0.0)
     before = await rig.origin_sent()
-    await asyncio.gather(*(machine.get(model, plans[machine.peer.name]) for machine in machines))
+
+    async def follow(machine: Machine) -> None:
+        # No stand-ins, which a stall of this one process would bring into play.
+        routes = plans[machine.peer.name].routes
+        await machine.get(model, FetchPlan(tuple(Route(r.peers[:1], 600.0 * bool(r.peers)) for r in routes)))
+
+    await asyncio.gather(*map(follow, machines))
     assert await rig.origin_sent() - before < 1.2 * model.manifest.bytes
 
 
@@ -65,6 +75,32 @@ async def test_many_small_files(rig: Rig) -> None:
     await asyncio.gather(relay.get(model, ORIGIN), machine.get(model, via(relay)))
 
 
+async def test_an_800_gb_version_is_tracked_in_little_memory(rig: Rig) -> None:
+    holder, machine = await rig.machine(), await rig.machine(link_bytes_per_s=100_000_000)
+    zeros = hash_chunks(bytes(MAX_CHUNK_BYTES), MAX_CHUNK_BYTES)
+    files = []
+    for index, chunks in enumerate(range(3_715, 3_915)):
+        file = FileEntry(
+            f"f{index}", chunks * MAX_CHUNK_BYTES, "", MAX_CHUNK_BYTES, digest_of(zeros * chunks)
+        )
+        with open(holder.path(file.digest), "wb") as sparse:
+            sparse.truncate(file.bytes)
+        holder.transfers.offer(file, holder.path(file.digest), lambda chunks=chunks: zeros * chunks)
+        files.append(file)
+    tracemalloc.start()
+    try:
+        targets = {file.digest: machine.path(file.digest) for file in files}
+        fetch = machine.transfers.fetch(Manifest(1, "huge:1", tuple(files)), targets, via(holder), True)
+        await until(lambda: fetch.work().done_bytes > 100_000_000)
+        await fetch.close()
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert fetch.work().total_bytes > 799 * 10**9
+    assert len(msgpack.encode(fetch.work())) < 500
+    assert peak_bytes < 50_000_000
+
+
 async def test_with_no_plan_it_turns_to_the_origin_in_the_end(rig: Rig, model: Model) -> None:
     await (await rig.machine()).get(model, None)
 
@@ -80,9 +116,9 @@ async def test_a_new_plan_takes_over_midway(rig: Rig, model: Model) -> None:
     assert machine.transfers.fetched_bytes < 1.02 * model.manifest.bytes
 
 
-async def test_other_sources_take_over_the_stripe_of_a_slow_one(rig: Rig) -> None:
+async def test_another_source_takes_over_the_stripe_of_a_slow_one(rig: Rig) -> None:
     model = await rig.publish({"w": noise(16_000_000)})
-    holders = [await rig.machine(link_bytes_per_s=rate) for rate in (200_000, None, None, None)]
+    holders = [await rig.machine(link_bytes_per_s=rate) for rate in (200_000, None)]
     for holder in holders:
         holder.hold(model)
     await (await rig.machine()).get(model, FetchPlan(tuple(via(holder).routes[0] for holder in holders)))

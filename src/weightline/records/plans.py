@@ -9,7 +9,7 @@ from weightline.records.base import Data
 
 def stripe_count(version_bytes: int) -> int:
     """More stripes use more cores, but fill the pipeline more slowly, which only a small version feels."""
-    return 8 if version_bytes >= 8 * 1024**3 else 4
+    return 2 if version_bytes < 512 * 1024**2 else 4 if version_bytes < 8 * 1024**3 else 8
 
 
 class Peer(Data):

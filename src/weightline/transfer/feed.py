@@ -135,7 +135,7 @@ class Feed:
 
     def _connect(self, peer: Peer) -> PeerSource:
         try:
-            return PeerSource(self._station, peer, self._stripe, self._router.timeout_s(peer))
+            return PeerSource(self._station, peer, self._stripe, self._router.timeout_s(time.monotonic()))
         except OSError as error:
             raise SourceError.of(error) from None
 

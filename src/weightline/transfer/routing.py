@@ -38,6 +38,7 @@ class Router:
         self._planned_at = self._fed_at = self._explained_at = now
         self._shunned_until: dict[str, float] = {}
         self._silent: set[str] = set()
+        self._silences: list[float] = []
         self._faults: dict[str, int] = {}
         self._loops = 0
         self._doubt_until = 0.0
@@ -68,9 +69,10 @@ class Router:
             return silent
         return ORIGIN if now >= self._fed_at + route.origin_after_s else None
 
-    def timeout_s(self, peer: Peer) -> float:
-        """It grows, so that a peer on a very slow disk or path is heard in the end."""
-        return SILENCE_S * (1 + min(self._faults.get(peer.name, 0), 8) / 2)
+    def timeout_s(self, now: float) -> float:
+        """It doubles with each recent silence: a run of them says more about this machine than its peers."""
+        self._silences = [at for at in self._silences if at > now - MAX_SHUN_S]
+        return SILENCE_S * (1 << min(len(self._silences), 4))
 
     def connected(self, peer: Peer, now: float) -> None:
         self._explained_at = now
@@ -100,6 +102,7 @@ class Router:
     def shun(self, peer: Peer, fault: Fault, now: float) -> None:
         if fault is Fault.SILENT:
             self._silent.add(peer.name)
+            self._silences.append(now)
         repeats = self._faults.get(peer.name, 0)
         self._faults[peer.name] = repeats + 1
         self._shunned_until[peer.name] = now + min(fault.value * 2 ** min(repeats, 8), MAX_SHUN_S)

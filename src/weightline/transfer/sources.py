@@ -22,6 +22,7 @@ from weightline.transfer.wire import (
 )
 
 MIB = 1024 * 1024
+_ANSWERS = (memoryview, Note)
 Reply = tuple[memoryview | Note | None, float]
 """The piece, a note that it is still to come, or None if it will not; and the source's time starved."""
 
@@ -88,7 +89,7 @@ class PeerSource:
 
     def receive(self, piece: Piece) -> Reply:
         reply, starved_s = self._wire.receive(piece.size)
-        if isinstance(reply, memoryview | Note) or (reply is None and piece.stripe != self._stripe):
+        if isinstance(reply, _ANSWERS) or (reply is None and piece.stripe != self._stripe):
             return reply, starved_s
         raise ProtocolError(f"unexpected {reply!r}")
 

@@ -30,8 +30,8 @@ from weightline.transfer.wire import (
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 96
-"""Each costs a thread and a chunk of memory. A plan gives a machine 4 or 8 for each version."""
-HANDSHAKE_S = 3.0
+"""Each costs a thread and a chunk of memory. A plan gives a machine at most 8 for each version."""
+HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""

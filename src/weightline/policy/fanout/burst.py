@@ -25,9 +25,9 @@ TIER_S = 0.6
 """Or, on fast links, a little more than the age of a report."""
 YOUNG_TIERS = 3
 """How many may hang one below another before they are merged."""
-SLOW = 2
+SLOW = 3
 PAUSED = 1_000
-"""Standings. A machine that only sends slowly has 1."""
+"""Standings. A machine that only sends slowly has 1 or 2."""
 SETTLE_S = 3.0
 USUAL_UPLINK_LINKS = 4.0
 
@@ -171,7 +171,8 @@ class Burst:
             return PAUSED
         if slow := self.pace.receivers.guilty.get(name):
             return SLOW + int(-math.log(max(slow.pace, 0.001), 3)) + self.pace.origin_strikes[name]
-        return (name in self.pace.sources.guilty) + self.pace.origin_strikes[name]
+        weak = self.pace.sources.guilty.get(name)
+        return (weak.strikes if weak else 0) + self.pace.origin_strikes[name]
 
     def _is_poor(self, holder: Member) -> bool:
         return holder.peer.name in self.pace.sources.guilty or holder.peer.name in self.pace.receivers.guilty
