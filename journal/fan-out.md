@@ -1,0 +1,100 @@
+# Fan-out
+
+## The problem
+
+Every receiver's download is the floor, and its upload is no larger. So nearly all of the fleet's upload is needed and
+there is no slack to hide a mistake in: a second for which a machine's link idles is lost for good, and for all below it.
+Probes before the design put fixed striped trees at 1.04x the floor but 4.05x with 5% of machines at quarter speed, and
+libtorrent at 1.55x. The aim was the first figure with a swarm's steadiness.
+
+Unless marked otherwise, figures are single runs of `bench/fanout.py` (transfer only, encrypted) on a quiet 32-core EPYC
+virtual machine, as the p99 of starts over the floor. "Shared" marks a machine under other load. "Model" marks the fluid
+model in `tests/policy/test_fanout.py`, which has no latency and no noise.
+
+## The shape
+
+| Option | Verdict |
+|---|---|
+| One chain ordered by progress | Its repairs are exact and trivial, but 330 hops of 21 ms are a third of the floor. Not built |
+| Whole-copy doubling, a swarm, libtorrent | Built; see `bench/fanout_alternatives/` and its journal entry |
+| Striped trees, planned centrally and mended locally | Shipped |
+
+**Stripes are contiguous, not interleaved.** Each is an independent in-order stream, so nothing needs them to alternate.
+One share of every file gives the origin long ranges, and stays even when a machine has some of the files.
+
+**The wire knows no stripes or versions.** A receiver asks for chunks of a digest, a few ahead, and the sender answers
+when it has them. A push would have saved the requests, but socket buffers would then hide a slow receiver for seconds,
+and a change of source would lose their contents.
+
+**Threads, not the event loop.** Disk writes must leave the loop anyway, and one loop cannot reach 3 GB/s. A thread for
+each connection has no hand-over for each chunk.
+
+### How many stripes, and what chunk size
+
+| Standard burst | p99 | CPU-s | With the control plane, request to ready |
+|---|---|---|---|
+| 4 stripes, 256 KiB chunks | 1.090 | 308 | |
+| 4 stripes, 128 KiB | 1.059, 1.060, 1.062, 1.065 | 389-648 | 1.115 |
+| 2 stripes, 128 KiB | 1.037 | 382 | 1.083 |
+
+I expected 2 and 4 to tie, since half the hops take twice as long each. Two won because the first 0.7 s of a burst went
+on 1,320 handshakes at once, and because the worst path, not the mean one, sets p99: a fourth child waits four chunk
+times. Larger versions keep 4 or 8, which use more cores and where filling the pipeline costs nothing. The first version
+had 64 KiB chunks and took 41 CPU-s where 128 KiB took 21 (24 machines, shared).
+
+The highest CPU figures are the first run on a fresh virtual machine, which pays for touching its memory. In steady state
+the interpreter is 38% of the busy time and the kernel 37%, spread thinly: 330 processes keep every cache cold.
+
+## Repair
+
+**By the receiver.** A dead machine frees one slot on each of its parents, exactly as many as it leaves orphans, and each
+of those parents has every stripe. So the planner tells each child beforehand which freed slot is its own, avoiding any
+that hangs from an orphan. Falling back to the grandparent, the obvious way, overloads it by up to 75%. With 5% killed
+halfway and no planner for 2 s: 1.087 and 1.095 (4 stripes), against 1.06 with no deaths.
+
+**By the planner.** The first version wove all trees afresh on any fault, which is far less code. On a saturated core
+(40 machines) a false verdict reconnected everyone, the handshakes stalled the transfer for about 4 s, and the stall drew
+the next verdict. Grafting orphans onto freed slots ended that: a like run had no verdict and no new plan. Weaving afresh
+remains as the fallback. A new leader adopts the trees that the reports show, for the same reason.
+
+**Silence.** A sender with nothing to send says so, and passes on whom it waits for and why. That one message tells a
+dead source from a starved one, exposes loops, and keeps an origin outage from sending everyone to the origin.
+Two mistakes here: asking a silent peer again cost a timeout each time (p99 1.87 with 10% frozen and no planner at all;
+36 machines, shared), and fixed timeouts fed each other when 80 agents shared part of one core. Now a silent peer goes to
+the back of the list, and each silence doubles the timeout.
+
+## Finding the slow
+
+Half the fleet is downstream of some slow machine, so rates alone blame the wrong ones. Each frame carries the time for
+which the sender was starved, and only a feed that is slow while its source was ready counts. The end that does better on
+another feed is cleared. Evidence adds up as time lost, so a machine at quarter speed is moved after about a second and one
+at 80% after several.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A source starved under 40% of the time is ready | With machines at two-thirds speed, up to 74 healthy ones were blamed (model) | The rate is corrected for starvation |
+| Sources and receivers deserve the same patience | A healthy parent of two slow children was moved among the slow: 1.77x (model) | Sources get longer, so moving the receivers clears them first. A second verdict sinks a machine further |
+| If many are blamed, the whole fleet is slow | With 15% slow, some at the roots, nobody was moved: 2.0-2.4x (model) | Three standards, each laxer than the last: 1.06-1.19x |
+
+A false verdict is still dear: a healthy machine among slow ones cannot show its speed until a holder feeds it.
+
+## The last second
+
+A stripe that fell behind stays behind, since its tree has only its own share of the upload. When the other stripes end,
+their trees are idle. The first attempt let a finished feed ask its source for the next chunks of the late stripe. That put
+chunks out of order for the children, and was no better than nothing (1.062 against 1.058 clean; 1.22 with slow machines,
+with a final 2 s at a fifth of full speed). Now every machine shares the late stripe out alike, from its far end, so those
+chunks flow down the idle trees as their own did: 1.176 with slow machines (4 stripes). The same rule lets a receiver
+take a slow holder's stripe from its other sources.
+
+## Late joiners
+
+A joiner hangs from the slots that the previous one has to spare, so each takes 1.01-1.02x and disturbs nobody (40
+machines, shared). That chain ignores racks, and no plan can help it: a rack's spare slots are already feeding the next
+rack. When more tiers enter a rack than its uplink carries, they are merged, and the early machines wait for the late.
+
+## Not built
+
+- Putting off deep machines' handshakes until their data is near. It would only help when all machines share one host.
+- Frames of several chunks when a source is ahead. A thread that is behind already takes several chunks without sleeping.
+- Remembering slow machines from one burst to the next. A machine is often slow only because two fetches share its link.
