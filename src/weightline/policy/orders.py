@@ -12,7 +12,8 @@ def orders_for(state: CatalogState, machine: Machine, generation: int, revision:
 
 def orphans_in(report: Report, orders: Orders) -> tuple[Holding, ...]:
     """Servers that run although the orders, which the agent has seen, don't mention them."""
-    if (report.generation, report.revision) < (orders.generation, orders.revision):
+    # An agent that is ahead of these orders, from another controller, may be running a start made since.
+    if (report.generation, report.revision) != (orders.generation, orders.revision):
         return ()
     known = {start.name for start in orders.starts}.union(orders.machine.lost)
     return tuple(
