@@ -29,6 +29,7 @@ def run(
     seconds: float = 60,
     machines: int = 8,
     controllers: int = 3,
+    link: str = "15MB/s",
     only: list[str] = [],  # noqa: B006
     hosts: bool = False,
     dir: Path | None = None,
@@ -36,6 +37,7 @@ def run(
     """Start a local cluster, load it under random faults, and judge the record.
 
     Args:
+        link: Each machine's rate. At 500kB/s a fetch takes seconds, so most faults land inside one.
         only: Draw only this kind of fault, as nemesis.py names it. Repeats.
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
@@ -53,7 +55,7 @@ def run(
     folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix="weightline-faults-"))
     (folder / "record").mkdir(parents=True)
     print(f"seed {seed}, in {folder}", flush=True)
-    local = (Hosts if hosts else Local)(folder, machines, controllers)
+    local = (Hosts if hosts else Local)(folder, machines, controllers, link)
 
     async def live() -> None:
         try:

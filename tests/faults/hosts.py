@@ -36,8 +36,8 @@ ip address add $0/24 dev wire scope link; ip link set wire up
 class Hosts(Local):
     CANNOT = ("full_disk", "clock_jump", "lie")
 
-    def __init__(self, folder: Path, machines: int, controllers: int) -> None:
-        super().__init__(folder, machines, controllers)
+    def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
+        super().__init__(folder, machines, controllers, link)
         nodes = [*self.controllers, "origin", *self.machines]
         self._addresses = {node: f"127.9.0.{index + 2}" for index, node in enumerate(nodes)}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -128,7 +128,7 @@ class Hosts(Local):
         command = [*self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
         if role == "agent":
             command += f"--join {self._addresses['c0']} --name {node} --rack r{int(node[1:]) % 2}".split()
-            command += f"--gpus 8 --disk {DISK_BYTES} --link 15MB/s --default-runtime plain".split()
+            command += f"--gpus 8 --disk {DISK_BYTES} --link {self.link} --default-runtime plain".split()
             command += ["--runtimes", self.folder / "runtimes.toml"]
         with (self.folder / f"{node}.log").open("a") as log:
             self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)

@@ -32,8 +32,9 @@ class Local:
     CANNOT: tuple[str, ...] = ("sever",)
     """Kinds of fault that this sort of cluster does not have."""
 
-    def __init__(self, folder: Path, machines: int, controllers: int) -> None:
+    def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
         self.folder = folder
+        self.link = link
         self.home = folder / "cluster"
         self.cluster_file = self.home / "cluster.json"
         self.machines = [f"m{index}" for index in range(machines)]
@@ -48,7 +49,7 @@ class Local:
         runtimes.write_text(runtimes_toml(self.folder / "record"))
         options = (
             f"--machines {len(self.machines)} --controllers {len(self.controllers)} --disk {DISK_BYTES} "
-            f"--link 15MB/s --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"
+            f"--link {self.link} --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"
         )
         await must(*WEIGHTLINE, "up", "--dir", self.home, "--runtimes", runtimes, *options.split())
         await self.down()
