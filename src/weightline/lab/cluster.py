@@ -162,7 +162,7 @@ class LocalCluster:
             launch.wait_for("to join the catalog", lambda: _not_voting(client, controllers), 0.05)
             if not is_new:
                 # A machine that an operator has forgotten is turned away, and the rest must still come up.
-                launch.dispensable = set(agents) - _known_machines(client, agents)
+                launch.dispensable = set(agents) - _known_machines(client, launch)
             launch.start(node for node in stopped if node.role is Kind.AGENT)
             launch.wait_until_listening()
             launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
@@ -229,11 +229,18 @@ def _not_voting(client: Client, names: list[str]) -> list[str]:
     return [name for name in names if name not in voting or not cluster.leader]
 
 
-def _known_machines(client: Client, names: list[str]) -> set[str]:
-    try:
-        return {machine.name for machine in client.machines()}
-    except WeightlineError:
-        return set(names)
+def _known_machines(client: Client, launch: Launch) -> set[str]:
+    known: set[str] = set()
+
+    def unanswered() -> list[str]:
+        try:
+            known.update(machine.name for machine in client.machines())
+        except WeightlineError:
+            return ["c0"]
+        return []
+
+    launch.wait_for("to list the machines", unanswered)
+    return known
 
 
 def _not_ready(client: Client, names: list[str]) -> list[str]:
