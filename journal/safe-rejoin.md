@@ -1,0 +1,89 @@
+# Bringing back a catalog replica whose disk may be old
+
+## The problem
+
+Raft assumes that a member remembers what it acknowledged. Stop C; A and B acknowledge a write; stop B; roll A back; start A
+and C: the write is gone. An old disk cannot tell that it is old, so every start has to be treated as if it were.
+
+An earlier probe had a protocol that lost nothing in 54 rounds: return as an empty learner if the others have a quorum;
+otherwise read every member's log and restart exactly a quorum, freshest first. It had not met racing supervisors, partitions,
+a crash during the return, torn logs, or a minority that keeps running.
+
+## With no quorum: found a cluster, do not resume one
+
+| Option | Verdict |
+|---|---|
+| Restart a quorum of the old members | Not built. It fails when a rolled-back disk holds a member id that has been removed since, or when a crash in mid-return has left two voters and one is wiped. It would need a second mechanism for those cases |
+| `--force-new-cluster` on the freshest | Lost the write 10 times of 10 in the probe. etcd drops the entries after the commit index on disk, which lags |
+| **The same, after appending a record that commits the whole log** | Chosen. It needs 150 lines that know etcd's log format |
+
+Committing the tail is safe: it is what a newly elected leader does. One mechanism then serves for bootstrap, a restart of
+all, restore and `accept-loss`, and **no etcd member is ever started twice**. The price is that replicas join one at a time,
+and that we depend on the log's format. The tests pass on etcd 3.4.16 and 3.5.16; 3.6 was not available.
+
+The rules, all in `catalog/rejoin.py` and `catalog/roster.py`, which do no I/O:
+
+1. **Agree that all have stopped.** Each stop begins a *spell* with a random name, during which the disk does not change. Everyone
+   announces the spells that it sees, and the freshest founds only when all announce the same. Then every two spells overlapped,
+   so there was one instant at which nothing ran, however late the news is. No clock or lease is involved.
+2. **A running minority stops too**, once it hears everyone and a quorum is impossible. Its log is then one among the others.
+3. **Each founding has a higher era**, which all promise on disk first. Disks compare by era, term and index.
+4. **The catalog stays closed** until a quorum of etcd's voters is a majority of the controllers.
+5. **The old copy stays** until the new one has caught up, so a crash in mid-return loses nothing.
+6. **The old member keeps its seat**, moved to an address where nothing listens, until its successor has caught up. Removing it at once
+   shrinks the quorum: two of five would do after two returns.
+7. **Only the Raft leader's supervisor changes the membership**, and an invitation names one spell. So supervisors do not race, and
+   no controller talks to another's etcd.
+
+The founder's disk is copied to all, so its damage would be too, and etcd checks its log but not its database. Every value therefore has a
+CRC, and a founder checks them all before it invites anyone. After two failures it counts as empty, and the next freshest founds.
+
+## How it was tested
+
+`tests/support/catalog_model.py` runs the real decisions on a toy Raft, with news up to 8 s late and out of order, one-way cuts,
+pauses, crashes, a minority of disks that roll back to any earlier state, and a wall clock that stands still. The final code passed
+10,000 runs (5,000 seeds each for three and five replicas) with 106,862 foundings. With one rule taken out, of 600 runs:
+
+| Rule taken out | Runs that failed |
+|---|---|
+| All must announce the same spells | 13 lost a write |
+| Wait for every disk, not a majority | 6 lost a write |
+| Promise the era | 4 lost a write |
+| Compare term before index | 1 lost a write |
+| Keep the old seat | 277 let a minority acknowledge |
+| An invitation names one spell | 600 started a member twice |
+| Who has backed another founder does not found in that spell | none; it stays because the argument for rule 1 needs it |
+
+On real controllers, `tests/catalog/test_faults.py` ran 318 random faults (kill, crash, pause, cuts, wiped and rolled-back disks,
+often in mid-recovery) over 24,305 acknowledged writes, lost none, and never needed an operator. 100 of those faults came before rule 3.
+Real power loss was not part of it; torn logs were written by hand.
+
+## What went wrong on the way
+
+- **A removed learner never noticed** (the model: 81 of 1,200 runs did not end whole). It waited for a later term, and none came. A member now stops when
+  the leader has not listed it for 2 s.
+- **A founder that vanishes and comes back** (the model: 3 of 10,000 runs lost a write). It founds alone, is wiped, another founds, and then
+  its earlier disk is put back and outranks the rest. I had seen this case and covered it by starting terms at the wall clock, which
+  works only while clocks do. Rule 3 replaced that, and the model now crashes lone founders on purpose.
+- **The model was wrong once** (2 of 10,000): it opened the catalog on a promotion that was not committed, which etcd never shows.
+- **Reading a log was slow.** Decoding a 64 MB segment of small commits would have taken 6.6 s (scaled from 0.67 MB), twice for the founder. Walking
+  the lengths and decoding only the ends takes 0.18 s.
+- **Five controllers served nothing for 90 s after one was cut off.** All five had lost each other. The lab's forwarder held every connection whose caller it had
+  not yet found in `/proc/net/tcp`, then 12,000 lines long. It has not recurred since the forwarder asks the kernel directly.
+
+## Time to recover
+
+`python -m bench.catalog_recovery`: seconds until a start request succeeds, median (most) of three, with a nearly empty catalog on a shared, loaded
+machine, before rule 3 added one small synced write. One fault hits the leading controller and is timed from the fault; more are timed from their return.
+
+| Fault | 3 controllers | 5 controllers |
+|---|---|---|
+| One killed | 0.6 (0.6) | 0.6 (0.7) |
+| One paused | 0.8 (1.6) | 1.1 (1.2) |
+| One cut off | 0.9 (1.3) | 1.2 (1.4) |
+| A majority killed | 2.4 (2.7) | 2.8 (3.1) |
+| All killed | 2.3 (2.6) | 3.3 (6.2) |
+
+With 510,000 records (160 MB, `python -m bench.catalog size`, one run), a replica voted again after 2.0 s and a restart of all took 11.4 s.
+With a load average of 170 on 32 cores they took 7.1 s and 29.5 s. With one of five paused, a return took 12 to 17 s, because a
+joining etcd asks every member for its version and waits 10 s for each answer.
