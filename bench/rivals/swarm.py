@@ -26,6 +26,7 @@ from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.station import Station
@@ -34,7 +35,7 @@ from weightline.transfer.wire import CHUNK_LIST, Note
 
 NEAR = int(os.environ.get("SWARM_NEAR", 8))
 FAR = int(os.environ.get("SWARM_FAR", 2))
-ORIGIN_READERS = 24
+ORIGIN_READERS = 12
 ORIGIN_LINKS = 3
 """How fast the copy is brought in. Ahead of the links, it gives neighbours different pieces to trade."""
 TIMEOUT_S = 5.0
@@ -237,6 +238,9 @@ class Fetch:
                 self._round_s += 0.05 * (time.monotonic() - began - self._round_s)
                 sleep_until(self._station.inbound.reserve(len(data), peer.rack))
                 self._keep(piece, data)
+            elif self._choose(peer) == NEWS_ONLY:
+                # Hearing of every piece at once would cost more CPU than moving it.
+                time.sleep(min(self._round_s, 0.02 + len(self._held) * 0.01))
         except OSError:
             with self._changed:
                 self._unclaimed |= self._lacking & (1 << piece if piece != NEWS_ONLY else 0)
@@ -265,21 +269,26 @@ class Fetch:
 
     async def _bring_in(self, piece: int, after_s: float) -> None:
         await asyncio.sleep(self._began + after_s - time.monotonic())
-        origin = self._station.origin
         with self._changed:
             known = piece != LISTS and any(theirs >> piece & 1 for theirs in tuple(self._theirs.values()))
             if known or not self._lacking >> piece & 1:
                 return
             self._unclaimed &= ~(1 << piece)
-        if piece == LISTS:
-            parts = await asyncio.gather(*(origin.chunk_list(file.entry) for file in self._files.values()))
-        else:
-            digest, chunk = self._pieces[piece]
-            entry = self._files[digest].entry
-            parts = [part async for part in origin.read(entry, chunk * entry.chunk_bytes, self._size(piece))]
+        parts = None
+        while parts is None:
+            with suppress(WeightlineError):
+                parts = await self._read_origin(piece)
+        if piece != LISTS:
             await self._tasks[LISTS]
         await asyncio.sleep(self._station.inbound.reserve(self._size(piece), None) - time.monotonic())
         self._keep(piece, memoryview(b"".join(parts)))
+
+    async def _read_origin(self, piece: int) -> list[bytes]:
+        origin, (digest, chunk) = self._station.origin, self._pieces[piece]
+        if piece == LISTS:
+            return await asyncio.gather(*(origin.chunk_list(file.entry) for file in self._files.values()))
+        entry = self._files[digest].entry
+        return [part async for part in origin.read(entry, chunk * entry.chunk_bytes, self._size(piece))]
 
     def _size(self, piece: int) -> int:
         digest, chunk = self._pieces[piece]
