@@ -43,15 +43,10 @@ def run(
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
     if PRIVATE not in os.environ:
-        command = [
-            "unshare",
-            "--net" if hosts else "--map-root-user",
-            "--mount",
-            sys.executable,
-            "-m",
-            "tests.faults",
-        ]
-        os.execvpe("unshare", command + sys.argv[1:], os.environ | {PRIVATE: "1"})
+        # With process ids of its own, no node outlives the run. The shell is there to reap orphans.
+        private = ["--net" if hosts else "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+        command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", "tests.faults", *sys.argv[1:]]
+        os.execvpe("unshare", ["unshare", *private, *command], os.environ | {PRIVATE: "1"})
     folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix="weightline-faults-"))
     (folder / "record").mkdir(parents=True)
     print(f"seed {seed}, in {folder}", flush=True)
