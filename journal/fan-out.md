@@ -38,9 +38,10 @@ each connection has no hand-over for each chunk.
 | 2 stripes, 128 KiB | 1.037 | 382 | 1.083 |
 
 I expected 2 and 4 to tie, since half the hops take twice as long each. Two won because the first 0.7 s of a burst went
-on 1,320 handshakes at once, and because the worst path, not the mean one, sets p99: a fourth child waits four chunk
+on 1,320 handshakes at once, and probably because the worst path, not the mean one, sets p99: a fourth child waits four chunk
 times. Larger versions keep 4 or 8, which use more cores and where filling the pipeline costs nothing. The first version
-had 64 KiB chunks and took 41 CPU-s where 128 KiB took 21 (24 machines, shared).
+had 64 KiB chunks and took 41 CPU-s where 128 KiB took 21 (24 machines, shared; the first run was also starved, so
+that overstates the gain).
 
 The highest CPU figures are the first run on a fresh virtual machine, which pays for touching its memory. In steady state
 the interpreter is 38% of the busy time and the kernel 37%, spread thinly: 330 processes keep every cache cold.
@@ -54,7 +55,8 @@ halfway and no planner for 2 s: 1.087 and 1.095 (4 stripes), against 1.06 with n
 
 **By the planner.** The first version wove all trees afresh on any fault, which is far less code. On a saturated core
 (40 machines) a false verdict reconnected everyone, the handshakes stalled the transfer for about 4 s, and the stall drew
-the next verdict. Grafting orphans onto freed slots ended that: a like run had no verdict and no new plan. Weaving afresh
+the next verdict. Now orphans are grafted onto freed slots, and the standard is laxer while the whole fleet is slow: a like
+run had no verdict and no new plan. Weaving afresh
 remains as the fallback. A new leader adopts the trees that the reports show, for the same reason.
 
 **Silence.** A sender with nothing to send says so, and passes on whom it waits for and why. That one message tells a

@@ -9,7 +9,7 @@ children are grafted elsewhere; only if that fails are the tiers from there on w
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from weightline.policy.fanout.graft import graft
+from weightline.policy.fanout.graft import adopt, graft
 from weightline.policy.fanout.members import Edge, Member, Receiver
 from weightline.policy.fanout.pace import Pace
 from weightline.policy.fanout.routes import routes_for
@@ -48,7 +48,7 @@ class Burst:
         self._crowded = False
         self._load_elsewhere = load_elsewhere
         self._receivers: list[Member] = []
-        self._gone: list[Member] = []
+        self._orphans: list[Edge] = []
         self._paused: Collection[str] = ()
         self._routes: dict[Member, tuple[Route, ...]] = {}
         self._unsent: set[Member] = set()
@@ -69,7 +69,7 @@ class Burst:
             receiver = receivers.get(name)
             peer = receiver.peer if receiver else holders.get(name)
             if peer != member.peer or (receiver and member.holder):
-                self._gone.append(member)
+                self._orphans += member.children
                 member.detach()
                 self._routes.pop(self.members.pop(name), None)
             elif not receiver and not member.holder:
@@ -88,36 +88,42 @@ class Burst:
         self._paused = paused
 
     def arrange(self, link_bytes_per_s: float, now: float) -> None:
-        orphans = [] if self._routes else self._adopt(now)
-        mended = bool(self._last_tier == 0 and not self._routes)
+        if self._last_tier < 0:
+            self._take_over(now)
         placed = [member for member in self._receivers if member.tier >= 0]
+        # Dicts serve as ordered sets, so that the same input gives the same plan.
         moving = {member: None for member in self._receivers if member.tier < 0}
-        first: float = math.inf
+        reweave_from = math.inf
         if now >= self._reviewed_at + REVIEW_EVERY_S:
             self._reviewed_at = now
             self.pace.judge(self.members.values(), link_bytes_per_s, now)
-            moving |= {m: None for m in placed if self._standing(m) != m.standing}
+            moving |= {member: None for member in placed if self._standing(member) != member.standing}
             if now >= self._rewoven_at + REWEAVE_EVERY_S:
-                first = self._first_disordered_tier(placed, now)
-        orphans += self._unsound_edges()
-        if not (moving or orphans or mended or first < math.inf):
-            return
+                reweave_from = self._first_disordered_tier(placed, now)
+        poor = (member for member in self.members.values() if member.holder and self._is_poor(member))
+        self._orphans += (edge for holder in poor for edge in holder.children)
+        if moving or self._orphans or reweave_from < math.inf:
+            self._rearrange(placed, moving, reweave_from, now)
+
+    def _rearrange(
+        self, placed: list[Member], moving: dict[Member, None], reweave_from: float, now: float
+    ) -> None:
         # The unfit always stand last, on whatever slots are left over.
-        moving |= {m: None for m in placed if m.standing or m.tier >= first}
-        orphans += (edge for member in moving for edge in member.children)
-        orphans = [edge for edge in dict.fromkeys(orphans) if edge[0] not in moving]
+        moving |= {member: None for member in placed if member.standing or member.tier >= reweave_from}
+        staying = set(placed) - moving.keys()
+        edges = dict.fromkeys([*self._orphans, *(edge for member in moving for edge in member.children)])
+        orphans, self._orphans = [edge for edge in edges if edge[0] in staying], []
         for member in moving:
             member.detach()
         if orphans:
-            mended = True
-            first = min(
-                first, self._graft(orphans, [m for m in self.members.values() if m not in moving], now)
-            )
-            moving |= {m: None for m in placed if m.tier >= first}
-        if first < math.inf:
+            ahead = [member for member in self.members.values() if member not in moving]
+            reweave_from = min(reweave_from, self._graft(orphans, ahead, now))
+            moving |= {member: None for member in placed if member.tier >= reweave_from}
+        if reweave_from < math.inf:
             self._rewoven_at = now
         self._weave(moving, now)
-        self._route(self._receivers if mended else moving)
+        # A graft changes the stand-ins of everything around it.
+        self._route(self._receivers if orphans else moving)
 
     def new_plans(self) -> dict[str, FetchPlan]:
         awaited = any(member.urgent for member in self._receivers)
@@ -138,28 +144,15 @@ class Burst:
         self._routes.pop(member, None)
         self._holders_grew = True
 
-    def _adopt(self, now: float) -> list[Edge]:
-        """Takes over the trees that an earlier planner made. Returns the edges that are missing from them."""
+    def _take_over(self, now: float) -> None:
+        """Keeps the trees that an earlier leader made, as one tier."""
         running = [member for member in self._receivers if any(feed.measured_s for feed in member.stripes)]
-        if self._last_tier >= 0 or not running:
-            return []
-        self._last_tier = 0
-        for member in running:
-            member.tier, member.placed_at = 0, now
-        orphans = []
-        for stripe in range(self.stripes):
-            rooted = False
-            for member in sorted(running, key=lambda member: member.lacking[stripe]):
-                feed = member.stripes[stripe]
-                parent = self.members.get(feed.source or "")
-                fits = parent and (parent.holder or parent.tier == 0) and len(parent.children) < self.stripes
-                if parent and fits and parent.top(stripe) is not member:
-                    member.attach(stripe, parent)
-                elif feed.source is None and feed.measured_s and not rooted:
-                    rooted = True
-                elif feed.lacking_bytes:
-                    orphans.append((member, stripe))
-        return orphans
+        if running:
+            self._last_tier = 0
+            for member in running:
+                member.tier, member.placed_at = 0, now
+            self._orphans += adopt(running, self.members)
+            self._route(running)
 
     @property
     def _tier_bytes(self) -> float:
@@ -176,12 +169,6 @@ class Burst:
 
     def _is_poor(self, holder: Member) -> bool:
         return holder.peer.name in self.pace.sources.guilty or holder.peer.name in self.pace.receivers.guilty
-
-    def _unsound_edges(self) -> list[Edge]:
-        poor = (member for member in self.members.values() if member.holder and self._is_poor(member))
-        edges = [edge for parent in (*self._gone, *poor) for edge in parent.children]
-        self._gone.clear()
-        return edges
 
     def _first_disordered_tier(self, placed: list[Member], now: float) -> float:
         width = self._tier_bytes

@@ -1,7 +1,7 @@
 """Mending trees in place, so that a fault costs a few new connections and leaves the rest undisturbed."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from weightline.policy.fanout.members import Edge, Member
 
@@ -39,6 +39,25 @@ def graft(orphans: Sequence[Edge], free: dict[Member, int], slack_bytes: float) 
         if not free[parent]:
             del free[parent]
     return list(waiting)
+
+
+def adopt(running: Sequence[Member], members: Mapping[str, Member]) -> list[Edge]:
+    """Rebuilds the trees from the sources that receivers report. Returns the edges that are missing."""
+    stripes = len(running[0].parents)
+    orphans = []
+    for stripe in range(stripes):
+        rooted = False
+        for member in sorted(running, key=lambda member: member.lacking[stripe]):
+            feed = member.stripes[stripe]
+            parent = members.get(feed.source or "")
+            has_room = parent and (parent.holder or parent.tier >= 0) and len(parent.children) < stripes
+            if parent and has_room and parent.top(stripe) is not member:
+                member.attach(stripe, parent)
+            elif feed.source is None and feed.measured_s and not rooted:
+                rooted = True
+            elif feed.lacking_bytes:
+                orphans.append((member, stripe))
+    return orphans
 
 
 def _cost(parent: Member, edge: Edge, old_rack: str | None) -> tuple[bool, bool, bool, float]:
