@@ -29,6 +29,8 @@ PATIENCE_IF_IN_TOUCH_S = 1.6
 """A leader that still talks and listens is probably waiting for the catalog, as its successor would."""
 PATIENCE_A_RECENT_TERM_S = 0.4
 """If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
+REMEMBER_OUSTING_S = 30.0
+"""For this long, each such leader that was replaced doubles that patience: the catalog itself is slow."""
 CAMPAIGN_TIMEOUT_S = 2.0
 RECENT_S = 8.0
 STAGGER_S = 0.15
@@ -60,6 +62,7 @@ class Leadership:
         self._fence: Fence | None = None
         self._fence_moved_s = 0.0
         self._terms_began_s: deque[float] = deque(maxlen=8)
+        self._ousted_s: deque[float] = deque(maxlen=3)
         self._broken = False
 
     async def run(self) -> None:
@@ -81,6 +84,8 @@ class Leadership:
         if catalog.fence != self._fence:
             if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
                 self._terms_began_s.append(self._clock.awake_s)
+                if self._mesh.is_in_touch_with(self._fence.leader):
+                    self._ousted_s.append(self._clock.awake_s)
             self._fence, self._fence_moved_s = catalog.fence, self._clock.awake_s
         with self._guard():
             for old, new in transitions if self._term is None else ():
@@ -119,8 +124,10 @@ class Leadership:
         if fence is None or mesh.has_hung_up(fence.leader):
             return PATIENCE_IF_GONE_S + stagger_s
         recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
-        patience_s = PATIENCE_IF_IN_TOUCH_S if mesh.is_in_touch_with(fence.leader) else PATIENCE_S
-        return patience_s + stagger_s + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
+        if mesh.is_in_touch_with(fence.leader):
+            ousted = sum(self._clock.awake_s - ousted_s < REMEMBER_OUSTING_S for ousted_s in self._ousted_s)
+            return PATIENCE_IF_IN_TOUCH_S * 2.0**ousted + stagger_s
+        return PATIENCE_S + stagger_s + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
 
     async def _campaign(self) -> Fence | None:
         catalog = self._catalog

@@ -119,9 +119,9 @@ class Link:
                     return taken
                 if address:
                     self._start_dialling(address)
-                    await asyncio.wait(
-                        self._dials.values(), timeout=NEXT_DIAL_S, return_when="FIRST_COMPLETED"
-                    )
+                    # With at most two at once, no handshake is wasted when a whole fleet is let back in.
+                    timeout_s = NEXT_DIAL_S if len(self._dials) < 2 else None
+                    await asyncio.wait(self._dials.values(), timeout=timeout_s, return_when="FIRST_COMPLETED")
             rounds += 1
             await asyncio.sleep(self._backoff(rounds))
 
