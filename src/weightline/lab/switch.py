@@ -79,7 +79,9 @@ class Switch:
             return None
         link = f"socket:[{inode}]"
         if (name := self._owner(link)) is None:
-            self._known = self._processes.find(self._gates)
+            # A controller's other processes can have thousands of sockets to look through.
+            found = self._processes.find(self._gates).items()
+            self._known = {process: name for process, name in found if _is_etcd(process.pid)}
             name = self._owner(link)
         return name
 
@@ -118,6 +120,12 @@ def _socket_inode(source: tuple[str, int], target: tuple[str, int]) -> int:
     if struct.unpack_from("=4xH", reply)[0] != _SOCK_DIAG_BY_FAMILY:
         return 0
     return int(struct.unpack_from("=I", reply, _INODE_OFFSET)[0])
+
+
+def _is_etcd(pid: int) -> bool:
+    with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb") as arguments:
+        return b"--listen-peer-urls" in arguments.read()
+    return False
 
 
 def _has_open(pid: int, link: str) -> bool:
