@@ -55,7 +55,7 @@ def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> N
 
 def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor() -> None:
     with real_cluster() as cluster:
-        (etcd,) = cluster.children("c0")
+        (etcd,) = (child for child in cluster.children("c0") if child.name() == "etcd")
         cluster.processes["c0"].kill()
         eventually(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
 

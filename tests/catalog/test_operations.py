@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.support.catalog import Replicas, note, until
+from tests.support.catalog import Replicas, note, retried, until
 from weightline.catalog import operations
 from weightline.catalog.backup import check_backup
 from weightline.records.reasons import WeightlineError
@@ -18,7 +18,8 @@ RUNNING = replace(QUEUED, name="running", state=State.RUNNING)
 async def back_up(replicas: Replicas) -> Path:
     path = replicas.folder / "backup"
     await replicas.notes("c1")
-    path.write_bytes(b"".join([block async for block in await operations.back_up(replicas.catalogs["c1"])]))
+    blocks = await retried(lambda: operations.back_up(replicas.catalogs["c1"]))
+    path.write_bytes(b"".join([block async for block in blocks]))
     return path
 
 
@@ -102,7 +103,8 @@ async def test_every_controller_is_replaced_under_load(replicas: Replicas) -> No
         desk = next(name for name in replicas.catalogs if name != old)
         await replicas.notes(desk)
         catalog = replicas.catalogs[desk]
-        await operations.replace_controller(catalog, old, replicas.new_member(new))
+        member = replicas.new_member(new)
+        await retried(lambda: operations.replace_controller(catalog, old, member))
         replicas.configure(new, catalog.replica.describe().membership.members)
         replicas.start(new)
         await until(lambda: old not in catalog.replica.states())

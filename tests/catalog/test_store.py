@@ -8,7 +8,7 @@ import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
-from tests.support.catalog import Replicas, note, running_replicas, until
+from tests.support.catalog import Replicas, note, retried, running_replicas, until
 from weightline.catalog import codec
 from weightline.catalog.etcd import UnavailableError
 from weightline.catalog.mirror import watch_revisions
@@ -37,7 +37,9 @@ async def test_every_mirror_sees_each_batch_once_and_whole(replicas: Replicas) -
         catalog.on_change = lambda changes, c=catalog, log=seen[name]: log.append((c.revision, len(changes)))
     expected = []
     for size in (1, 20_000, 0, 3):
-        revision = await replicas.try_write("c0", *(note(f"{size}-{i}") for i in range(size)), timeout_s=60)
+        changes, writer = [note(f"{size}-{i}") for i in range(size)], replicas.catalogs["c0"]
+        await retried(writer.barrier)
+        revision = await writer.commit(writer.fence, Fence("c0", 1, len(expected)), changes, 60)
         expected.append((revision, size))
     await until(lambda: all(log == expected for log in seen.values()))
 

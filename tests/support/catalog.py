@@ -4,12 +4,14 @@ import asyncio
 import random
 import shutil
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec import msgpack
 
+from weightline.catalog.etcd import UnavailableError
 from weightline.catalog.news import ReplicaNews
 from weightline.catalog.replica import Replica, allow_bootstrap
 from weightline.catalog.store import Catalog
@@ -21,6 +23,8 @@ from weightline.records.catalog import Change, Fence
 from weightline.records.demand import Demand
 from weightline.records.reasons import WeightlineError
 
+T = TypeVar("T")
+
 PATIENCE_S = 60
 
 
@@ -28,6 +32,15 @@ async def until(condition: Callable[[], object], timeout_s: float = PATIENCE_S) 
     async with asyncio.timeout(timeout_s):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+async def retried(call: Callable[[], Awaitable[T]]) -> T:
+    """As every caller of the catalog must."""
+    async with asyncio.timeout(PATIENCE_S):
+        while True:
+            with suppress(UnavailableError):
+                return await call()
+            await asyncio.sleep(0.02)
 
 
 def note(name: str) -> Demand:
@@ -123,11 +136,11 @@ class Replicas:
                         return revision
                 await asyncio.sleep(0.02)
 
-    async def try_write(self, name: str, *changes: Change, timeout_s: float = 1.0) -> int | None:
+    async def try_write(self, name: str, *changes: Change) -> int | None:
         catalog = self.catalogs[name]
         await catalog.barrier()
         old = catalog.fence
-        return await catalog.commit(old, Fence(name, 1, old.sequence + 1 if old else 0), changes, timeout_s)
+        return await catalog.commit(old, Fence(name, 1, old.sequence + 1 if old else 0), changes)
 
     async def notes(self, name: str) -> set[str]:
         async with asyncio.timeout(PATIENCE_S):
