@@ -2,15 +2,27 @@
 
 import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from weightline.agent import confinement
-
 NOBODY = 65534
-PR_SET_DUMPABLE = 4
+# A fresh process, as a keeper is: one with threads, which gRPC starts even in a fork, gets no user namespace.
+ENTER = """
+import os, sys
+from weightline.agent import confinement
+home, user, script = sys.argv[1:]
+if user:
+    os.setgid(int(user))
+    os.setuid(int(user))
+    confinement.prctl(4, 1)  # PR_SET_DUMPABLE: as if it had been started as that user.
+hidden = [f"{home}/credentials", f"{home}/token"]
+confinement.confine(f"{home}/store", f"{home}/store/scratch/s1", 1_000_000, hidden)
+os.chdir(home)
+os.execv("/bin/sh", ["sh", "-c", script])
+"""
 
 FORBIDDEN = [
     "echo x >> store/copy/weights",
@@ -51,18 +63,11 @@ def run_confined(request):
         for path in (home, *home.rglob("*")) if request.param else ():
             os.chown(path, NOBODY, NOBODY)
 
-        def enter() -> None:
-            # As if the agent had been started as that user.
-            confinement.prctl(PR_SET_DUMPABLE, 1)
-            hidden = [f"{home}/credentials", f"{home}/token"]
-            confinement.confine(f"{home}/store", f"{home}/store/scratch/s1", 1_000_000, hidden)
-
         def run(script: str) -> int:
-            command = ["sh", "-c", f'cd "$0" && {script}', name]
-            user = request.param
-            return subprocess.run(
-                command, user=user, group=user, preexec_fn=enter, capture_output=True
-            ).returncode
+            command = [sys.executable, "-c", ENTER, name, str(request.param or ""), script]
+            result = subprocess.run(command, capture_output=True, text=True)
+            assert "Traceback" not in result.stderr
+            return result.returncode
 
         yield run
         assert (home / "store/copy/weights").read_text() == "content"
