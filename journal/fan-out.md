@@ -45,6 +45,7 @@ that overstates the gain).
 
 The highest CPU figures are the first run on a fresh virtual machine, which pays for touching its memory. In steady state
 the interpreter is 38% of the busy time and the kernel 37%, spread thinly: 330 processes keep every cache cold.
+A chunk takes about 95 Python calls over both ends and none stands out, so the lever is the chunk size, not the code.
 
 ## Repair
 

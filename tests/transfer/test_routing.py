@@ -43,6 +43,11 @@ def test_a_peer_that_gives_a_reason_is_waited_for_and_one_that_gives_none_is_not
     assert not feed.heard(A, Note(), 310.0)
 
 
+def test_a_peer_that_is_catching_up_is_waited_for() -> None:
+    feed = router(A)
+    assert all(feed.heard(A, Note(advancing=True), float(now)) for now in range(60))
+
+
 def test_a_loop_is_left_even_if_a_reason_goes_round_it() -> None:
     feed = router(A)
     note = Note(upstream=("b", "me"), reason=Reason(Code.ORIGIN_UNAVAILABLE, "it was down"))

@@ -24,6 +24,7 @@ MIN_WINDOW_CHUNKS = 5
 MAX_WINDOW_PIECES = 256
 IDLE_S = 0.1
 HELP_MARGIN_S = 0.1
+ADVANCING_S = 1.0
 MAX_BACKOFF_S = 4.0
 ORIGIN_TRIES = 3
 _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
@@ -70,7 +71,7 @@ class Feed:
         self._asked: deque[Piece] = deque()
         self._asked_bytes = 0
         self._chunk_bytes = 0
-        self._help_at = 0.0
+        self._advanced_at = self._help_at = 0.0
         self._help_window = 1
         self._origin_wrongs = 0
 
@@ -87,7 +88,8 @@ class Feed:
             source.abort()
 
     def explain(self) -> Note:
-        return Note(upstream=self._router.upstream, reason=self.reason)
+        advancing = time.monotonic() < self._advanced_at + ADVANCING_S
+        return Note(upstream=self._router.upstream, advancing=advancing, reason=self.reason)
 
     def state(self, now: float) -> StripeState:
         bytes_per_s, starved, span_s = self._meter.read(now)
@@ -227,7 +229,8 @@ class Feed:
         if isinstance(reply, memoryview):
             self._keep(self._asked[0], reply, peer)
             self._help_window += self._asked[0].stripe != self._stripe
-            self._meter.add(time.monotonic(), self._take_asked().size, starved_s)
+            self._advanced_at = time.monotonic()
+            self._meter.add(self._advanced_at, self._take_asked().size, starved_s)
             return
         now = time.monotonic()
         self._meter.add(now, 0, starved_s)
@@ -236,6 +239,8 @@ class Feed:
             self._help_at, self._help_window = now + IDLE_S / 2, 1
         elif peer:
             self.reason = reply.reason
+            if reply.advancing:
+                self._advanced_at = now
             if not self._router.heard(peer, reply, now):
                 raise SourceError(
                     Fault.NOT_AHEAD, "it has no such file" if reply.absent else "it is not ahead"

@@ -90,7 +90,7 @@ class Router:
         # A loop must be seen more than once, since the path may date from the previous plan.
         self._loops = self._loops + 1 if self._machine in note.upstream else 0
         self.upstream = (peer.name, *note.upstream[:MAX_UPSTREAM])
-        if note.reason and not self._loops:
+        if (note.reason or note.advancing) and not self._loops:
             self._explained_at = self._fed_at = now
         if note.reason and note.reason.code == Code.ORIGIN_CHANGED:
             # Each machine sees for itself, all at once, so one faulty reader cannot fail a whole burst.

@@ -63,6 +63,8 @@ class Note(Data, tag="note"):
     """The sender neither holds the file nor is fetching it."""
     upstream: tuple[str, ...] = ()
     """The machines that the sender is waiting on, nearest first."""
+    advancing: bool = False
+    """Chunks are arriving up there, so this one will."""
     reason: Reason | None = None
     """A hold-up that another source would not cure."""
 
