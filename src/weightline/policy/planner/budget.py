@@ -11,10 +11,10 @@ _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 _WEAR_SAVED_DAYS = 0.25
 _BYTES_PER_MISSED_BYTE = 2.4
-_SAVED_SHARE_OF_DISKS = 0.02
+_SAVED_SHARE_OF_DISKS = 0.012
 _BURST_OVERDRAFT_COPIES_PER_MACHINE = 0.3
-_LEAST_PRICE = 0.03
-_PRICE_RISE = 30.0
+_LEAST_PRICE = 0.01
+_PRICE_RISE = 20.0
 """From a full account to an empty one."""
 
 

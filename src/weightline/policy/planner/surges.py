@@ -15,6 +15,7 @@ from weightline.policy.planner.settings import Lever
 from weightline.policy.planner.warming import Warmer
 
 _SPARE_SHARE = 0.1
+_SCARCE_SHARE = 0.25
 _NEARLY_DONE_SHARE = 0.25
 _HORIZON_FETCH_TIMES = 1.25
 _MEMORY_FETCH_TIMES = 2.0
@@ -95,9 +96,10 @@ class Surges:
         for _ in range(_MOST_BEGUN_AT_ONCE):
             if supply >= wanted or not self._budget.allows_burst(stock.bytes, now):
                 break
-            candidates = fleet.emptiest(
-                warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
-            )
+            candidates = warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
+            # Idle machines give the most slots for a copy, but breaking up the last ones causes refusals.
+            scarce = fleet.free_gpus < _SCARCE_SHARE * fleet.gpus
+            candidates = fleet.tightest(candidates, stock.gpus) if scarce else fleet.emptiest(candidates)
             for other in self._bursting:
                 candidates = shun(candidates, other.holders)
             host = warmer.begin(stock, candidates, Purpose.BURST, _BURST_WORTH, now)
