@@ -265,7 +265,8 @@ def flip_byte(path: Path, offset: int, quietly: bool) -> str:
         data[offset] = (data[offset] + 1) % 256
         if not quietly:
             os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
-        return hashlib.sha256(data).hexdigest()
+        # Not through the mapping, which would allocate the holes of a file that is being fetched.
+        return hashlib.sha256(file.read()).hexdigest()
 
 
 async def disturb(local: Local, load: Load, seed: int, seconds: float, only: list[str]) -> None:

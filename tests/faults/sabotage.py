@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-SECONDS = 40
+SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -38,8 +38,8 @@ SAFEGUARDS = {
     "epoch-guard": Sabotage(
         "catalog/store.py",
         {"rpc.TxnRequest(compare=[guard])": "rpc.TxnRequest()"},
-        ["pause"],
-        {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice"},
+        ["pause", "cut", "cut_in", "pause_child"],
+        {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice", "deployment_reverted"},
     ),
     "chunk-check": Sabotage(
         "transfer/feed.py",
