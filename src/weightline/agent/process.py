@@ -1,6 +1,7 @@
 """The agent process: it connects the state machine to the disk, the servers and the controllers."""
 
 import asyncio
+import ctypes
 import gc
 import logging
 import time
@@ -29,9 +30,13 @@ from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
+_M_ARENA_MAX = -8
+
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
+    # With a heap for each thread, the origin client's threads would each keep their freed buffers.
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     run_until_stopped(config.name, lambda: _serve(config, config_file))
 
 

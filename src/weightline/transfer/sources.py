@@ -145,9 +145,5 @@ class OriginSource:
         origin, file = self._station.origin, run[0].file.entry
         if run[0].chunk == CHUNK_LIST:
             return memoryview(await origin.chunk_list(file))
-        data = memoryview(bytearray(sum(piece.size for piece in run)))
-        filled = 0
-        async for part in origin.read(file, run[0].chunk * file.chunk_bytes, len(data)):
-            data[filled : filled + len(part)] = part
-            filled += len(part)
-        return data
+        offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
+        return memoryview(b"".join([part async for part in origin.read(file, offset, length)]))
