@@ -26,7 +26,7 @@ NODE_HEADER = "x-weightline-node"
 """Tells the stand-in that a request is a node's, which a cut holds, and not a client's."""
 
 PAGE_KEYS = 1_000
-_PIECE_BYTES = 8 * 1024 * 1024
+_PIECE_BYTES = 256 * 1024
 _NODE_SILENCE_S = 5.0
 _CLIENT_SILENCE_S = 60.0
 
