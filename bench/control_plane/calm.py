@@ -1,5 +1,6 @@
 """Cases without a fault."""
 
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -85,4 +86,5 @@ def weeks(fleet: Fleet) -> Figures:
         sizes["etcd_in_use_mb"].append(max(status.dbSizeInUse for status in statuses) // 10**6)
         sizes["etcd_file_mb"].append(max(status.dbSize for status in statuses) // 10**6)
         sizes["controller_mb"].append(max(usage["memory_mb"]))
+        print(time.strftime("%T"), sizes, file=sys.stderr)
     return {**sizes}

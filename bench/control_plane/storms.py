@@ -69,7 +69,7 @@ def reconnect(fleet: Fleet) -> Figures:
 def rack(fleet: Fleet) -> Figures:
     """Deployments hold 80% of the GPUs, and one rack is lost. Times their return to full count."""
     client = fleet.client
-    wanted = Counter(fleet.popular_version(among=10) for _ in range(fleet.machines * 8 // 5))
+    wanted = Counter(fleet.popular_version(among=20) for _ in range(fleet.machines * 8 // 5))
     for number, (version, replicas) in enumerate(wanted.items()):
         client.scale(f"d{number}", version, replicas, gpus=4, drain_s=0)
     fleet.wait_until(lambda status: status.starts["running"] == wanted.total())

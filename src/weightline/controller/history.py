@@ -13,6 +13,8 @@ START_KEY_PREFIX = "start/"
 ONCE_KEY_PREFIX = "once/"
 CLOCK = "head/clock"
 SAVE_CLOCK_S = 60.0
+MAX_START_KEYS = 18_000_000
+"""A day at over 200 requests a second. Many more would fill etcd's quota, which stops every write."""
 INDEX_PAGE = 500
 MAX_DELETIONS_A_BATCH = 1_000
 
@@ -50,11 +52,17 @@ class History:
         self._monotonic = monotonic
         self._offset = 0.0
         self._saved_at = 0.0
+        self._start_keys = _Series("start/", Request, START_KEY_PREFIX, DAY_S)
         self._series = [
             _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000),
-            _Series("start/", Request, START_KEY_PREFIX, DAY_S),
+            self._start_keys,
             _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_newest=250_000),
         ]
+
+    @property
+    def has_room_for_keys(self) -> bool:
+        keys = self._start_keys
+        return not keys.oldest or keys.total - keys.oldest[0].total < MAX_START_KEYS
 
     async def open(self) -> None:
         heads = await self._catalog.read(Expiry, [CLOCK, *(series.head for series in self._series)])

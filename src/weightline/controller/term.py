@@ -15,7 +15,7 @@ from prometheus_client import Histogram
 
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
-from weightline.controller.history import START_KEY_PREFIX, History
+from weightline.controller.history import MAX_START_KEYS, START_KEY_PREFIX, History
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import Change, Fence
@@ -143,6 +143,9 @@ class Term:
                 return Outcome(repeated=earlier.start_ids, refusal=earlier.refusal)
             message = "this key was already used for a different request; choose a new key"
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
+        if isinstance(submit.command, CreateStarts) and not self._history.has_room_for_keys:
+            message = f"the limit of {MAX_START_KEYS:,} start requests a day is reached"
+            return Outcome(refusal=Reason(Code.OVERLOADED, message))
         outcome = self._scheduler.submit(submit.command, self._clock.now())
         refusal = outcome.refusal
         if refusal is None or refusal.code is not Code.OVERLOADED:

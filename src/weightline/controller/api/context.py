@@ -22,7 +22,7 @@ from weightline.records.starts import EndedStart, Start
 from weightline.records.versions import Version
 
 READ_BATCH = 500
-SCAN_BATCH = 4_000
+SCAN_BATCH = 8_000
 """etcd counts the whole remaining range for each page, so small pages make a scan quadratic."""
 RETRY_S = 0.2
 
@@ -139,20 +139,23 @@ class Api:
     async def _index_starts(self) -> None:
         await self.pacer.collect(map(self._index_live, list(self.state.starts)))
         self.live_indexed.set()
-        after = None
-        while True:
-            try:
-                records = await self.core.catalog.scan(EndedStart, after, SCAN_BATCH)
-            except WeightlineError:
-                await asyncio.sleep(RETRY_S)
-                continue
-            if not records:
-                break
-            await self.pacer.collect(map(self._index_ended, records))
-            after = records[-1].name
+        records = await self._scan_ended(None)
+        while records:
+            # etcd reads the next page while this one is indexed.
+            records, _ = await asyncio.gather(self._scan_ended(records[-1].name), self._index_ended(records))
         self.history_indexed.set()
 
-    def _index_ended(self, record: EndedStart) -> None:
+    async def _scan_ended(self, after: str | None) -> list[EndedStart]:
+        while True:
+            try:
+                return await self.core.catalog.scan(EndedStart, after, SCAN_BATCH)
+            except WeightlineError:
+                await asyncio.sleep(RETRY_S)
+
+    async def _index_ended(self, records: list[EndedStart]) -> None:
+        await self.pacer.collect(map(self._index_if_new, records))
+
+    def _index_if_new(self, record: EndedStart) -> None:
         # If it is indexed already, the mirror is following it.
         if record.name not in self.starts:
             self.starts.put(record.start)

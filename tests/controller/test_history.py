@@ -1,0 +1,59 @@
+"""When keys are forgotten, across terms of leadership."""
+
+from weightline.controller import history as module
+from weightline.controller.history import DAY_S, History
+from weightline.records.catalog import Change, Deletion, Expiry
+from weightline.records.starts import Request
+
+
+class Store:
+    def __init__(self) -> None:
+        self.tables: dict[type, dict] = {Expiry: {}, Request: {}}
+        self.monotonic_s = 0.0
+
+    async def read(self, kind, names):
+        return {name: self.tables[kind][name] for name in names if name in self.tables[kind]}
+
+    async def scan(self, kind, after, limit, *, prefix):
+        found = sorted(self.tables[kind].items())
+        return [record for name, record in found if name.startswith(prefix) and name > (after or "")][:limit]
+
+    async def new_term(self, uptime_s: float) -> History:
+        self.monotonic_s = uptime_s
+        history = History(self, lambda: self.monotonic_s)
+        await history.open()
+        return history
+
+    async def commit(self, history: History, *keys: str, after_s: float = 0.0) -> None:
+        self.monotonic_s += after_s
+        await history.read_ahead()
+        batch: list[Change] = [Request(f"start/{key}", "", ()) for key in keys]
+        for change in batch + history.upkeep(batch):
+            if isinstance(change, Deletion):
+                del self.tables[change.kind][change.name]
+            else:
+                self.tables[type(change)][change.name] = change
+
+
+async def test_a_key_lasts_a_day_of_leadership_whatever_the_leaders_clocks_say():
+    store = Store()
+    history = await store.new_term(uptime_s=5)
+    await store.commit(history, "key")
+    await store.commit(history, after_s=0.6 * DAY_S)
+    history = await store.new_term(uptime_s=30 * DAY_S)
+    await store.commit(history, after_s=0.3 * DAY_S)
+    assert list(store.tables[Request]) == ["start/key"]
+    await store.commit(history, after_s=0.2 * DAY_S)
+    assert not store.tables[Request]
+
+
+async def test_room_for_keys_runs_out_and_returns_as_they_expire(monkeypatch):
+    monkeypatch.setattr(module, "MAX_START_KEYS", 3)
+    store = Store()
+    history = await store.new_term(uptime_s=0)
+    for key in "abcd":
+        assert history.has_room_for_keys
+        await store.commit(history, key, after_s=20)
+    assert not history.has_room_for_keys
+    await store.commit(history, after_s=DAY_S - 50)
+    assert history.has_room_for_keys
