@@ -1,0 +1,76 @@
+# Taking the control plane to 10,000 machines
+
+`python -m bench.control_plane` runs five real controllers with etcd against light agents, which use the real link, TLS and messages but
+have no disks or servers. Sixteen processes hold them all. "Quiet" below is a 32-core VM that ran nothing else; "shared" is a like one
+with a load of 60 to 500, whose figures show shapes and not rates.
+
+## What broke, at which size
+
+| Size | Symptom | Cause | What removed it |
+|---|---|---|---|
+| 7,000 to 8,700 | Agents connecting at once never all got in | A plain listen queue: each handshake was for a caller that had timed out and queued again | Newest caller first, and hang up on those older than 0.4 s (`protocol/doorway.py`) |
+| 10,000 | All got in, but in 40 s, with a thousand going silent on the way (shared) | Handshakes and heartbeats shared one event loop with everything else | Porter processes |
+| 10,000 | 16,271 "Fatal error on SSL protocol" in one run, all in agents | Dials that lost a race were cancelled in the turn in which their handshake ended | The loser becomes the standby connection. Dials that time out in such a turn still log it |
+| 10,000 | Back from a cut of the whole fleet in 25.8 s (quiet) | Each agent had a dial waiting for every controller: up to 50,000 handshakes for 20,000 connections | Two dials at most |
+| Any | Leader cut off inbound: 2.7 s for an answer, at only 30 starts a second | See "A deaf leader" | A second try in the same campaign |
+| 10,000 | The same fault: 449 requests failed after 9 s (quiet) | See "A deaf leader" | A fix to the lab's switch |
+| Any, starved | Six or seven leaders in a minute, and no progress | See "A slow catalog" | Patience that doubles |
+| 10,000 | `status` took 27 ms, against 1.4 ms at 100 | It visited every machine | Running sums, refreshed for the machines that changed (`controller/api/tally.py`) |
+
+Three more were found by reading, and never measured. Starts were held while *any* machine had registered and not yet reported, which in
+a large fleet under a rolling upgrade is always; now that takes 2% of the fleet. Each agent that changed controller had its unchanged
+inventory committed again. And a runaway client could fill etcd's quota with keys, which must be kept for a day; they are now bounded.
+
+## Porters
+
+One controller-like process with 2,000 connections spent 3.6 ms on a handshake and 106 us on echoing a heartbeat (shared). At 10,000 machines
+each of five controllers has 4,000 connections and 4,000 heartbeats a second. That is 14 s of handshakes, and then 42% of the loop before it
+has decided anything; with two of three controllers left it would be all of the loop. Nearly all of it is TLS and system calls.
+
+| Option | Why not, or what it gave |
+|---|---|
+| Slower heartbeats in large fleets | Every time limit in the design rests on them. Not built |
+| The leader sheds its agents | Standbys must follow every commit too, and each takeover would start a migration. Not built |
+| Handshakes on threads | Leaves the heartbeats. Not built |
+| A separate scheduler process | The profile said no: deciding was 18% of the leader's Python time at full rate. Not built |
+| A front process that answers heartbeats itself | An echo would no longer prove that the controller works, so it needs a lease. Not built |
+| **Front processes that only decrypt and batch** | An idle controller's own process uses 15 to 18% of a core at 10,000 (quiet), and used 16 to 17% at 2,000 (shared). Its porters use 31 to 46% together |
+
+A porter knows nothing of the protocol, except that a heartbeat may wait 20 ms for company. The controller sees ordinary transports, so the
+sessions' code and the seeded simulation did not change. The price is a local hop each way and some memory for each porter.
+Porters share one listening socket, and one is added for each 750 connections, so a small cluster has one.
+
+The wrong guess was that placing would need work as well: pipelined commits, or a leaner mirror. With the loop freed, the unchanged scheduler
+placed 3,500 a second at 10,000 machines. One transaction at a time is enough, because the batch grows with the load.
+
+## Not paying twice for a handshake
+
+An agent used to hang up when its Welcome was late, and a controller that was still starting closed on each Hello. Either way the agent came
+back with a new handshake, just when controllers were busiest. Now an echoed heartbeat means "stay", also before the Welcome. While no
+controller has a mirror they all keep their callers waiting, and each greets at most 2,000 a second. Session resumption was not built.
+
+The client had the same habit: against slow controllers it sent a copy of each call to all five within 2.8 s. Once a majority is
+silent, the cause is not one dead controller, so it now waits four times as long.
+
+## A deaf leader
+
+The worst single fault is a controller that leads both the scheduler and etcd, and can send but not receive. etcd's followers still hear it,
+so they elect only after it has stepped down: 1.1 to 1.7 s in four runs, against 0.5 s for a pause or a cut outbound. The election then
+commits the old leader's last transaction. The fence moved, so the waiting campaigns lost, and all standbys gave the dead leader another
+0.8 s. A standby that loses to a leader which it cannot talk to now tries again at once, and led 0.09 to 0.18 s after the election.
+
+At 10,000 machines the same case then failed outright. The lab's switch, which cuts etcd's links, found each connection's owner by reading
+the descriptors of all of a controller's processes, and porters had just added 20,000 of those. It now looks only at etcd's.
+
+## A slow catalog
+
+With the processors starved (load 500 to 680), commits took longer than the standbys' 0.8 s, so each leader was replaced before it had done
+anything. A fault run that cut the power of all five controllers did not converge in 90 s. Longer patience for all would break the 3 s
+failover, so standbys now tell two cases apart. A leader that still talks and listens to them gets 1.6 s, doubled for each such leader
+replaced in the last 30 s, up to 12.8 s. Any other gets 0.8 s, as before.
+
+## One wrong clock
+
+A fault run started one controller with its clock days ahead. Once it led, it expired every key (so a retry made a second set of starts),
+deleted all ended starts, and set drains that ended days later. Controllers now go by the median of their clocks. That still trusts a
+majority, so history does not use it: it ages by a clock that each leader takes over from the last and advances by its own monotonic time.
