@@ -155,6 +155,30 @@ def test_a_server_whose_copy_was_found_incomplete_at_a_restart_is_left_alone():
     assert scene.agent.fetched == ["a", "b"]
 
 
+def test_a_full_disk_turns_down_the_new_copy_and_nothing_else():
+    scene = Scene(2000 * MB)
+    scene.run(MODEL)
+    for _ in range(3):
+        pinned, cold = scene.queue(MODEL), scene.queue(OTHER)
+        scene.settle(lambda: scene.agent.disk_chores() + scene.agent.read_chores())
+        scene.agent.tell(events.DiskFailed("no space left", full=True))
+        assert (scene.inventory, scene.holding(cold).reason.code) == (("m:1",), Code.NO_DISK_SPACE)
+        scene.place(pinned)
+        scene.settle()
+        assert (scene.inventory, scene.phase(pinned)) == (("m:1",), Phase.READY)
+
+
+def test_a_broken_disk_still_shows_the_copies_that_servers_run_on():
+    scene = Scene(2000 * MB)
+    scene.run(MODEL)
+    scene.agent.disk_fails = lambda: True
+    start = scene.queue(OTHER)
+    while scene.agent.chores():
+        scene.agent.chores()[0]()
+        assert scene.inventory == ("m:1",)
+    assert scene.holding(start).reason.code is Code.DISK_ERROR
+
+
 def test_a_failing_disk_gives_a_reason_and_is_taken_back_when_it_works():
     scene = Scene()
     scene.agent.disk_fails = lambda: True

@@ -70,6 +70,7 @@ def test_safe_throughout_and_well_again_afterwards(seed):
     scene = Scene(scrub_period_s=300)
     agent = scene.agent
     agent.disk_fails = lambda: rng.random() < 0.003
+    agent.disk_is_full = lambda: len(agent.fetched) % 2 == 0
     for _ in range(1500):
         if agent.chores() and rng.random() < 0.8:
             rng.choice(agent.chores())()

@@ -54,6 +54,8 @@ class FakeAgent:
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     fetch_error: Reason | None = None
     disk_fails: Callable[[], bool] = lambda: False
+    disk_is_full: Callable[[], bool] = lambda: False
+    """Whether a failure is for want of space."""
 
     def __post_init__(self) -> None:
         self.restart()
@@ -195,7 +197,7 @@ class FakeAgent:
                 for step in action.steps:
                     if self.disk_fails():
                         self._failed = True
-                        return self.tell(events.DiskFailed("the disk failed"))
+                        return self.tell(events.DiskFailed("the disk failed", self.disk_is_full()))
                     if (found := self.disk.perform(step)) is not None:
                         stamps.append(found)
                     yield

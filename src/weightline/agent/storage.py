@@ -1,6 +1,7 @@
 """Performs the state machine's actions on the disk and the transfer service, in the order that it needs."""
 
 import asyncio
+import errno
 import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -99,8 +100,10 @@ class Storage:
                     await self._perform(action)
                 except OSError as error:
                     self._failed = True
-                    log.error("the disk failed: %s", error)
-                    self._emit(events.DiskFailed(self._explain(error)))
+                    log.error("a disk operation failed: %s", error)
+                    self._emit(
+                        events.DiskFailed(self._explain(error), error.errno in (errno.ENOSPC, errno.EDQUOT))
+                    )
         finally:
             for fetching in self._fetches.values():
                 fetching.importing.cancel()

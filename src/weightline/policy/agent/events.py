@@ -85,6 +85,8 @@ class DiskFailed(Data):
     """A disk job or a survey failed part-way."""
 
     message: str
+    full: bool = False
+    """The file system had no room, which leaves what it holds as good as before."""
 
 
 class Fetched(Data):

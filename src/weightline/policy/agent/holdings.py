@@ -120,12 +120,12 @@ class Holdings:
             hold.reason = event.reason
         hold.phase = Phase.EXITED
 
-    def advance(self, incarnation: int, is_listed: Callable[[str], bool], now: float) -> None:
+    def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], now: float) -> None:
         for hold in self.holds.values():
             if hold.phase in ALIVE:
                 self._watch(hold, now)
             elif hold.phase is not Phase.EXITED:
-                self._consider(hold, incarnation, is_listed(hold.version), now)
+                self._consider(hold, incarnation, may_be_sound(hold.version), now)
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}
@@ -151,9 +151,9 @@ class Holdings:
             message = f"the server was not ready within {hold.ready_timeout_s:g} s; see its logs"
             self._stop(hold, Reason(Code.NOT_READY, message))
 
-    def _consider(self, hold: Hold, incarnation: int, listed: bool, now: float) -> None:
+    def _consider(self, hold: Hold, incarnation: int, sound: bool, now: float) -> None:
         start, hold.due = hold.start, False
-        if hold.phase is Phase.PINNED and not listed:
+        if hold.phase is Phase.PINNED and not sound:
             self._end(
                 hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
             )

@@ -52,6 +52,7 @@ class AgentState:
         self._last_named: dict[type, set[str]] = {}
         self._fetched_bytes = 0
         self._sequence = 0
+        self._versions: tuple[str, ...] = ()
         self._sent_versions: tuple[str, ...] | None = None
         self._sent_report: Report | None = None
 
@@ -66,7 +67,12 @@ class AgentState:
             return []
         name, copies = self.settings.machine, self.store.listed_copies()
         news: list[Inventory | Report] = []
-        versions = tuple(sorted(copy.version for copy in copies))
+        # While the ledger is in doubt, a running server's copy and pin must not vanish from view.
+        if self.store.condition is Condition.SOUND:
+            self._versions = tuple(sorted(copy.version for copy in copies))
+        elif self.store.condition is Condition.BROKEN:
+            self._versions = tuple(sorted(self.holdings.versions(PINNING)))
+        versions = self._versions
         if versions != self._sent_versions:
             self._sent_versions = versions
             self._sequence += 1
@@ -126,7 +132,7 @@ class AgentState:
             case events.DiskDone():
                 self.store.disk_done(event)
             case events.DiskFailed():
-                self.store.disk_failed(event.message, now)
+                self.store.disk_failed(event, now)
             case events.Fetched():
                 self.store.fetched(event, now)
             case events.FetchFailed():
@@ -149,7 +155,7 @@ class AgentState:
     def _advance(self, now: float) -> None:
         wants = self._guidance.wants
         self._reject_hopeless()
-        self.holdings.advance(self.incarnation, lambda version: bool(self.store.listed(version)), now)
+        self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
         pinned = self.holdings.versions(PINNING)
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now

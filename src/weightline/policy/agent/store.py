@@ -16,7 +16,7 @@ from weightline.policy.agent.actions import (
     Survey,
     Withdraw,
 )
-from weightline.policy.agent.events import DiskDone, Fetched, FetchFailed, Surveyed
+from weightline.policy.agent.events import DiskDone, DiskFailed, Fetched, FetchFailed, Surveyed
 from weightline.policy.agent.ledger import Copy, Eviction, Ledger, Stage
 from weightline.policy.agent.recovery import recover
 from weightline.records.guidance import Wants
@@ -103,14 +103,24 @@ class Store:
             copy.stage = Stage.LISTED
             self._repairs.pop(copy.version, None)
 
-    def disk_failed(self, message: str, now: float) -> None:
+    def disk_failed(self, event: DiskFailed, now: float) -> None:
         """The ledger may no longer be true, so it is rebuilt."""
+        reason = Reason(Code.NO_DISK_SPACE if event.full else Code.DISK_ERROR, event.message)
+        if event.full and self.condition is Condition.SOUND:
+            for copy in self.ledger.copies.values():
+                if copy.stage not in (Stage.LISTED, Stage.WITHDRAWN):
+                    self._fail(copy.manifest, reason, now + RETRY_FETCH_S)
+            self.survey()
+            return
         if now - self._failed_at > FORGIVE_DISK_S:
             self.survey()
         else:
             self._clear()
             self.condition = Condition.BROKEN
-        self._disk_error, self._failed_at = Reason(Code.DISK_ERROR, message), now
+        self._disk_error, self._failed_at = reason, now
+
+    def may_be_sound(self, version: str) -> bool:
+        return self.condition is Condition.SURVEYING or self.listed(version) is not None
 
     def fetched(self, event: Fetched, now: float) -> None:
         if copy := self._copy_at(Stage.FETCHING, event.job):
