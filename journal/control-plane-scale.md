@@ -62,10 +62,14 @@ commits the old leader's last transaction. The fence moved, so the waiting campa
 At 10,000 machines the same case then failed outright. The lab's switch, which cuts etcd's links, found each connection's owner by reading
 the descriptors of all of a controller's processes, and porters had just added 20,000 of those. It now looks only at etcd's.
 
+Porters also made a new fault easy to picture: a leader whose porter hangs, or whose port is blocked, goes on moving the fence although
+nothing reaches it. A standby now takes over when a majority is in touch with it and not with the leader. Asking for a majority keeps one
+broken link from passing the lead to and fro.
+
 ## A slow catalog
 
-With the processors starved (load 500 to 680), commits took longer than the standbys' 0.8 s, so each leader was replaced before it had done
-anything. A fault run that cut the power of all five controllers did not converge in 90 s. Longer patience for all would break the 3 s
+With the processors starved (load 500 to 680), leader after leader was replaced, presumably because commits outlasted the standbys'
+0.8 s. A fault run that cut the power of all five controllers did not converge in 90 s. Longer patience for all would break the 3 s
 failover, so standbys now tell two cases apart. A leader that still talks and listens to them gets 1.6 s, doubled for each such leader
 replaced in the last 30 s, up to 12.8 s. Any other gets 0.8 s, as before.
 

@@ -25,6 +25,7 @@ from weightline.records.reports import Presence, Report
 
 PATIENCE_S = 0.8
 PATIENCE_IF_GONE_S = 0.35
+PATIENCE_IF_ISOLATED_S = 1.0
 PATIENCE_IF_IN_TOUCH_S = 1.6
 """A leader that still talks and listens is probably waiting for the catalog, as its successor would."""
 PATIENCE_A_RECENT_TERM_S = 0.4
@@ -63,6 +64,7 @@ class Leadership:
         self._fence_moved_s = 0.0
         self._terms_began_s: deque[float] = deque(maxlen=8)
         self._ousted_s: deque[float] = deque(maxlen=3)
+        self._reachable_s = 0.0
         self._broken = False
 
     async def run(self) -> None:
@@ -70,7 +72,7 @@ class Leadership:
             await asyncio.sleep(WATCH_S)
             if self._broken:
                 self._rebuild()
-            if self._catalog.loaded and self._clock.awake_s - self._fence_moved_s >= self._patience_s():
+            if self._catalog.loaded and self._is_time_to_campaign():
                 with suppress(WeightlineError):
                     if fence := await self._campaign():
                         await self._lead(fence)
@@ -84,6 +86,7 @@ class Leadership:
         if catalog.fence != self._fence:
             if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
                 self._terms_began_s.append(self._clock.awake_s)
+                self._reachable_s = self._clock.awake_s
                 if self._mesh.is_in_touch_with(self._fence.leader):
                     self._ousted_s.append(self._clock.awake_s)
             self._fence, self._fence_moved_s = catalog.fence, self._clock.awake_s
@@ -113,21 +116,32 @@ class Leadership:
         if self._term:
             self._term.wake()
 
-    def _patience_s(self) -> float:
+    def _is_time_to_campaign(self) -> bool:
+        awake_s, fence = self._clock.awake_s, self._catalog.fence
+        # A leader can go on committing although no command or report reaches it.
+        if fence is None or not self._mesh.is_isolated(fence.leader):
+            self._reachable_s = awake_s
+        isolated = awake_s - self._reachable_s >= PATIENCE_IF_ISOLATED_S + self._stagger_s()
+        return isolated or awake_s - self._fence_moved_s >= self._patience_s() + self._stagger_s()
+
+    def _stagger_s(self) -> float:
         fence, mesh = self._catalog.fence, self._mesh
         rivals = [
             m.name
             for m in self._catalog.members
             if mesh.hears(m.name) and not (fence and m.name == fence.leader)
         ]
-        stagger_s = STAGGER_S * sum(name < mesh.name for name in rivals)
+        return STAGGER_S * sum(name < mesh.name for name in rivals)
+
+    def _patience_s(self) -> float:
+        fence, mesh = self._catalog.fence, self._mesh
         if fence is None or mesh.has_hung_up(fence.leader):
-            return PATIENCE_IF_GONE_S + stagger_s
+            return PATIENCE_IF_GONE_S
         recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
         if mesh.is_in_touch_with(fence.leader):
             ousted = sum(self._clock.awake_s - ousted_s < REMEMBER_OUSTING_S for ousted_s in self._ousted_s)
-            return PATIENCE_IF_IN_TOUCH_S * 2.0**ousted + stagger_s
-        return PATIENCE_S + stagger_s + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
+            return PATIENCE_IF_IN_TOUCH_S * 2.0**ousted
+        return PATIENCE_S + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
 
     async def _campaign(self) -> Fence | None:
         catalog = self._catalog

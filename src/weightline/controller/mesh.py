@@ -58,6 +58,18 @@ class Mesh:
         pulse = self.pulses.get(name)
         return pulse is not None and pulse.loaded and self.name in pulse.hears and self.hears(name)
 
+    def is_isolated(self, name: str) -> bool:
+        """Whether a majority is in touch with this controller, and out of touch with that one."""
+        if name == self.name or self.is_in_touch_with(name):
+            return False
+        members = [member.name for member in self._catalog.members]
+        heard_by_it = self.pulses[name].hears if self.hears(name) and name in self.pulses else members
+        others = sum(
+            self.is_in_touch_with(other) and not (name in self.pulses[other].hears and other in heard_by_it)
+            for other in members
+        )
+        return 2 * (1 + others) > len(members)
+
     def has_hung_up(self, name: str) -> bool:
         return name in self._heard_s and name not in self._inbound
 
