@@ -16,7 +16,7 @@ model in `tests/policy/test_fanout.py`, which has no latency and no noise.
 | Option | Verdict |
 |---|---|
 | One chain ordered by progress | Its repairs are exact and trivial, but 330 hops of 21 ms are a third of the floor. Not built |
-| Whole-copy doubling, a swarm, libtorrent | Built; see `bench/fanout_alternatives/` and its journal entry |
+| Whole-copy doubling, a swarm, libtorrent | Built; see `bench/rivals/` and [fan-out-rivals.md](fan-out-rivals.md) |
 | Striped trees, planned centrally and mended locally | Shipped |
 
 **Stripes are contiguous, not interleaved.** Each is an independent in-order stream, so nothing needs them to alternate.

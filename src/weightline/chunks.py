@@ -4,14 +4,17 @@ from blake3 import blake3
 
 HASH_BYTES = 32
 MIN_CHUNK_BYTES = 64 * 1024
-MAX_CHUNK_BYTES = 1024 * 1024
+MAX_CHUNK_BYTES = 2 * 1024 * 1024
+"""Larger chunks relay faster still, but every connection holds one in memory."""
+LARGE_FILE_BYTES = 2 * 1024**3
 
 Buffer = bytes | bytearray | memoryview
 
 
 def chunk_bytes_for(file_bytes: int) -> int:
-    """Hundreds of chunks keep a pipeline's depth cheap; above 1 MiB a chunk falls out of the CPU's cache."""
-    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 256).bit_length()))
+    """Hundreds of chunks keep a pipeline's depth cheap, and large ones mean few turns at the GIL."""
+    largest = MAX_CHUNK_BYTES if file_bytes >= LARGE_FILE_BYTES else MAX_CHUNK_BYTES // 2
+    return min(largest, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 256).bit_length()))
 
 
 def hash_chunks(data: Buffer, chunk_bytes: int) -> bytes:

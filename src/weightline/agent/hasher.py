@@ -5,10 +5,13 @@ it gains. Workers start in milliseconds because this module imports next to noth
 """
 
 import marshal
+import mmap
 import os
 import sys
 
 from weightline.chunks import MAX_CHUNK_BYTES, hash_chunks
+
+_CACHE_BYTES = 1024 * 1024
 
 Span = tuple[str, int, int, int, bool, bool]
 """Path, start, stop and chunk size; then whether to drop it from the page cache before, and after."""
@@ -17,7 +20,7 @@ Span = tuple[str, int, int, int, bool, bool]
 def hash_span(span: Span, buffer: memoryview) -> bytes | int:
     """Its part of the chunk list, which is wrong if the file is short; or an error number."""
     path, start, stop, chunk_bytes, drop_before, drop_after = span
-    piece_bytes = len(buffer) // chunk_bytes * chunk_bytes
+    piece_bytes = max(_CACHE_BYTES // chunk_bytes, 1) * chunk_bytes
     hashes = []
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
@@ -38,7 +41,7 @@ def hash_span(span: Span, buffer: memoryview) -> bytes | int:
 
 
 def new_buffer() -> memoryview:
-    return memoryview(bytearray(MAX_CHUNK_BYTES))
+    return memoryview(mmap.mmap(-1, MAX_CHUNK_BYTES, mmap.MAP_PRIVATE))
 
 
 def main() -> None:

@@ -21,6 +21,8 @@ from weightline.transfer.wire import CHUNK_LIST, Note
 log = logging.getLogger(__name__)
 
 MIN_WINDOW_CHUNKS = 5
+WINDOW_CHUNK_BYTES = 1024 * 1024
+"""A larger chunk counts as several, so that reads of the origin stay within their memory."""
 MAX_WINDOW_PIECES = 256
 IDLE_S = 0.1
 HELP_MARGIN_S = 0.1
@@ -188,7 +190,7 @@ class Feed:
             if piece is None:
                 break
             file, new = piece.file, [piece]
-            self._chunk_bytes = file.entry.chunk_bytes
+            self._chunk_bytes = min(file.entry.chunk_bytes, WINDOW_CHUNK_BYTES)
             window = max(window, MIN_WINDOW_CHUNKS * self._chunk_bytes)
             if file.chunk_list is None and not (self._asked and self._asked[-1].file is file):
                 new.insert(0, piece._replace(chunk=CHUNK_LIST, size=file.piece_bytes(CHUNK_LIST)))
