@@ -80,7 +80,7 @@ class Hosts(Local):
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         if action == "kill":
             for node in nodes:
-                self._cut_power(node)
+                self._signal_all(node, signal.SIGSTOP)
         for node in nodes:
             match action:
                 case "kill":
@@ -148,8 +148,7 @@ class Hosts(Local):
             await asyncio.sleep(0.05)
         self._processes[node].wait()
 
-    def _cut_power(self, node: str) -> None:
-        self._signal_all(node, signal.SIGSTOP)
+    def _drop_unsynced_writes(self, node: str) -> None:
         folder = os.open(self._roots[node], os.O_RDONLY)
         if os.fstat(folder).st_dev == self._roots[node].parent.stat().st_dev:
             raise RuntimeError(
@@ -161,6 +160,7 @@ class Hosts(Local):
     async def _reboot(self, node: str) -> None:
         await must("ip", "link", "set", f"to-{node}", "nomaster")
         await self._end_all(node)
+        self._drop_unsynced_writes(node)
         # Other hosts' servers keep the dead file system mounted in their own views, so it takes a new image.
         image = self._images / node
         await must("cp", "--sparse=always", image, f"{image}.new")

@@ -14,7 +14,7 @@ from random import Random
 import psutil
 
 from tests.faults.load import Load
-from tests.faults.local import DEAD_AFTER_S, ROOMY, Local
+from tests.faults.local import DEAD_AFTER_S, ROOMY, Local, must
 from tests.faults.scenario import all_controllers_vote
 
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
@@ -190,6 +190,8 @@ class Lane:
             await self._a_while()
             for path, data in saved.items():
                 path.write_bytes(data)
+            # Or else a power loss would undo the mending.
+            await must("sync", "--file-system", self.local.disks[node])
         await self.load.repair_origin()
 
     async def _damage(self, kind: str, node: str) -> None:

@@ -12,6 +12,8 @@ ENDED = 4
 HOLDING = ("placed", "running", "stopping")
 # Hosts' clocks differ by less than this. It is applied only between a server's clock and a client's.
 CLOCK_ERROR_S = 0.2
+# Hashing within this time counts as verified; a launch may trail its last check a little.
+TRUSTED_FOR_S = 60 + 2
 
 
 @dataclass(frozen=True)

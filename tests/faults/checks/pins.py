@@ -2,12 +2,9 @@
 
 from collections.abc import Iterator
 
-from tests.faults.checks.history import CLOCK_ERROR_S, History, Violation, by
+from tests.faults.checks.history import CLOCK_ERROR_S, TRUSTED_FOR_S, History, Violation, by
 from tests.faults.checks.versions import saved_contents
 from tests.faults.record import Entry
-
-# Hashing within this time counts as verified; a launch may trail its last check a little.
-TRUSTED_FOR_S = 60 + 2
 
 
 def wrong_bytes(history: History) -> Iterator[Violation]:

@@ -5,7 +5,16 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
-from tests.faults.checks.history import ENDED, HOLDING, History, Sighting, Violation, by, starts_in
+from tests.faults.checks.history import (
+    ENDED,
+    HOLDING,
+    TRUSTED_FOR_S,
+    History,
+    Sighting,
+    Violation,
+    by,
+    starts_in,
+)
 from tests.faults.record import Entry
 
 LIVE = "GET /v1/starts?state=live"
@@ -203,17 +212,23 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         end = next((one for one in sightings if one.stage == ENDED), None)
         if end is None or end.start["placed_at"] is None or end.start["runtime"] in ("quitter", "mute"):
             continue
+        machine, asked_at = end.start["machine"], _asked_at(sightings)
         if end.state == "lost":
             causes = UNHEARD | {"declare-dead"}
         elif end.state == "failed":
-            causes = RESTARTED | {"flip", "lie", "kill_child"}
+            causes = RESTARTED | {"kill_child"}
+            if (end.start["reason"] or {}).get("code") == "disk_error":
+                causes.add("flip")
+                # Rot lies hidden while the copy counts as verified, and may come to light before the launch.
+                if history.suffered(machine, asked_at - TRUSTED_FOR_S, end.at, {"lie"}):
+                    continue
         elif end.start["deployment"] or stop_sent.get(name, end.at) < min(
             end.at, sigterms.get(name, end.at) + 0.2
         ):
             continue
         else:
             causes = {"drain"}
-        if not history.suffered(end.start["machine"], _asked_at(sightings) - SETTLING_S, end.at, causes):
+        if not history.suffered(machine, asked_at - SETTLING_S, end.at, causes):
             yield Violation("ended_without_cause", str(end))
 
 
