@@ -9,7 +9,7 @@ since first touches would time the hypervisor. Each way takes its turn in every 
     ssl-threads        the same service on the standard `ssl` module
     bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
     ssl-processes      the bare loop on the `ssl` module, in eight processes
-    libtorrent         unencrypted; its sink has to store what it gets
+    libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
 """
 
 import argparse
@@ -341,8 +341,10 @@ class BareRun(Run):
 class TorrentRun(Run):
     """With no caps libtorrent does best with large pieces and its usual long request queue."""
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, storage: str = "mmap") -> None:
         super().__init__(model)
+        self.storage = storage
+        write_files(model.path("sink", ""), model.manifest.files[0].bytes, lambda: bytes(MIB))
         path = model.folder / "torrent"
         if not path.exists():
             maker = forking.Process(
@@ -368,7 +370,7 @@ class TorrentRun(Run):
         return figures | {"peak_mb": 0.0}
 
     def _share(self, machine: str, source: str | None) -> None:
-        session = open_session(self.addresses[machine], None, max_out_request_queue=1500)
+        session = open_session(self.addresses[machine], None, self.storage, max_out_request_queue=1500)
         handle = add_torrent(session, self.torrent, self.model.folder / machine, seed=source is None)
         time.sleep(0.5)
         self.begin()
@@ -385,6 +387,7 @@ WAYS = {
     "bare": BareRun,
     "ssl-processes": partial(BareRun, encrypt=True),
     "libtorrent": TorrentRun,
+    "libtorrent-pread": partial(TorrentRun, storage="pread"),
 }
 
 
@@ -410,7 +413,7 @@ def main() -> None:
     for way, figures in runs.items():
         columns = {name: [each[name] for each in figures] for name in figures[0]}
         print(
-            f"{way:14}",
+            f"{way:17}",
             *(
                 f"{n} {statistics.median(v):.3g}" + f" ({min(v):.3g}-{max(v):.3g})" * (len(v) > 1)
                 for n, v in columns.items()
