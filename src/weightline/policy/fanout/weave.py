@@ -73,7 +73,7 @@ def _deal(slots: Sequence[Slot], stripes: int) -> list[list[Slot]]:
 def _weave_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
     stripes = len(entries)
     lacking = {
-        rack: [sum(member.lacking[stripe] for member in members) / len(members) for stripe in range(stripes)]
+        rack: [min(member.lacking[stripe] for member in members) for stripe in range(stripes)]
         for rack, members in racks.items()
     }
     needs = [len(racks) - len(slots) for slots in entries]
@@ -112,14 +112,15 @@ def _share_out(
     owners: list[T], needs: list[int], rank: Callable[[T, int], tuple[float, ...]]
 ) -> list[dict[T, int]]:
     """For each stripe, the slots that each owner gives it, in order from the top of the tree."""
-    left = dict.fromkeys(owners, len(needs))
-    shares = []
-    for stripe, need in enumerate(needs):
-        ranked = sorted(owners, key=lambda owner: rank(owner, stripe))
-        share = dict.fromkeys(ranked, 0)
-        for owner in ranked:
-            share[owner] = count = min(left[owner], need)
+    stripes = range(len(needs))
+    left, needs = dict.fromkeys(owners, len(needs)), list(needs)
+    shares = [dict.fromkeys(sorted(owners, key=lambda owner: rank(owner, stripe)), 0) for stripe in stripes]
+    # The stripes take turns, so that each gets the owners that are furthest ahead in it.
+    candidates = [(owner for owner in share if left[owner]) for share in shares]
+    while any(need > 0 for need in needs):
+        for stripe in (stripe for stripe in stripes if needs[stripe] > 0):
+            owner = next(candidates[stripe])
+            shares[stripe][owner] = count = min(left[owner], needs[stripe])
             left[owner] -= count
-            need -= count
-        shares.append(dict(sorted(share.items(), key=lambda item: -item[1])))
-    return shares
+            needs[stripe] -= count
+    return [dict(sorted(share.items(), key=lambda item: -item[1])) for share in shares]
