@@ -8,7 +8,8 @@ import psutil
 from tests.conftest import Up
 from tests.support.clusters import eventually, publish, run_replicas, weightline, weightline_json
 from tests.support.real_cluster import real_cluster
-from weightline.client import State
+from weightline.client import ClusterFile, State
+from weightline.client.catalog import CatalogClient
 
 CONTROLLERS = ("c0", "c1", "c2")
 
@@ -51,6 +52,19 @@ def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> N
     cluster.fault("restart", "c2")
     with cluster.client() as client:
         eventually(lambda: {each.state for each in client.cluster().controllers} == {"voting"})
+
+
+def test_a_controller_that_is_only_cut_off_is_not_made_to_go_on_alone(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=1), tmp_path / "catalog.backup"
+    generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+    cluster.fault("cut", "c0")
+    file = ClusterFile.load(cluster.layout.cluster_file)
+    with CatalogClient(file.api[:1], file.token) as c0:
+        eventually(lambda: c0.catalog().waiting_for == ("c1", "c2"))
+        eventually(lambda: weightline_json("catalog", "status", cluster=cluster)["open"])
+        for words in (["accept-loss"], ["restore", backup, "--discard", str(generation), "--without"]):
+            assert weightline("catalog", *words, "c1", "c2", cluster=cluster).returncode == 1
+        assert c0.catalog().generation == generation
 
 
 def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor() -> None:
