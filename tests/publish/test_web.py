@@ -7,7 +7,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from tests.support.origin import noise, read_all
-from weightline.publish.sources.hub import parse
+from weightline.publish.sources.base import SourceFile
+from weightline.publish.sources.hub import Hub, parse
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -86,6 +87,39 @@ async def test_lasting_trouble_stores_nothing(origin, serve, steps, cause):
 )
 def test_hub_urls(url, expected):
     assert parse(url) == expected
+
+
+async def test_the_hub_is_read_within_its_limits_and_its_token_goes_nowhere_else(monkeypatch, tmp_path):
+    pauses, tokens, spans = [], {"hub": set(), "store": set()}, []
+    (tmp_path / "netrc").write_text("machine 127.0.0.1 login git password other\n")
+    monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+    monkeypatch.setenv("HF_TOKEN", "hf_secret")
+    monkeypatch.setattr(Hub, "most_bytes_a_request", 8_000_000)
+
+    async def pause(failures, at_least_s=0.0):
+        pauses.append(at_least_s)
+
+    async def hub_handler(request):
+        tokens["hub"].add(request.headers["authorization"])
+        if not pauses:
+            return web.Response(status=429, headers={"ratelimit": '"resolvers";r=0;t=240'})
+        return web.Response(status=302, headers={"location": str(store.make_url("/blob"))})
+
+    async def store_handler(request):
+        tokens["store"].add(request.headers.get("authorization"))
+        spans.append(span := request.http_range)
+        extent = f"bytes {span.start}-{span.stop - 1}/{len(CONTENT)}"
+        return web.Response(status=206, body=CONTENT[span], headers={"content-range": extent})
+
+    monkeypatch.setattr("weightline.publish.sources.web._pause", pause)
+    async with RawTestServer(hub_handler) as server, RawTestServer(store_handler) as store:
+        hub = Hub("hf://org/repo")
+        monkeypatch.setattr(hub, "url_of", lambda file: str(server.make_url("/resolve")))
+        assert await hub.read(SourceFile("w", len(CONTENT)), 0, len(CONTENT)) == CONTENT
+        await hub.close()
+    assert pauses == [240]
+    assert [span.stop - span.start for span in spans] == [8_000_000, 8_000_000, 4_000_000]
+    assert tokens["hub"] == {"Bearer hf_secret"} and not tokens["hub"] & tokens["store"]
 
 
 async def test_a_real_model_arrives_with_the_hubs_hashes(origin):

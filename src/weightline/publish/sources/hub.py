@@ -3,14 +3,18 @@
 import asyncio
 from urllib.parse import unquote
 
+import aiohttp
 from huggingface_hub import HfApi, RepoFile, errors, hf_hub_url
-from huggingface_hub.utils import build_hf_headers  # type: ignore[attr-defined]
+from huggingface_hub.utils import build_hf_headers, parse_ratelimit_headers  # type: ignore[attr-defined]
 
 from weightline.publish.sources.base import SourceFile, bad_file
 from weightline.publish.sources.web import Web
 
 
 class Hub(Web):
+    most_bytes_a_request = 10**10
+    """The hub sends no reply of over 50 GB."""
+
     def __init__(self, url: str) -> None:
         """`hf://ORG/REPO`, with an optional `@REVISION` and then an optional `/FOLDER` or `/FILE`."""
         self._url = url
@@ -59,6 +63,10 @@ class Hub(Web):
 
     def url_of(self, file: SourceFile) -> str:
         return hf_hub_url(self._repo, self._remote_paths[file.path], revision=self._revision)
+
+    def pause_asked_s(self, reply: aiohttp.ClientResponse) -> float:
+        limit = parse_ratelimit_headers(reply.headers) if reply.status == 429 else None
+        return limit.reset_in_seconds if limit else super().pause_asked_s(reply)
 
 
 def parse(url: str) -> tuple[str, str, str]:

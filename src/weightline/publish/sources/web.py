@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import sys
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing
 from urllib.parse import unquote, urlsplit
@@ -15,7 +16,8 @@ from weightline.publish.sources.base import Source, SourceFile, bad_file, change
 _ATTEMPTS = 8
 """In a row without a new byte."""
 _FIRST_PAUSE_S = 0.1
-_LONGEST_PAUSE_S = 60.0
+_LONGEST_PAUSE_S = 330.0
+"""The hub counts requests in windows of five minutes."""
 _PASSING_STATUSES = {408, 425, 429, 500, 502, 503, 504}
 _CONNECTION_ERRORS = (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError)
 
@@ -23,8 +25,11 @@ _CONNECTION_ERRORS = (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError,
 class Web(Source):
     """Reads in one stream for each file, and resumes it where it broke."""
 
+    most_bytes_a_request = sys.maxsize
+
     def __init__(self, headers: Mapping[str, str]) -> None:
         self._headers = {**headers, "accept-encoding": "identity"}
+        self._authorization = self._headers.pop("authorization", None)
         self._session = aiohttp.ClientSession(
             timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=60),
             auto_decompress=False,
@@ -38,6 +43,10 @@ class Web(Source):
 
     def check_reply(self, file: SourceFile, reply: aiohttp.ClientResponse, resumed: bool) -> None:
         """Raises unless the reply is of the file as it was listed."""
+
+    def pause_asked_s(self, reply: aiohttp.ClientResponse) -> float:
+        asked = reply.headers.get("retry-after", "")
+        return float(asked) if asked.isdecimal() else 0.0
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
         return b"".join([piece async for piece in self._stream(file, start, end)])
@@ -56,7 +65,8 @@ class Web(Source):
     async def _stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[bytes]:
         at, failures = start, 0
         while at < end:
-            async with await self.request(file.path, self.url_of(file), f"bytes={at}-{end - 1}") as reply:
+            stop = min(end, at + self.most_bytes_a_request)
+            async with await self.request(file.path, self.url_of(file), f"bytes={at}-{stop - 1}") as reply:
                 self.check_reply(file, reply, resumed=at > start)
                 # A server may ignore the range and send the whole file.
                 position, size = extent_of(reply)
@@ -71,7 +81,7 @@ class Web(Source):
                             yield wanted
                 except _CONNECTION_ERRORS:
                     pass
-            if at < end:
+            if at < stop:
                 failures += 1
                 if failures == _ATTEMPTS:
                     raise bad_file(file.path, f"keeps breaking off after {at} of {file.bytes} bytes")
@@ -80,11 +90,22 @@ class Web(Source):
     async def request(self, name: str, url: str, span: str | None) -> aiohttp.ClientResponse:
         """A reply with data, never an error page. Messages leave the URL out, as it may be signed."""
         headers = {**self._headers, "range": span} if span else self._headers
+
+        async def authorise(
+            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+        ) -> aiohttp.ClientResponse:
+            # Among the other headers it would clash with an entry in ~/.netrc. No other host gets it.
+            if self._authorization and request.url.origin() == URL(url).origin():
+                request.headers["authorization"] = self._authorization
+            return await send(request)
+
         for failures in range(1, _ATTEMPTS + 1):
-            asked = ""
+            asked_s = 0.0
             try:
                 reply = await self._session.get(
-                    URL(url.replace(" ", "%20"), encoded=url.isascii()), headers=headers
+                    URL(url.replace(" ", "%20"), encoded=url.isascii()),
+                    headers=headers,
+                    middlewares=(authorise,),
                 )
             except aiohttp.ClientSSLError as error:
                 raise bad_file(name, f"cannot be fetched: {error}") from None
@@ -97,11 +118,11 @@ class Web(Source):
                 if reply.status in (200, 206):
                     return reply
                 reply.release()
-                problem, asked = f"the server answered {reply.status}", reply.headers.get("retry-after", "")
+                problem, asked_s = f"the server answered {reply.status}", self.pause_asked_s(reply)
                 if reply.status not in _PASSING_STATUSES:
                     break
             if failures < _ATTEMPTS:
-                await _pause(failures, float(asked) if asked.isdecimal() else 0.0)
+                await _pause(failures, asked_s)
         raise bad_file(name, f"cannot be fetched: {problem}")
 
     async def close(self) -> None:
