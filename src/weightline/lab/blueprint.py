@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 
 from weightline.lab.workloads.model import Count, Fleet, Index
+from weightline.records.documents import read_json
 from weightline.records.reasons import Code, WeightlineError
 
 Policy = Literal["weightline", "kubernetes"]
@@ -42,13 +43,7 @@ def options_of_fleet(fleet: Fleet) -> dict[str, object]:
 
 def load_fleet(path: Path) -> Fleet:
     """Reads a workload file, or a file that holds just its `fleet` object."""
-    try:
-        table = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
-        return msgspec.convert(table.get("fleet", table), Fleet)
-    except OSError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"cannot read the fleet {path}: {error.strerror}") from None
-    except msgspec.DecodeError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"{path} is not a valid fleet: {error}") from None
+    return read_json(path, Fleet, "fleet", within="fleet")
 
 
 class Kind(StrEnum):
