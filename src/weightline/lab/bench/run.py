@@ -94,6 +94,9 @@ class _Run:
             player.play(on_measuring=meters.begin)
             time.sleep(_LAST_REPORTS_S)
         meters.read()
+        if all(event.at_s < workload.measure_from_s for event in workload.events):
+            # The run ended within its warm-up.
+            meters.begin()
         checks.see_waits(workload, player.replicas, player.copyable_from_s)
         summary = summarize(
             workload,
