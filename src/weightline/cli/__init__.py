@@ -1,5 +1,6 @@
 """The `weightline` command. Each command's module is imported only when it runs."""
 
+import io
 import os
 import signal
 import sys
@@ -50,6 +51,9 @@ def main() -> None:
 
         print(version("weightline"))
         return
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # A name that the locale cannot spell must not hide the rest.
+        sys.stdout.reconfigure(errors="backslashreplace")
     words = _command_first(sys.argv[1:])
     try:
         # The overview shows each command's docstring.
