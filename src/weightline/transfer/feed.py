@@ -78,11 +78,13 @@ class Feed:
         self._origin_wrongs = 0
 
     def steer(self, route: Route) -> None:
-        """A piece that is on its way is not given up: on a slow link that could waste every one."""
+        """A source that is delivering may finish its piece: on a slow link, every one could be wasted."""
         now = time.monotonic()
         self._router.steer(route, now)
         if self._router.choose(now) != self.reading:
             self._wake.set()
+            if not self._meter.read(now)[2]:
+                self.interrupt()
 
     def interrupt(self) -> None:
         self._wake.set()
@@ -129,7 +131,7 @@ class Feed:
             self._router.connected(peer, time.monotonic())
             self._pump(source, peer)
         except SourceError as error:
-            if not self._stop.is_set():
+            if not self._wake.is_set():
                 self.last_fault = f"{peer.name}: {error}"
                 log.info("leaving source %s", self.last_fault)
                 self._router.shun(peer, error.fault, time.monotonic())

@@ -57,6 +57,12 @@ class Blame:
             if racks[name] in slow_racks or self._holds_itself_up(name, found)
         }
         self.sources = self._slow_sources()
+        # Below a slow root nobody has a fast feed to show. Being held up both ways is then the only sign.
+        for name in self.sources:
+            found = feeds.get(name, [])
+            unexplained = (f for f in found if f.source not in self.sources and f.source not in known_slow)
+            if any(map(self._is_held_up, unexplained)) and not any(map(self._is_fast, found)):
+                self.receivers.setdefault(name, self._shortfall(found, len(found)))
 
     def _is_fast(self, feed: StripeState) -> bool:
         return feed.bytes_per_s >= self._bar * self._full

@@ -25,6 +25,9 @@ TIER_S = 0.6
 """Or, on fast links, a little more than the age of a report."""
 YOUNG_TIERS = 3
 """How many may hang one below another before they are merged."""
+MERGE_EVERY_S = 0.05
+RECONNECT_S = 0.001
+"""Larger merges come less often, which bounds the rate of handshakes."""
 SLOW = 3
 PAUSED = 1_000
 """Standings. A machine that only sends slowly has 1 or 2."""
@@ -93,13 +96,13 @@ class Burst:
         placed = [member for member in self._receivers if member.tier >= 0]
         # Dicts serve as ordered sets, so that the same input gives the same plan.
         moving = {member: None for member in self._receivers if member.tier < 0}
-        reweave_from = math.inf
+        reweave_from = self._first_chained_tier(placed, now)
         if now >= self._reviewed_at + REVIEW_EVERY_S:
             self._reviewed_at = now
             self.pace.judge(self.members.values(), link_bytes_per_s, now)
             moving |= {member: None for member in placed if self._standing(member) != member.standing}
             if now >= self._rewoven_at + REWEAVE_EVERY_S:
-                reweave_from = self._first_disordered_tier(placed, now)
+                reweave_from = min(reweave_from, self._first_disordered_tier(placed, now))
         poor = (member for member in self.members.values() if member.holder and self._is_poor(member))
         self._orphans += (edge for holder in poor for edge in holder.children)
         if moving or self._orphans or reweave_from < math.inf:
@@ -181,11 +184,14 @@ class Burst:
             tiers += (member.tier for member in fit)
         if not self._crowded:
             tiers += (p.tier for m in fit for p in m.parents if p in fit and fit[p] > fit[m] + 2 * width)
-        # Starts that trickle in would otherwise form one long chain, each waiting for the one before.
-        young = {member.tier for member, lacking in fit.items() if lacking > self._bytes - width / 4}
-        if len(young) > YOUNG_TIERS:
-            tiers.append(min(young))
         return min(tiers)
+
+    def _first_chained_tier(self, placed: list[Member], now: float) -> float:
+        """Starts that trickle in would otherwise form one long chain, each waiting for the one before."""
+        barely_begun = self._bytes - self._tier_bytes / 4
+        young = [m.tier for m in placed if not m.standing and sum(m.lacking) > barely_begun]
+        due = now >= self._rewoven_at + MERGE_EVERY_S + len(young) * RECONNECT_S
+        return min(young) if due and len(set(young)) > YOUNG_TIERS else math.inf
 
     def _crowds_an_uplink(self, members: Collection[Member]) -> bool:
         """Each tier brings a copy into a rack. Beyond what the uplink carries, merging them is faster."""
