@@ -18,6 +18,7 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "burst": calm.burst,
     "steady": calm.steady,
     "lists": calm.lists,
+    "cold": calm.cold,
     "throughput": calm.throughput,
     "kill": storms.failover("kill", "restart"),
     "pause": storms.failover("pause", "resume"),

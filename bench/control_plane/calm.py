@@ -4,6 +4,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import islice
 
 from bench.control_plane.fleet import Fleet
@@ -88,3 +89,12 @@ def weeks(fleet: Fleet) -> Figures:
         sizes["controller_mb"].append(max(usage["memory_mb"]))
         print(time.strftime("%T"), sizes, file=sys.stderr)
     return {**sizes}
+
+
+def cold(fleet: Fleet) -> Figures:
+    """The steady load, while three bursts fetch onto 1,000 machines each and report their progress."""
+    client, replicas = fleet.client, min(1000, fleet.machines // 4)
+    versions = fleet.rng.sample([name for name, size in fleet.sizes.items() if size > 100 * 10**9], 3)
+    leader = client.cluster().leader
+    slowest_ms = max(time_ms(partial(client.start, version, replicas, gpus=8)) for version in versions)
+    return steady(fleet) | {"burst_answer_ms": slowest_ms, "same_leader": client.cluster().leader == leader}

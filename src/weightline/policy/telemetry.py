@@ -135,7 +135,9 @@ class Telemetry:
         work = work_on(self.reports.get(start.machine), start.spec.version)
         advanced_at = self._advanced_at[start.machine][work.version] if work else 0.0
         still_s = now - max(advanced_at, self._attempted_at.get(start.name, now))
-        reason = reason or (work and work.reason) or None
+        # A start that does not fit is rejected, so that reason is left over from a fetch ahead.
+        if reason is None and work and work.reason and work.reason.code is not Code.NO_DISK_SPACE:
+            reason = work.reason
         if reason is None and still_s > STALL_NOTICE_S:
             doing = work.phase if work else "taking up the start"
             reason = Reason(
