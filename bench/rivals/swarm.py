@@ -49,8 +49,8 @@ NUMBER = struct.Struct("!i")
 
 class Plan(NamedTuple):
     neighbours: frozenset[Peer]
-    duties: tuple[tuple[int, float], ...]
-    """Pieces to read from the origin, and how long after the start."""
+    duties: tuple[tuple[int, float | None], ...]
+    """Pieces to read from the origin, and how long after the start. None stands in for a slow reader."""
 
 
 def pieces_of(manifest: Manifest) -> list[tuple[str, int]]:
@@ -83,9 +83,9 @@ class Tracker(Planner):
         total = len(pieces_of(version.manifest))
         gap_s = version.manifest.bytes / total / (ORIGIN_LINKS * self.link_bytes_per_s)
         for piece in range(1, total):
-            duties[max(readers, key=lambda peer: place(piece, peer.name))].append(
-                (piece, (piece - 1) * gap_s)
-            )
+            first, second, *_ = sorted(readers, key=lambda peer: place(piece, peer.name)) * 2
+            duties[first].append((piece, (piece - 1) * gap_s))
+            duties[second].append((piece, None))
         return {
             name: Plan(frozenset(neighbours[each.peer]), tuple(duties.get(each.peer, ())))
             for name, each in receivers.items()
@@ -163,6 +163,8 @@ class Fetch:
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._changed = threading.Condition()
         self._began = time.monotonic()
+        self._far_along = asyncio.Event()
+        """By then a piece that no neighbour has is stuck somewhere."""
         self._loop, self._ended = asyncio.get_running_loop(), asyncio.Event()
 
     def update(self, plan: Plan, urgent: bool) -> None:
@@ -267,8 +269,11 @@ class Fetch:
         asked = tuple(self._asked_at.items()) if not self._unclaimed else ()
         return next((p for p, at in asked if at < late and (offered & self._lacking) >> p & 1), NEWS_ONLY)
 
-    async def _bring_in(self, piece: int, after_s: float) -> None:
-        await asyncio.sleep(self._began + after_s - time.monotonic())
+    async def _bring_in(self, piece: int, after_s: float | None) -> None:
+        if after_s is None:
+            await self._far_along.wait()
+        else:
+            await asyncio.sleep(self._began + after_s - time.monotonic())
         with self._changed:
             known = piece != LISTS and any(theirs >> piece & 1 for theirs in tuple(self._theirs.values()))
             if known or not self._lacking >> piece & 1:
@@ -311,5 +316,7 @@ class Fetch:
                 self._unclaimed &= self._lacking
                 self._held.append(piece)
                 self._changed.notify_all()
+                if len(self._held) == int(0.7 * len(self._pieces)):
+                    self._loop.call_soon_threadsafe(self._far_along.set)
         if not self._lacking:
             self._loop.call_soon_threadsafe(self._ended.set)
