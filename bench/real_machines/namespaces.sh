@@ -13,7 +13,10 @@ mkdir "$folder"
 trap 'rm -rf "$folder/work"' EXIT
 
 mount -t tmpfs tmpfs /run
-ip link add name switch up type bridge
+# Routed, with fixed neighbours: on one switch, hundreds of hosts would overflow the kernel's shared ARP table.
+sysctl -qw net.ipv4.ip_forward=1
+router=192.168.255.1 mac=02:00:00:00:00:01
+wire="address $mac mtu ${MTU:-9000}"
 hosts=(ctl0 ctl1 ctl2 store $(seq -f gpu%g "$count"))
 printf '%s\n' "${hosts[@]}" >"$folder/hosts"
 for index in "${!hosts[@]}"; do
@@ -21,8 +24,11 @@ for index in "${!hosts[@]}"; do
   echo "$address $host" >>"$folder/addresses"
   mkdir -p "$folder/work/$host" "$folder/logs/$host"
   ip netns add "$host"
-  ip link add "$host" master switch up type veth peer name eth0 netns "$host"
-  printf '%s\n' "address add $address/16 dev eth0" "link set eth0 up" "link set lo up" | ip -n "$host" -batch -
+  printf '%s\n' "link add $host $wire up type veth peer name eth0 $wire netns $host" \
+    "route add $address dev $host" "neighbour add $address lladdr $mac dev $host" | ip -batch -
+  printf '%s\n' "address add $address dev eth0" "link set eth0 up" "link set lo up" \
+    "route add default via $router dev eth0 onlink" "neighbour add $router lladdr $mac dev eth0" |
+    ip -n "$host" -batch -
   ((index < 3)) && continue
   cap=(root tbf rate "$((index == 3 ? 4 * mbit : mbit))mbit" burst "$((mbit * 2500))" latency 50ms)
   tc qdisc add dev "$host" "${cap[@]}"
@@ -51,10 +57,10 @@ everywhere up "$((megabytes * 5 / 4))MB"
 run=0
 for case in "$@"; do
   await_health
-  name=$case$((run += 1)) at=$(($(date +%s) + 5 + count / 10))
+  name=$case$((run += 1)) at=$(($(date +%s) + 5 + count / 20))
   case $case in
     network) everywhere network "$at" ;;
-    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" "$at" $((2 * floor_s)) ;;
+    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" "$at" $((5 * floor_s / 2)) ;;
     killed) everywhere arm "$name" "$run" $((floor_s / 2)) ;&
     clean) everywhere burst "$name" "$replicas" "${megabytes}MB" "${mbit}Mbit/s" ;;
   esac

@@ -255,7 +255,7 @@ class Feed:
         if peer is None:
             now = time.monotonic()
             others = [feed.state(now) for feed in self._feeds if feed is not self]
-            due = max(due, self._share.reserve(piece.size, others, now))
+            due = max(due, self._share.reserve(piece.size, self.state(now), others, now))
         if not piece.file.matches(piece.chunk, data):
             self._reject(piece, peer)
         if (delay := due - time.monotonic()) > IDLE_S:
