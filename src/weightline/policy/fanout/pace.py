@@ -14,7 +14,7 @@ STALE_S = 1.5
 FULL_PACE = 0.9
 """The share of a healthy link below which a machine is falling short."""
 UNSTEADY_PACE = 0.8
-"""The same while much of the fleet is held up, when evidence also counts half."""
+"""The same while much of the fleet is held up."""
 STRAINED_PACE = 0.5
 """The same when many machines fall short."""
 PATIENCE_S = 0.4
@@ -44,11 +44,12 @@ class Suspects:
         self._updated_at = 0.0
 
     def update(self, shortfalls: dict[str, Shortfall], bar: float, now: float) -> None:
-        weight = 0.5 if bar == UNSTEADY_PACE else 1.0
+        # While rates are unsteady, a small shortfall counts half and a large one nearly in full.
+        floor = STRAINED_PACE if bar == UNSTEADY_PACE else bar
         before, self._lost_s = self._lost_s, {}
         for name, (pace, measured_s) in shortfalls.items():
             span_s = min(now - self._updated_at if name in before else measured_s, 0.5)
-            lost_s = before.get(name, 0.0) + (bar - pace) * span_s * weight
+            lost_s = before.get(name, 0.0) + (bar - pace + max(floor - pace, 0)) / 2 * span_s
             if lost_s >= self._patience_s:
                 known = self.guilty.get(name) or Verdict(pace, 0, now)
                 self.guilty[name] = Verdict(known.pace, min(known.strikes + 1, MAX_STRIKES), now)
