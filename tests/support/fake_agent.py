@@ -19,6 +19,7 @@ from weightline.records.starts import Start
 
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
+ROT_MAY_PASS_S = 60.0
 
 Chore = Callable[[], object]
 
@@ -70,6 +71,7 @@ class FakeAgent:
         self._queue: deque[Iterator[None]] = deque()
         self._failed = False
         self._hashed_right: set[str] = set()
+        self._hashed_at: dict[str, float] = {}
         self._intruded: set[str] = set()
         """Blobs whose lease is broken."""
         alive = self.servers.values()
@@ -151,6 +153,8 @@ class FakeAgent:
         assert manifest.distinct_files().keys() <= self._hashed_right, (
             "launched on bytes that were not checked"
         )
+        oldest = min(self._hashed_at[digest] for digest in manifest.distinct_files())
+        assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on bytes that were checked too long ago"
         files = self.disk.files(layout.copy_path(manifest.version))
         assert files.keys() == {file.path for file in manifest.files}
         self.launches.append(start.name)
@@ -220,6 +224,7 @@ class FakeAgent:
                 self.disk.write(path, right)
                 self.fetched.append(digest)
             self._hashed_right.add(digest)
+        self._hashed_at |= dict.fromkeys(order.digests, self.clock())
         lists = {digest: bytes(layout.chunk_list_bytes(files[digest])) for digest in order.digests}
         untouched = [digest for digest in order.digests if digest not in self._intruded]
         return self.tell(events.Fetched(order.job, lists, self.disk.stamps(untouched)))
@@ -235,6 +240,7 @@ class FakeAgent:
                 self._hashed_right.add(digest)
             yield
         self._hashed_right -= {*order.digests} - sound.keys()
+        self._hashed_at |= dict.fromkeys(sound, self.clock())
         links = {file.path: self.disk.find(layout.blob_path(file.digest)) for file in order.manifest.files}
         intact = self.disk.files(layout.copy_path(order.manifest.version)) == links
         self.tell(
