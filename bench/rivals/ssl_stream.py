@@ -18,6 +18,7 @@ class Stream:
     """Every failure is an OSError; silence for longer than the timeout is a TimeoutError."""
 
     peer: Identity
+    plain = False
 
     def __init__(self, connection: socket.socket, gate: Gate, timeout_s: float) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

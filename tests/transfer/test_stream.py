@@ -1,5 +1,6 @@
 """The stream between agents, against itself and against the standard library's TLS."""
 
+import os
 import shutil
 import signal
 import socket
@@ -15,6 +16,7 @@ from random import Random
 import psutil
 import pytest
 
+from tests.support.transfer import Model, Rig, until, via
 from weightline.protocol.authority import Authority
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
@@ -200,3 +202,16 @@ def test_connections_leave_no_memory_behind(site: Site) -> None:
 
     before = converse(50)
     assert converse(300) - before < 40e6  # Their buffers come to 160 MB.
+
+
+@pytest.mark.parametrize("harm", [lambda path: os.truncate(path, 1_000_001), os.unlink])
+async def test_a_plain_source_notices_a_file_that_it_cannot_send(
+    rig: Rig, model: Model, harm: Callable[[Path], None]
+) -> None:
+    bad, good, machine = [await rig.machine(encrypt_transfers=False) for _ in range(3)]
+    bad.hold(model)
+    good.hold(model)
+    harm(bad.path(model.digest("a.bin")))
+    await machine.get(model, via(bad, good))
+    await until(lambda: bad.damaged == [model.digest("a.bin")])
+    assert not good.damaged

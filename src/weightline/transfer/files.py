@@ -61,6 +61,11 @@ class StoredFile:
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._path)
 
+    def send(self, index: int, write_file: Callable[[int, int, int], None]) -> None:
+        """Calls it with the chunk's descriptor, offset and length."""
+        with self._opened(os.O_RDONLY) as descriptor:
+            write_file(descriptor, index * self.entry.chunk_bytes, self.piece_bytes(index))
+
     def matches(self, index: int, data: Buffer) -> bool:
         if index == CHUNK_LIST:
             return digest_of(data) == self.entry.digest

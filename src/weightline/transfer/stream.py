@@ -1,5 +1,7 @@
 """A blocking, mutually authenticated byte stream between two agents. One thread uses it at a time."""
 
+import errno
+import os
 import select
 import socket
 import struct
@@ -25,6 +27,7 @@ class Stream:
         self._socket = connection
         self._gate = gate
         self._aborted = False
+        self.plain = False
         self._timeout_s = timeout_s
 
     def authenticate(self, context: Context, *, client: bool) -> None:
@@ -51,6 +54,7 @@ class Stream:
     def stop_encrypting(self) -> None:
         """Both ends call it at the same point of the conversation."""
         self._session.stop_encrypting()
+        self.plain = True
 
     def set_timeout(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s
@@ -73,6 +77,20 @@ class Stream:
             self._session.write(data)
         except BlockingIOError:
             raise TimeoutError("timed out") from None
+
+    def write_file(self, descriptor: int, offset: int, count: int) -> None:
+        """Spares two copies, but only a plain stream can do it."""
+        if not self.plain:
+            raise PermissionError("this stream is encrypted")
+        end = offset + count
+        while offset < end:
+            try:
+                sent = os.sendfile(self._socket.fileno(), descriptor, offset, end - offset)
+            except BlockingIOError:
+                raise TimeoutError("timed out") from None
+            if not sent:
+                raise OSError(errno.EIO, "the file is too short")
+            offset += sent
 
     def abort(self) -> None:
         """From any thread: makes the call in progress, and all later ones, fail."""

@@ -158,8 +158,18 @@ class Upload:
                 self._note(Note())
         if self._station.shelf.find(want.digest) is None:
             raise FileNotFoundError(f"{file.entry.path} was withdrawn")
+        if self._wire.stream.plain and index != CHUNK_LIST:
+            return self._send_uncopied(file, index)
         self._read(file, index)
         return self._wire.send_body(Kind.PIECE, size, self._take_starved_s())
+
+    def _send_uncopied(self, file: StoredFile, index: int) -> None:
+        self._wire.send_header(Kind.PIECE, file.piece_bytes(index), self._take_starved_s())
+        try:
+            file.send(index, self._wire.stream.write_file)
+        except OSError:
+            self._read(file, index)  # Shows whether the disk is to blame.
+            raise
 
     def _wait_for(self, want: Want, index: int) -> StoredFile | None:
         shelf = self._station.shelf

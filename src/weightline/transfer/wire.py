@@ -97,6 +97,10 @@ class Wire:
         HEADER.pack_into(self._buffer, 0, kind, size, starved_s)
         self.stream.write(self._buffer[: HEADER.size + size])
 
+    def send_header(self, kind: Kind, size: int, starved_s: float) -> None:
+        """The caller writes the body to the stream."""
+        self.stream.write(HEADER.pack(kind, size, starved_s))
+
     def send(self, *messages: Message, starved_s: float = 0.0) -> None:
         bodies = map(_encode, messages)
         self.stream.write(b"".join(HEADER.pack(Kind.MESSAGE, len(b), starved_s) + b for b in bodies))
