@@ -74,8 +74,8 @@ class Hosts(Local):
     async def measure_disks(self, recorder: Recorder) -> None:
         """These file systems also hold a journal and credentials, so their use says nothing of the cap."""
 
-    def children(self, node: str) -> list[psutil.Process]:
-        return psutil.Process(self._processes[node].pid).children()
+    def process(self, node: str) -> psutil.Process:
+        return psutil.Process(self._processes[node].pid)
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         if action == "kill":

@@ -70,12 +70,14 @@ class Local:
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         await must(*WEIGHTLINE, "fault", "--dir", self.home, action, *nodes, env=env)
 
-    def children(self, node: str) -> list[psutil.Process]:
+    def process(self, node: str) -> psutil.Process:
         """The node's own process is the oldest with this cluster's configuration file as its argument."""
         nodes = json.loads(self.cluster_file.read_text())["nodes"]
         config = next(one["config"] for one in nodes if one["name"] == node)
         own = [one for one in psutil.process_iter(["cmdline"]) if config in (one.info["cmdline"] or ())]
-        return min(own, key=psutil.Process.create_time).children() if own else []
+        if not own:
+            raise RuntimeError(f"{node} has exited by itself; see its log")
+        return min(own, key=psutil.Process.create_time)
 
     def wipe(self, node: str) -> None:
         for entry in self.disks[node].iterdir():

@@ -23,7 +23,9 @@ ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out":
 NOT_ORIGIN = {"wipe": 1, "old_disk": 1, "clock_jump": 1, "kill_child": 1, "pause_child": 1}
 AGENT = ANY_NODE | NOT_ORIGIN | {"flip": 2, "lie": 2, "flip_arriving": 2}
 CONTROLLER = (
-    ANY_NODE | NOT_ORIGIN | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2}
+    ANY_NODE
+    | NOT_ORIGIN
+    | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2, "depose": 2}
 )
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
 
@@ -73,6 +75,20 @@ class Lane:
     async def sever(self, node: str) -> None:
         """Two controllers lose each other, and both still reach the rest."""
         await self._break("sever", "heal", *self._majority_with(node)[:2])
+
+    async def depose(self, _: str) -> None:
+        """The leader freezes until it is replaced. Its etcd runs on, so that it can commit as it wakes."""
+        leader = await self._leader()
+        process = self.local.process(leader)
+        async with self._noted("pause", leader):
+            process.suspend()
+            await asyncio.sleep(0.5)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(20):
+                    while await self._leader() == leader:
+                        await asyncio.sleep(0.1)
+            await asyncio.sleep(self.rng.uniform(0, 1))
+            process.resume()
 
     async def kill_most(self, node: str) -> None:
         await self._break("kill", "restart", *self._majority_with(node))
@@ -215,7 +231,7 @@ class Lane:
             await self.local.act(undo, *nodes)
 
     def _a_child(self, node: str) -> list[psutil.Process]:
-        children = self.local.children(node)
+        children = self.local.process(node).children()
         return Random(self.rng.random()).sample(children, min(1, len(children)))
 
     async def _photograph(self, node: str) -> None:

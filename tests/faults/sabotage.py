@@ -38,7 +38,7 @@ SAFEGUARDS = {
     "epoch-guard": Sabotage(
         "catalog/store.py",
         {"rpc.TxnRequest(compare=[guard])": "rpc.TxnRequest()"},
-        ["pause", "cut", "cut_in", "pause_child"],
+        ["depose"],
         {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice", "deployment_reverted"},
     ),
     "chunk-check": Sabotage(
