@@ -78,3 +78,16 @@ replaced in the last 30 s, up to 12.8 s. Any other gets 0.8 s, as before.
 A fault run started one controller with its clock days ahead. Once it led, it expired every key (so a retry made a second set of starts),
 deleted all ended starts, and set drains that ended days later. Controllers now go by the median of their clocks. That still trusts a
 majority, so history does not use it: it ages by a clock that each leader takes over from the last and advances by its own monotonic time.
+
+## Weeks of starts
+
+`--machines 200 --versions 500 --controllers 3 weeks` makes and stops 630,000 starts, which is three weeks at 30,000 a day (shared, one run,
+14 minutes). History is capped at 250,000 starts. etcd's figures include the last two minutes of revisions, so they vary with the pace.
+
+| Starts so far, thousands | 105 | 210 | 315 | 420 | 525 | 630 |
+|---|---|---|---|---|---|---|
+| etcd's file, MB | 205 | 324 | 333 | 427 | 427 | 427 |
+| Of that in use, MB | 205 | 319 | 333 | 418 | 355 | 368 |
+| Largest controller with its porter, MB | 251 | 277 | 283 | 283 | 285 | 286 |
+
+The run is too short for a key to reach its day, so key expiry is covered only by tests.
