@@ -47,21 +47,21 @@ everywhere() {
 }
 
 await_health() {
+  [ -e "$folder/work/store/pid" ] || everywhere up "$((megabytes * 5 / 4))MB"
   until ip netns exec store weightline status --cluster "$folder/work/setup/cluster.json" 2>&1 | tr -d '\n' |
     grep -q "voting.*voting.*voting.* $count ready"; do sleep 1; done
 }
 
 weightline init --dir "$folder/work/setup" --controller "${hosts[@]:0:3}" --origin store >/dev/null
 export RESTART_AFTER_S=$((floor_s + 5))
-everywhere up "$((megabytes * 5 / 4))MB"
 run=0
 for case in "$@"; do
-  await_health
+  [[ $case = clean || $case = killed ]] && await_health
   name=$case$((run += 1)) at=$(($(date +%s) + 5 + count / 20))
   case $case in
     network) everywhere network "$at" ;;
-    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" "$at" $((5 * floor_s / 2)) ;;
-    killed) everywhere arm "$name" "$run" $((floor_s / 2)) ;&
+    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" "$at" $((9 * floor_s / 4)) ;;
+    killed) everywhere arm "$name" $((RANDOM % 19)) $((floor_s / 2)) ;&
     clean) everywhere burst "$name" "$replicas" "${megabytes}MB" "${mbit}Mbit/s" ;;
   esac
 done
