@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from weightline.policy.agent import layout
-from weightline.protocol.files import write_secret
+from weightline.protocol.files import sync, write_secret
 from weightline.records.reasons import Code, WeightlineError
 
 FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
@@ -41,15 +41,7 @@ def make_folders(root: Path) -> None:
     for folder in missing:
         (root / folder).mkdir(mode=0o755)
     if missing:
-        sync(str(root))
-
-
-def sync(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        sync(root)
 
 
 def known_controllers(root: Path) -> list[str]:

@@ -14,6 +14,7 @@ from weightline.agent.reclaiming import Reclaimer
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
 from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
+from weightline.protocol.files import sync
 from weightline.records.manifests import FileEntry, Manifest
 
 SYNC_THREADS = 16
@@ -50,7 +51,7 @@ class Disk:
                 case Remove():
                     self._remove(self.path(step.path))
                 case Sync():
-                    list(self._syncers.map(directory.sync, map(self.path, step.paths)))
+                    list(self._syncers.map(sync, map(self.path, step.paths)))
                 case Stat() if not stamps:
                     sizes = {digest: stamp.bytes for digest, stamp in self.stamps(step.digests).items()}
                     guards = self.lease(sizes, writing=False)

@@ -20,7 +20,7 @@ from weightline.catalog.process import EtcdProcess, listen_urls
 from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Promise, Rejoin, Stop, Survey
 from weightline.catalog.upkeep import Limits, keep_up
 from weightline.protocol.config import ControllerConfig, MemberConfig
-from weightline.protocol.files import write_secret
+from weightline.protocol.files import sync, write_secret
 from weightline.records.reasons import WeightlineError
 
 _TICK_S = 0.1
@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 def allow_bootstrap(config: ControllerConfig) -> None:
     """Lets this controller help to make an empty catalog, once. Every controller must allow it."""
-    write_secret(_bootstrap_marker(config), b"")
+    write_secret(_bootstrap_marker(config), b"", durable=True)
 
 
 def _bootstrap_marker(config: ControllerConfig) -> Path:
@@ -112,7 +112,8 @@ class Replica:
         if absent := self.waiting_for:
             return (
                 f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
-                f"bring that back, or else run `weightline catalog accept-loss {' '.join(absent)}`"
+                "bring that back or, only if it is not running anywhere, "
+                f"run `weightline catalog accept-loss {' '.join(absent)}`"
             )
         if lost := self.rejoin.lost_disks:
             return (
@@ -261,6 +262,7 @@ class Replica:
             self.rejoin.update(may_bootstrap=False)
             try:
                 _bootstrap_marker(self.config).unlink(missing_ok=True)
+                sync(self.config.etcd_credentials)
             except OSError as error:
                 log.error(
                     "delete %s, or empty disks may start a new catalog: %s", error.filename, error.strerror

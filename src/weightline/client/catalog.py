@@ -13,6 +13,7 @@ import msgspec
 from weightline.catalog.backup import BackupInfo, check_backup
 from weightline.client.calls import LONG_CALL_S, Client, _segment
 from weightline.client.controllers import Call
+from weightline.protocol.files import sync
 from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
 
@@ -38,11 +39,7 @@ class CatalogClient(Client):
             info = check_backup(Path(draft.name))
             os.link(draft.name, finished := f"{draft.name}.whole")
             os.replace(finished, path)
-        folder = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        sync(path.parent)
         return info
 
     def restore(

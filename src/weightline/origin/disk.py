@@ -9,6 +9,8 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from weightline.protocol.files import sync
+
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _IOV_MAX = 1024
 
@@ -49,7 +51,7 @@ class Disk:
         self._keys = sorted(name.replace(",", "/") for name in os.listdir(self._objects))
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.
         for synced in (self._objects, folder, folder.parent):
-            _sync_folder(synced)
+            sync(synced)
         self._changes = 0
         self._synced_changes = 0
         self._syncing = asyncio.Lock()
@@ -112,13 +114,5 @@ class Disk:
         async with self._syncing:
             if self._synced_changes < mine:
                 covered = self._changes
-                await asyncio.to_thread(_sync_folder, self._objects)
+                await asyncio.to_thread(sync, self._objects)
                 self._synced_changes = covered
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,4 +1,4 @@
-"""Small private files: keys, tokens and configuration."""
+"""Writing small private files, such as keys and tokens, and making writes last."""
 
 import os
 from pathlib import Path
@@ -15,8 +15,13 @@ def write_secret(path: Path, content: bytes, *, durable: bool = False) -> None:
             os.fsync(file.fileno())
     draft.replace(path)
     if durable:
-        folder = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        sync(path.parent)
+
+
+def sync(path: Path | str) -> None:
+    """A file's bytes, or the names in a folder, then survive a loss of power."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
