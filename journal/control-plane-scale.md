@@ -73,6 +73,9 @@ With the processors starved (load 500 to 680), leader after leader was replaced,
 failover, so standbys now tell two cases apart. A leader that still talks and listens to them gets 1.6 s, doubled for each such leader
 replaced in the last 30 s, up to 12.8 s. Any other gets 0.8 s, as before.
 
+The next such run converged, but 23 refusals took 10 to 13 s to arrive. A controller that knew it had no catalog still held each call for
+6 s, and retries piled up behind it. After 3 s without a commit it now holds a call for 1 s.
+
 ## One wrong clock
 
 A fault run started one controller with its clock days ahead. Once it led, it expired every key (so a retry made a second set of starts),

@@ -16,7 +16,7 @@ from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
 from weightline.controller.questions import Questions
 from weightline.controller.relay import Relay
-from weightline.controller.submitter import GIVE_UP_S, RETRY_S, Submitter
+from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.state import Transition
@@ -56,7 +56,7 @@ class Core:
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._fitness = Fitness(clock, catalog, mesh)
-        self._submitter = Submitter(catalog, mesh)
+        self._submitter = Submitter(catalog, mesh, self._fitness)
         self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
         self._questions = Questions(mesh, self._hub, self.telemetry)
 
@@ -80,7 +80,8 @@ class Core:
     async def barrier(self) -> None:
         """Outlasts a failover."""
         clock = asyncio.get_running_loop().time
-        give_up_at = clock() + GIVE_UP_S - 1
+        # The last try can take a second more.
+        give_up_at = clock() + self._fitness.hold_calls_s - 0.5
         while True:
             try:
                 return await self.catalog.barrier()

@@ -8,6 +8,8 @@ BEHIND_S = 1.0
 UNHEARD_S = 1.5
 ISOLATED_S = 3.0
 STARTING_GRACE_S = 1.5
+HOLD_CALLS_S = 6.0
+HOLD_CALLS_IN_OUTAGE_S = 1.0
 
 
 class Fitness:
@@ -33,6 +35,11 @@ class Fitness:
     def still_s(self) -> float:
         """Since the mirror last advanced."""
         return self._clock.awake_s - self._advanced_s
+
+    @property
+    def hold_calls_s(self) -> float:
+        """A call outlasts a failover. Holding it in a longer outage would only pile calls up."""
+        return HOLD_CALLS_S if self.still_s < ISOLATED_S else HOLD_CALLS_IN_OUTAGE_S
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s

@@ -6,6 +6,7 @@ import secrets
 from contextlib import suppress
 
 from weightline.catalog.store import Catalog
+from weightline.controller.fitness import Fitness
 from weightline.controller.history import ONCE_KEY_PREFIX
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
@@ -13,13 +14,13 @@ from weightline.records.commands import Command, Outcome
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Start
 
-GIVE_UP_S = 6.0
 RESEND_S = 2.0
 RETRY_S = 0.02
 
 
 class Submitter:
-    def __init__(self, catalog: Catalog, mesh: Mesh) -> None:
+    def __init__(self, catalog: Catalog, mesh: Mesh, fitness: Fitness) -> None:
+        self._fitness = fitness
         self._catalog = catalog
         self._mesh = mesh
         # Random, so that an answer meant for an earlier process of this controller matches nothing.
@@ -31,7 +32,7 @@ class Submitter:
         """Returns once the change is committed and in this controller's mirror."""
         key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
         try:
-            async with asyncio.timeout(GIVE_UP_S):
+            async with asyncio.timeout(self._fitness.hold_calls_s):
                 decided = await self._ask_leader(Submit(next(self._ids), key, command))
                 while True:
                     with suppress(WeightlineError):
