@@ -66,6 +66,9 @@ Real power loss was not part of it; torn logs were written by hand.
   its earlier disk is put back and outranks the rest. I had seen this case and covered it by starting terms at the wall clock, which
   works only while clocks do. Rule 3 replaced that, and the model now crashes lone founders on purpose.
 - **The model was wrong once** (2 of 10,000): it opened the catalog on a promotion that was not committed, which etcd never shows.
+  Both runs (five replicas, seeds 1675 and 4413) had an open leader with three voters. The corrected model catches broken rules as often:
+  35 against 36 of 120 runs without the old seat, and all 120 when it opens one voter early. Checking it showed that the model changes the
+  roster only once the last change has committed, while the code did not wait. It now does before each removal.
 - **Reading a log was slow.** Decoding a 64 MB segment of small commits would have taken 6.6 s (scaled from 0.67 MB), twice for the founder. Walking
   the lengths and decoding only the ends takes 0.18 s.
 - **Five controllers served nothing for 90 s after one was cut off.** All five had lost each other. The lab's forwarder held every connection whose caller it had

@@ -112,13 +112,13 @@ class Etcd:
         try:
             reply = await self.call(self.kv.Range, rpc.RangeRequest(key=_UNUSED_KEY), _READ_INDEX_S)
         except UnavailableError:
-            # One read that is lost in an election blocks all later ones for 6 s. Writes have no such queue,
-            # and deleting nothing makes no revision.
-            reply = await self.propose(
-                self.kv.DeleteRange,
-                rpc.DeleteRangeRequest(key=_UNUSED_KEY),
-                max(timeout_s - _READ_INDEX_S, _READ_INDEX_S),
-            )
+            # One read that is lost in an election blocks all later ones for 6 s. Writes have no such queue.
+            return await self.flush(max(timeout_s - _READ_INDEX_S, _READ_INDEX_S))
+        return int(reply.header.revision)
+
+    async def flush(self, timeout_s: float) -> int:
+        """The revision, once the member has applied all that was in the log. Deleting nothing makes none."""
+        reply = await self.propose(self.kv.DeleteRange, rpc.DeleteRangeRequest(key=_UNUSED_KEY), timeout_s)
         return int(reply.header.revision)
 
     async def read(self, method: Callable[..., Awaitable[Any]], request: Any, since: int) -> Any:

@@ -15,6 +15,7 @@ from weightline.catalog.news import Invitation, Lead, Membership, Phase
 from weightline.catalog.rejoin import Rejoin
 from weightline.catalog.roster import Seat
 
+_FLUSH_S = 2.0
 log = logging.getLogger(__name__)
 
 
@@ -57,8 +58,7 @@ class Member:
             rejoin.update(generation=header.generation, era=header.era)
         if status.isLearner:
             return rejoin.update(phase=Phase.CAUGHT_UP, member_id=own_id)
-        listed = await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest())
-        rejoin.seats = _seats(listed)
+        rejoin.seats = await self._list_seats()
         lead = Lead(tuple(seat.id for seat in rejoin.seats), self._invitation)
         rejoin.update(
             phase=Phase.VOTING,
@@ -77,6 +77,12 @@ class Member:
         change = roster.next_change(
             rejoin.seats, rejoin.own.membership, header.voters_needed, heard, self._invitation
         )
+        if isinstance(change, roster.Remove):
+            # etcd lists only what it has applied. With a change still in the log, from a call that timed out
+            # or from an earlier leader, this could leave too few voters.
+            await self.etcd.flush(_FLUSH_S)
+            if await self._list_seats() != rejoin.seats:
+                return False
         match change:
             case None:
                 return await self._settle_header(header)
@@ -96,6 +102,9 @@ class Member:
                 await self.etcd.call(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=id))
         log.info("changed the catalog's membership: %s", change)
         return True
+
+    async def _list_seats(self) -> list[Seat]:
+        return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
 
     async def _settle_header(self, header: codec.Header) -> bool:
         """Forgets controllers that have left, and ends an exception that an operator made."""
