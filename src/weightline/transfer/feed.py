@@ -218,10 +218,11 @@ class Feed:
             return None
         lacking = self._stripes.lacking_bytes
         for stripe in sorted(range(len(lacking)), key=lacking.__getitem__, reverse=True):
+            # Peers have no more of a stripe than the machine that reads it from the origin.
+            if stripe == self._stripe or self._feeds[stripe].reading == ORIGIN:
+                continue
             margin_bytes = HELP_MARGIN_S * self._copy.meters[stripe].read(now)[0]
-            if stripe != self._stripe and (
-                piece := self._stripes.claim_last(stripe, self._stripe, margin_bytes)
-            ):
+            if piece := self._stripes.claim_last(stripe, self._stripe, margin_bytes):
                 return piece
         return None
 

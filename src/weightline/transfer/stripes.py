@@ -99,7 +99,8 @@ class Stripes:
         """For the feed of a stripe that is done: the last chunk of its lane in a stripe that is not.
 
         Every machine shares a late stripe out alike, so these chunks flow down the helper's tree just as its
-        own did. What lies within `margin_bytes` of the front is left to the stripe's own feed.
+        own did. What lies within `margin_bytes` of the front is left to the stripe's own feed. That always
+        includes a chunk that was given back, or a helper whose source lacks it could claim it for ever.
         """
         stripe, lanes = self._stripes[number], self.count - 1
         lane = (helper - number - 1) % self.count
@@ -107,7 +108,7 @@ class Stripes:
             while (order := stripe.backs[lane]) >= stripe.front:
                 piece = stripe.unclaimed(order)
                 if piece and piece.chunk % lanes == lane:
-                    near = (order - stripe.front) * piece.file.entry.chunk_bytes < margin_bytes
+                    near = (order - stripe.front) * piece.file.entry.chunk_bytes <= margin_bytes
                     if near or piece.file.chunk_list is None:
                         return None
                     stripe.claimed[order] = True

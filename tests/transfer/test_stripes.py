@@ -1,0 +1,52 @@
+"""Cutting a version into stripes, and handing out its chunks."""
+
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from weightline.chunks import chunk_bytes_for
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.transfer.files import ArrivingFile
+from weightline.transfer.stripes import Piece, Stripes
+from weightline.transfer.wire import Note
+
+
+def stripes_of(sizes: list[int]) -> tuple[Stripes, list[ArrivingFile]]:
+    entries = tuple(
+        FileEntry(f"f{i}", size, "", chunk_bytes_for(size), f"d{i}") for i, size in enumerate(sizes)
+    )
+    files = {entry.digest: ArrivingFile(entry, Path(entry.path), lambda *_: Note()) for entry in entries}
+    for file in files.values():
+        file.chunk_list = b""
+    return Stripes(Manifest(1, "m:1", entries), files), list(files.values())
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_chunk_is_out_with_one_feed_at_a_time_and_none_is_missed(seed: int) -> None:
+    rng = Random(seed)
+    stripes, files = stripes_of(
+        [rng.choice([0, 1, 65_537, rng.randrange(10**9)]) for _ in range(rng.randint(1, 4))]
+    )
+    assert sum(stripes.lacking_bytes) == sum(file.entry.bytes for file in files)
+    out: list[Piece] = []
+    while any(stripes.lacking_bytes):
+        number, helper = rng.sample(range(stripes.count), 2)
+        if piece := stripes.claim(number) if rng.random() < 0.5 else stripes.claim_last(number, helper, 0):
+            assert piece not in out and not piece.file.held[piece.chunk]
+            out.append(piece)
+        if out and (len(out) > 5 or not piece):
+            piece = out.pop(rng.randrange(len(out)))
+            stripes.give_back(piece) if rng.random() < 0.2 else stripes.hold(piece.file, piece.chunk)
+    assert all(all(file.held) for file in files)
+
+
+def test_a_helper_cannot_keep_the_last_chunk_from_its_own_feed() -> None:
+    stripes, _ = stripes_of([10**6])
+    last = stripes.claim_last(0, 1, 0)
+    assert last is not None
+    while stripes.claim(0):
+        pass
+    stripes.give_back(last)
+    assert stripes.claim_last(0, 1, 0) is None
+    assert stripes.claim(0) == last
