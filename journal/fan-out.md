@@ -89,7 +89,7 @@ chunks out of order for the children, and was no better than nothing (1.062 agai
 with a final 2 s at a fifth of full speed). Now every machine shares the late stripe out alike, from its far end, so those
 chunks flow down the idle trees as their own did: 1.176 with slow machines (4 stripes). The same rule lets a receiver
 take a slow holder's stripe from its other sources. It had one bug: a helper whose source lacked the very last chunk
-could keep claiming it before the stripe's own feed looked, and a whole burst once waited 5 s for it.
+could keep claiming it before the stripe's own feed looked, which is the likely cause of one burst waiting 5 s at 99.9%.
 
 ## Late joiners
 
