@@ -50,6 +50,11 @@ def test_figures_cover_only_the_measured_events(tmp_path):
     assert result["fetched_bytes"] >= 12 * MB and result["origin_bytes"] >= 4 * MB
 
 
+def test_a_run_that_is_all_warm_up_counts_nothing(tmp_path):
+    result = weightline_json("bench", write_workload(tmp_path, [start(0, "early:1", 1)], measure_from_s=60))
+    assert result["starts"] == result["fetched_bytes"] == result["origin_bytes"] == 0
+
+
 def test_every_kind_of_fault_breaks_no_promise(tmp_path):
     events = [
         start(0, "early:1", 4),
