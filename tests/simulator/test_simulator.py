@@ -144,3 +144,18 @@ def test_the_commands_write_a_workload_and_compare_policies(tmp_path):
     assert (ours["policy"], ours["starts"], baseline["policy"]) == ("weightline", 100, "kubernetes")
     assert ours["wait_mean_s"] < baseline["wait_mean_s"] / 2
     assert (tmp_path / "p.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_a_workload_may_be_empty_and_may_write_sizes_with_units(tmp_path):
+    fleet = {
+        "machines": 2,
+        "racks": 1,
+        "gpus": 8,
+        "disk_bytes": "4GB",
+        "link_bytes_per_s": "125MB/s",
+        "origin_bytes_per_s": 5e8,
+    }
+    path = tmp_path / "workload.json"
+    path.write_text(json.dumps({"name": "empty", "fleet": fleet, "models": [], "events": []}))
+    assert load(path).fleet.link_bytes_per_s == 125 * MB
+    assert simulate(load(path), OURS).summary.starts == 0

@@ -80,7 +80,7 @@ class _Player:
             clock.at(begin_s + max(0.0, end_s - begin_s) * point / _CHART_POINTS, self._note_bytes)
         for event in workload.schedule():
             clock.at(event.at_s, self._happen, event)
-        while self._pending or cluster.unready or clock.now < begin_s:
+        while self._pending or cluster.unready or not self._copies_before:
             step_at = max(cluster.planner.next_call_at(), clock.now + _STEP_S, self._faults.catalog_back_at)
             if math.isinf(next_at := min(clock.next_at(), step_at)):
                 raise RuntimeError(f"{cluster.unready} starts would wait for ever")

@@ -4,11 +4,10 @@ from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 from msgspec import Meta
 
 from weightline.records.base import Data
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.documents import read_json
 
 Count = Annotated[int, Meta(ge=1)]
 Index = Annotated[int, Meta(ge=0)]
@@ -142,11 +141,4 @@ class Workload(Data):
 
 
 def load(path: Path | str) -> Workload:
-    try:
-        return msgspec.json.decode(Path(path).read_bytes(), type=Workload)
-    except OSError as error:
-        raise WeightlineError(
-            Code.BAD_REQUEST, f"cannot read the workload {path}: {error.strerror}"
-        ) from error
-    except msgspec.DecodeError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"{path} is not a valid workload: {error}") from error
+    return read_json(path, Workload, "workload")

@@ -40,6 +40,7 @@ _NEWS_S = 10.0
 _REVIEW_SHARE = 0.1
 _LEAST_REVIEW_S = 0.1
 _REVIEWS_PER_CALL = 200
+_VALUATIONS_PER_CALL = 600
 _LEAST_SWEEP_S = 0.5
 _FRESH_SHARE = 0.03
 """The share of machines that keep a busy version's copy verified between bursts."""
@@ -55,7 +56,7 @@ class Planner:
         self._budget = budget = Budget(settings, fleet, popularity)
         self._ledger = ledger = Ledger(state, fleet, Rates(settings), budget)
         self._shadow = Shadow(fleet)
-        values = Values(ledger, popularity)
+        self._values = values = Values(ledger, popularity)
         self._warmer = warmer = Warmer(ledger, values, rng)
         self._chooser = (SoonestReady if Lever.SECONDS in levers else KubernetesScores)(ledger, rng)
         self._surges = Surges(ledger, popularity, warmer, budget, levers, rng)
@@ -211,18 +212,21 @@ class Planner:
 
     def wants(self, now: float) -> dict[str, Wants]:
         """What has changed since the last call."""
-        self._review(now)
-        if self.next_sweep_at() <= now:
+        enough = self._values.valuations + _VALUATIONS_PER_CALL
+        self._review(enough, now)
+        if self.next_sweep_at() <= now and self._values.valuations < enough:
             self._sweep(now)
         return self._advisor.changes(now)
 
-    def _review(self, now: float) -> None:
+    def _review(self, enough_valuations: int, now: float) -> None:
         ledger = self._ledger
         while self._reviews and self._reviews[0][0] <= now:
             stock = ledger.stocks[heapq.heappop(self._reviews)[1]]
             self._scheduled.remove(stock)
             ledger.stirred[stock] = self._movable[stock] = None
         for stock in list(ledger.stirred)[:_REVIEWS_PER_CALL]:
+            if self._values.valuations >= enough_valuations:
+                break
             del ledger.stirred[stock]
             if stock.fetches:
                 self._warmer.call_off_hopeless(stock, now)
