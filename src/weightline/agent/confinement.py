@@ -7,6 +7,8 @@ server's own, so they vanish with it, and it lacks the capabilities that would u
 import ctypes
 import os
 
+from weightline.agent.kernel import check, libc
+
 _CLONE_NEWNS, _CLONE_NEWUSER = 0x20000, 0x10000000
 _MS_RDONLY, _MS_NOSUID, _MS_NODEV, _MS_NOEXEC, _MS_REMOUNT = 1, 2, 4, 8, 32
 _MS_BIND, _MS_REC, _MS_SLAVE = 1 << 12, 1 << 14, 1 << 19
@@ -25,11 +27,9 @@ _KEPT_CAPABILITIES = {
 }
 """What a root agent's servers keep. None of these gets past a read-only mount."""
 
-_libc = ctypes.CDLL(None, use_errno=True)
-
 
 def prctl(option: int, value: int) -> None:
-    _check(f"prctl {option}", _libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))))
+    check(f"prctl {option}", libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))))
 
 
 def confine(agent_dir: str, scratch_dir: str, scratch_bytes: int, hidden: list[str]) -> None:
@@ -52,10 +52,10 @@ def confine(agent_dir: str, scratch_dir: str, scratch_bytes: int, hidden: list[s
 
 def _enter_mount_namespace() -> None:
     user, group = os.geteuid(), os.getegid()
-    if _libc.unshare(_CLONE_NEWNS) == 0:
+    if libc.unshare(_CLONE_NEWNS) == 0:
         return
     # Without CAP_SYS_ADMIN it takes a user namespace, in which the server is still the same user.
-    _check("unshare", _libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNS))
+    check("unshare", libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNS))
     for name, text in (
         ("setgroups", "deny"),
         ("uid_map", f"{user} {user} 1"),
@@ -71,18 +71,12 @@ def _drop_capabilities() -> None:
             prctl(_PR_CAPBSET_DROP, capability)
     # The bounding set limits what root gains at exec; emptying the inheritable set ends the other way in.
     header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
-    _check("capget", _libc.capget(header, sets))
+    check("capget", libc.capget(header, sets))
     sets[2] = sets[5] = 0
-    _check("capset", _libc.capset(header, sets))
+    check("capset", libc.capset(header, sets))
     prctl(_PR_SET_NO_NEW_PRIVS, 1)
 
 
 def _mount(source: str | None, target: str, kind: str | None, flags: int, options: str | None = None) -> None:
     texts = [text and os.fsencode(text) for text in (source, target, kind, options)]
-    _check(f"mount {target}", _libc.mount(*texts[:3], ctypes.c_ulong(flags), texts[3]))
-
-
-def _check(call: str, result: int) -> None:
-    if result < 0:
-        code = ctypes.get_errno()
-        raise OSError(code, f"{call}: {os.strerror(code)}")
+    check(f"mount {target}", libc.mount(*texts[:3], ctypes.c_ulong(flags), texts[3]))

@@ -15,7 +15,7 @@ import sys
 import time
 from types import SimpleNamespace
 
-from weightline.agent import confinement
+from weightline.agent import confinement, kernel
 
 LOG, OLDER_LOG, READY, EXIT = ".log", ".older", ".ready", ".exit="
 """Suffixes. The markers are empty and so take no block: the exit status ends the name."""
@@ -137,7 +137,7 @@ def _fork_server(charter: Charter, stdout: int, stderr: int) -> tuple[int, bool]
     failure = "cannot confine the server (the agent needs root, or unprivileged user namespaces)"
     try:
         os.setpgid(0, 0)
-        stdin = os.memfd_create("stdin")
+        stdin = kernel.memfd_create("stdin")
         os.pwrite(stdin, charter.stdin, 0)
         for number, descriptor in enumerate((stdin, stdout, stderr)):
             os.dup2(descriptor, number)

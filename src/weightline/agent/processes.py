@@ -11,6 +11,7 @@ from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
 
+from weightline.agent import kernel
 from weightline.agent.keeper import Charter, read_charter
 
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
@@ -32,12 +33,12 @@ class Process:
     """A handle that cannot come to mean another process when the id is reused."""
 
     def __init__(self, pid: int) -> None:
-        self._handle: int | None = os.pidfd_open(pid)
+        self._handle: int | None = kernel.pidfd_open(pid)
 
     def send(self, number: signal.Signals) -> None:
         if self._handle is not None:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._handle, number)
+                kernel.pidfd_send_signal(self._handle, number)
 
     async def ended(self) -> None:
         if self._handle is not None:
@@ -50,7 +51,7 @@ class NewKeeper(Process):
     """Starts at once, and runs nothing until it is given a charter."""
 
     def __init__(self, root: Path) -> None:
-        self._charter = open(os.memfd_create("charter"), "wb")  # noqa: SIM115
+        self._charter = open(kernel.memfd_create("charter"), "wb")  # noqa: SIM115
         descriptor = str(self._charter.fileno())
         (go, self._go), (self.ready_pipe, ready) = os.pipe(), os.pipe()
         try:
