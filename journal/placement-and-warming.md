@@ -16,9 +16,9 @@ Seeds differ by a factor of three or more, because a dozen large bursts make mos
 | at-once-80 | 2.14 / 2.96 | **1.4x** (2x) | 39.8 / 39.9 | 47.7 / 47.7 | 8.94 / 16.7 | 0.66 / 0.62 | 929 / 436 | 0.061 / 0.029 |
 
 Bold misses its aim; the aim for the share that waits is 2%. The gain on mixed-65 is not safe either: by seed it is 7.9x, 17x and 10x,
-and on the tuning seeds, a few changes earlier, it was about 9x over the three.
+and on the tuning seeds, a few changes earlier, it was 8x to 9x over the three.
 
-**Why bursts that arrive at once stay slow.** Only copies made beforehand can serve them. The costliest were bursts of 100 to 300
+**Why bursts that arrive at once stay slow.** Only copies made beforehand can serve them. The costliest were mostly bursts of 100 to 300
 whole-machine replicas of models ranked 100th to 400th, with 10 to 80 free copies each, and nothing in their history told them from
 their neighbours. This generator sends bursts to models in proportion to popularity to the power 0.6. With the power 1, an earlier build
 gained 2.1x at 80% load (1.23 / 2.53 s). We kept 0.6, the harder case, which had been fixed before any run.
@@ -70,7 +70,7 @@ A ramp that stops at 20 left 2 unused copies and fetched about 40 in all (simula
 - **Releases and standing copies cover for each other.** A release that was not warmed gets standing copies after its first few starts.
 - **Standing copies are poor value at full size:** 100 to 170 TB for 0 to 4% on this seed. In the lab, where a disk holds 8 models and not 80, they
   are worth a third of the wait. They stay on, within the budget. A price that learns from how often they are used is the next thing to try.
-- **Spares do nothing here**, since no machine is slow or dies. In the standard burst with 5% of machines at quarter speed, spares and moves take p99 from 90.5 s to 22.7 s; with 5% killed halfway, from 35.4 s to 22.7 s.
+- **Spares do nothing here**, since no machine is slow or dies. On the first build, in the standard burst with 5% of machines at quarter speed, spares and moves take p99 from 90.5 s to 22.7 s; with 5% killed halfway, from 35.4 s to 22.7 s.
 
 ## The re-read
 Mean whole wait in seconds, with disks at 5 GB/s and the page cache at 20 GB/s, seed 3. [verify-before-pin.md](verify-before-pin.md) has the real disk.

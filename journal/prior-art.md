@@ -18,7 +18,7 @@ no pin and no placement that looks at a transfer under way. None of them copies 
 | Quincy, Firmament | Solve all placements together as a min-cost flow | Nothing | A solver's latency and opacity. Starts average under one a second, and what is left of our wait comes from copies that do not exist, which no assignment can fix |
 | Ray | Spreads load, picking at random among the best fifth of nodes | Nothing | Spreading. It leaves no whole machine for an 8-GPU start, and no idle machine to warm |
 | ModelMesh | One LRU cache over all pods. It adds copies with request rate and will not evict within 10 minutes | Copies follow demand, and the cluster is one cache | A minimum age against churn. It is a time constant, wrong at any other scale. We ask that a new copy be worth three times what it evicts |
-| Nomad | Plans optimistically; the leader checks each plan as it commits | The check at commit, which is our fence | Several schedulers. One is enough at 30 µs a placement |
+| Nomad | Plans optimistically; the leader checks each plan as it commits | The check at commit, which is our fence | Several schedulers. One is enough at 60 µs a placement |
 
 ## Garbage collection in image caches
 

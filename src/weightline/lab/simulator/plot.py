@@ -6,7 +6,7 @@ from pathlib import Path
 from statistics import fmean
 
 from matplotlib.figure import Figure
-from matplotlib.ticker import EngFormatter, PercentFormatter
+from matplotlib.ticker import EngFormatter
 
 from weightline.lab.simulator.run import Result
 
@@ -34,7 +34,7 @@ def draw(results: Sequence[Result], path: Path) -> None:
         by_time.set_xlabel(unit)
         moved.set_xlabel(unit)
     tail.set(title="Starts that wait at least this long", xlabel="seconds", yscale="log")
-    tail.yaxis.set_major_formatter(PercentFormatter(1, decimals=2))
+    tail.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
     tail.legend()
     by_time.set(title="Mean wait", ylabel="seconds", ylim=(0, None))
     moved.set(title="Bytes fetched", ylim=(0, None))
