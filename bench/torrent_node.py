@@ -58,7 +58,9 @@ def resolve(address: str) -> tuple[str, int]:
     return socket.gethostbyname(host), int(port)
 
 
-def open_session(address: str, bytes_per_s: float | None, storage: str = "mmap", **changes: object) -> lt.session:
+def open_session(
+    address: str, bytes_per_s: float | None, storage: str = "mmap", **changes: object
+) -> lt.session:
     host, port = resolve(address)
     place = {"listen_interfaces": f"{host}:{port}", "outgoing_interfaces": host, "max_retry_port_bind": 0}
     caps = dict.fromkeys(("upload_rate_limit", "download_rate_limit"), round(bytes_per_s or 0))
