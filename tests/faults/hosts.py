@@ -42,6 +42,7 @@ class Hosts(Local):
         self._addresses = {node: f"127.9.0.{index + 2}" for index, node in enumerate(nodes)}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._dropped: dict[str, set[tuple[str, str]]] = {}
+        self._acting = asyncio.Lock()
         self._images = folder / "images"
         self._roots = {node: folder / "hosts" / node for node in nodes}
 
@@ -78,6 +79,11 @@ class Hosts(Local):
         return psutil.Process(self._processes[node].pid)
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
+        # One at a time, or a host's power loss could kill the `ip` command that another fault runs there.
+        async with self._acting:
+            await self._act(action, nodes)
+
+    async def _act(self, action: str, nodes: tuple[str, ...]) -> None:
         if action == "kill":
             for node in nodes:
                 self._signal_all(node, signal.SIGSTOP)
