@@ -11,7 +11,7 @@ with a load of 60 to 500, whose figures show shapes and not rates.
 | 7,000 to 8,700 | Agents connecting at once never all got in | A plain listen queue: each handshake was for a caller that had timed out and queued again | Newest caller first, and hang up on those older than 0.4 s (`protocol/doorway.py`) |
 | 10,000 | All got in, but in 40 s, with a thousand going silent on the way (shared) | Handshakes and heartbeats shared one event loop with everything else | Porter processes |
 | 10,000 | 16,271 "Fatal error on SSL protocol" in one run, all in agents | Dials that lost a race were cancelled in the turn in which their handshake ended | The loser becomes the standby connection. Dials that time out in such a turn still log it |
-| 10,000 | Back from a cut of the whole fleet in 25.8 s (quiet) | Each agent had a dial waiting for every controller: up to 50,000 handshakes for 20,000 connections | Two dials at most |
+| 10,000 | Back from a cut of the whole fleet in 25.8 s (quiet) | Each agent had a dial waiting for every controller: up to 50,000 handshakes for 20,000 connections | Two dials at most: 15.5 s |
 | Any | Leader cut off inbound: 2.7 s for an answer, at only 30 starts a second | See "A deaf leader" | A second try in the same campaign |
 | 10,000 | The same fault: 449 requests failed after 9 s (quiet) | See "A deaf leader" | A fix to the lab's switch |
 | Any, starved | Six or seven leaders in a minute, and no progress | See "A slow catalog" | Patience that doubles |
@@ -55,12 +55,13 @@ silent, the cause is not one dead controller, so it now waits four times as long
 ## A deaf leader
 
 The worst single fault is a controller that leads both the scheduler and etcd, and can send but not receive. etcd's followers still hear it,
-so they elect only after it has stepped down: 1.1 to 1.7 s in four runs, against 0.5 s for a pause or a cut outbound. The election then
+so they elect only after it has stepped down: 1.1 to 1.7 s in four runs (shared), against 0.5 s for a pause or a cut outbound. The election then
 commits the old leader's last transaction. The fence moved, so the waiting campaigns lost, and all standbys gave the dead leader another
 0.8 s. A standby that loses to a leader which it cannot talk to now tries again at once, and led 0.09 to 0.18 s after the election.
 
 At 10,000 machines the same case then failed outright. The lab's switch, which cuts etcd's links, found each connection's owner by reading
-the descriptors of all of a controller's processes, and porters had just added 20,000 of those. It now looks only at etcd's.
+the descriptors of all of a controller's processes, and porters had just added 20,000 of those. It now looks only at etcd's,
+and the longest answer was 1.6 and 2.0 s in two runs (quiet).
 
 Porters also made a new fault easy to picture: a leader whose porter hangs, or whose port is blocked, goes on moving the fence although
 nothing reaches it. A standby now takes over when a majority is in touch with it and not with the leader. Asking for a majority keeps one
@@ -81,6 +82,29 @@ The next such run converged, but 23 refusals took 10 to 13 s to arrive. A contro
 A fault run started one controller with its clock days ahead. Once it led, it expired every key (so a retry made a second set of starts),
 deleted all ended starts, and set drains that ended days later. Controllers now go by the median of their clocks. That still trusts a
 majority, so history does not use it: it ages by a clock that each leader takes over from the last and advances by its own monotonic time.
+
+## Where it ended
+
+Quiet, with 20,000 versions and 50 copies a machine. One run for each size, and three at 10,000, of which the first preceded the fixes
+to dialling and the switch. The runs at 100 and 1,000 shared the machine with each other.
+
+| Machines | 100 | 1,000 | 2,000 | 10,000 |
+|---|---|---|---|---|
+| Placements a second, of about 5,000 asked for | 3,453 | 4,135 | 4,399 | 3,247 to 3,540 |
+| Answer p99 at 200 starts a second, ms | 27 | 31 | 30 | 44 to 63 |
+| One warm start until running, p99, ms | 32 | 30 | 35 | 51 to 70 |
+| Longest answer when the leader is killed, ms | 846 | 680 | 765 | 852, 953 |
+| Idle controller, % of a core; its porters | 7; 2 | 8-9; 6-7 | 9-11; 9-13 | 15-18; 31-46 |
+| `status`, ms | 8 | 7 | 13 | 8, 9 |
+| Largest controller with its porters, after the placements, MB | 458 | 539 | 637 | 1,207 to 1,313 |
+
+Not solved:
+- In two of six runs at 10,000, one controller ended up with almost no agents soon after they had all connected, and one answer in each
+  took 0.55 to 0.6 s. With three controllers that run's p99 was 306 ms. The cause is unknown; a guess is that controllers' own links share porters with
+  the handshakes. Nothing moves agents back to an empty controller.
+- With three cold bursts of 1,000 fetching beside the steady load, the leader's core was full and the p99 was 283 ms. It has not been profiled.
+- Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so little of it is the agents. It has not been broken down.
+- After a load, lists with ended starts wait for an index of the history: 5.7 s for 250,000 (shared).
 
 ## Weeks of starts
 
