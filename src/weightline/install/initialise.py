@@ -12,7 +12,7 @@ from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Site
 from weightline.install.cluster import Installation
 from weightline.protocol import config
 from weightline.protocol.config import ControllerConfig, MemberConfig, is_loopback
-from weightline.protocol.files import write_secret
+from weightline.protocol.files import sync, write_secret
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 
@@ -62,8 +62,11 @@ def initialise(
             installation.add_origin("data", origin_site.listen())
         installation.write_cluster_file(draft / "cluster.json")
         write_secret(draft / "join.token", f"{installation.tokens.join[0]}\n".encode())
+        for made in draft.rglob("*"):
+            sync(made)
         for entry in list(draft.iterdir()):
             entry.rename(folder / entry.name)
+        sync(folder)
     finally:
         shutil.rmtree(draft)
     nodes = [
