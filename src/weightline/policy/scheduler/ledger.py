@@ -80,9 +80,7 @@ class Ledger:
 
     def version(self, name: str) -> Version:
         if name not in self.state.versions:
-            raise WeightlineError(
-                Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first"
-            )
+            raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
         return self.state.versions[name]
 
     def machines(self, names: tuple[str, ...]) -> list[Machine]:
