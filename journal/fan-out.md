@@ -43,6 +43,13 @@ times. Larger versions keep 4 or 8, which use more cores and where filling the p
 had 64 KiB chunks and took 41 CPU-s where 128 KiB took 21 (24 machines, shared; the first run was also starved, so
 that overstates the gain).
 
+Two stripes cost something with slow machines: 1.244 and 1.254, against 1.176 with four. The trees are deeper, so more slow
+machines hide below others and are found only in a second or third round, and each starves half the data instead of a
+quarter. The clean burst is the common case and has the tighter target, so two stay. Three were not tried.
+
+For 1,000 x 50 MB, 64 KiB chunks gave 1.070 and 932 CPU-s (partly on fresh memory), and 128 KiB gave 1.120 and 477. The
+smaller stays as the least size. If 1,000 whole agents saturate one host, that is the constant to change.
+
 The highest CPU figures are the first run on a fresh virtual machine, which pays for touching its memory. In steady state
 the interpreter is 38% of the busy time and the kernel 37%, spread thinly: 330 processes keep every cache cold.
 A chunk takes about 95 Python calls over both ends and none stands out, so the lever is the chunk size, not the code.
@@ -96,6 +103,23 @@ could keep claiming it before the stripe's own feed looked, which is the likely 
 A joiner hangs from the slots that the previous one has to spare, so each takes 1.01-1.02x and disturbs nobody (40
 machines, shared). That chain ignores racks, and no plan can help it: a rack's spare slots are already feeding the next
 rack. When more tiers enter a rack than its uplink carries, they are merged, and the early machines wait for the late.
+
+## Where it ended
+
+One run each, so differences of a few hundredths mean little.
+
+| Case | Transfer alone | With the control plane, request to ready |
+|---|---|---|
+| Standard burst | 1.037 | 1.083 |
+| 5% at quarter speed | 1.244, 1.254 | not run |
+| 5% and the leader killed halfway | | 1.10, for moved starts too |
+| Three bursts | | 1.08. Warm starts took 0.13 s at the median, but the slowest of 50 took 1.2 s |
+| 1,000 x 50 MB | 1.070 | not run |
+| 16 x 2 GB | 1.013 | not run |
+| Uplinks 4 links wide | 1.147, on fresh memory and a contended host; 1.004 copies into a rack | not run |
+
+Of the standard burst's 1.8 s above the floor, about 0.3 s passes before the last fetch begins, 0.5 s fills the trees,
+and the rest is launching 300 servers at once (`bench/burst_timeline.py`).
 
 ## Not built
 
