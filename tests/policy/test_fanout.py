@@ -14,6 +14,7 @@ from weightline.records.versions import Version
 
 LINK = 6_250_000
 STEP_S = 0.25
+SIZE_BY_STRIPES = {2: 128 * 2**20, 4: 512 * 2**20}
 
 
 def version_of(size: int, files: int = 4, name: str = "m:1") -> Version:
@@ -110,7 +111,7 @@ class World:
                 if parent:
                     rate = min(rate, self.up.get(parent, LINK) / max(loads[parent], 1))
                 racks = {self.peers[each].rack for each in (name, parent) if each}
-                if len(racks) > 1 or parent is None:
+                if len(racks) > 1 or parent is None:  # The origin is in no rack.
                     rate = min(rate, *(self.uplinks.get(rack, LINK) / self.stripes for rack in racks))
                 if parent is None and name in self.locked_out:
                     feeds[name].append(StripeState(round(before), origin_fails=True))
@@ -145,14 +146,17 @@ class World:
     ("count", "racks"), [(1, 1), (2, 2), (5, 1), (16, 10), (330, 10), (1000, 25), (300, 300)]
 )
 @pytest.mark.parametrize("holders", [0, 1])
+@pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
 def test_a_cold_burst_is_shallow_and_sends_one_copy_into_each_rack(
-    count: int, racks: int, holders: int
+    count: int, racks: int, holders: int, stripes: int
 ) -> None:
-    world = World(racks)
+    world = World(racks, version_of(SIZE_BY_STRIPES[stripes]))
+    assert world.stripes == stripes
     world.add(holders, holders=True)
     world.add(count)
     world.plan()
-    assert world.check() <= 20
+    # A binary tree of 1,000 has 10 levels at best. Keeping to racks adds three, and a holder's rack one.
+    assert world.check() <= (13 + holders if (stripes, count) == (2, 1000) else 12)
     entering, leaving = world.crossings()
     assert max([*entering.values(), *leaving.values()], default=0) <= world.stripes
     assert sum(parent is None for parent, _ in world.edges()) == (0 if holders else world.stripes)
@@ -177,12 +181,13 @@ def test_holders_feed_their_own_racks_directly() -> None:
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_slow_machines_are_found_and_hold_nobody_up(seed: int) -> None:
+@pytest.mark.parametrize("count", [200, 330])
+def test_slow_machines_are_found_and_hold_nobody_up(count: int, seed: int) -> None:
     world = World()
-    everyone = world.add(330)
-    slow = set(Random(seed).sample(everyone, 16))
+    everyone = world.add(count)
+    slow = set(Random(seed).sample(everyone, count // 20))
     world.down = world.up = dict.fromkeys(slow, LINK / 4)
-    world.run(5)
+    world.run(3)
     assert world.fanout.slow("m:1") == slow
     assert all(child in slow for parent, child in world.edges() if parent in slow)
     assert world.time_for(set(everyone) - slow) < 1.1
@@ -201,11 +206,13 @@ def test_a_machine_that_only_sends_slowly_stops_being_a_source(holder: bool) -> 
     assert world.time_for(set(everyone)) < 1.1
 
 
-def test_a_rack_with_a_slow_uplink_holds_no_other_up() -> None:
+@pytest.mark.parametrize("rack", ["r0", "r1", "r2", "r3", "r4"])
+def test_a_rack_with_a_slow_uplink_holds_no_other_up(rack: str) -> None:
+    """Some of these racks read the origin, some only forward, and one does neither."""
     world = World(5)
     everyone = world.add(100)
-    world.uplinks = {"r0": LINK / 4}
-    behind = {name for name in everyone if world.peers[name].rack == "r0"}
+    world.uplinks = {rack: LINK / 4}
+    behind = {name for name in everyone if world.peers[name].rack == rack}
     assert world.time_for(set(everyone) - behind) < 1.15
     assert world.fanout.slow("m:1") == behind
 
@@ -277,7 +284,7 @@ def test_starts_that_trickle_in_do_not_form_a_chain() -> None:
         world.now += 0.005
     world.now += 1
     world.plan()
-    assert world.check() <= 20
+    assert world.check() <= 12
 
 
 def test_a_steady_ramp_does_not_choke_narrow_uplinks() -> None:

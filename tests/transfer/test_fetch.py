@@ -46,16 +46,20 @@ async def test_chunks_are_forwarded_before_the_relay_has_them_all(rig: Rig, mode
     assert downstream.work().detail.sources == (relay.peer.name,)
 
 
-async def test_a_planned_burst_takes_one_copy_from_the_origin(rig: Rig, model: Model) -> None:
+@pytest.mark.parametrize("stand_ins", [True, False], ids=["as planned", "first sources only"])
+async def test_a_planned_burst_takes_one_copy_from_the_origin(
+    rig: Rig, model: Model, stand_ins: bool
+) -> None:
     machines = [await rig.machine(rack=f"r{index % 3}") for index in range(10)]
     receivers = {machine.peer.name: Receiver(machine.peer, True) for machine in machines}
     plans = Fanout(Random(0)).plan(Version("model:1", model.manifest, 1, 0.0), receivers, {}, 0.0)
     before = await rig.origin_sent()
 
     async def follow(machine: Machine) -> None:
-        # No stand-ins, which a stall of this one process would bring into play.
-        routes = plans[machine.peer.name].routes
-        await machine.get(model, FetchPlan(tuple(Route(r.peers[:1], 600.0 * bool(r.peers)) for r in routes)))
+        plan = plans[machine.peer.name]
+        if not stand_ins:
+            plan = FetchPlan(tuple(Route(r.peers[:1], 600.0 * bool(r.peers)) for r in plan.routes))
+        await machine.get(model, plan)
 
     await asyncio.gather(*map(follow, machines))
     assert await rig.origin_sent() - before < 1.2 * model.manifest.bytes
