@@ -17,6 +17,18 @@ Cells are the p99 of starts over the floor. "Shared" marks a machine under heavy
 
 ## Results
 
+330 machines, 128 MiB, links of 6.25 MB/s, on a 32-core virtual machine that ran nothing else; one run each. In the runs
+marked *, its host withheld an eighth to a fifth of the CPU, which hurts every design.
+
+| Design | Clean | 5% slow | 5% killed | Three bursts | Copies from the origin | Copies into a rack | CPU-s |
+|---|---|---|---|---|---|---|---|
+| Trees | 1.04 (from [fan-out.md](fan-out.md)) | 1.27* | 1.10* | 1.46* | 1.00-1.02 | 1.0-1.4 | 382-720 |
+| Swarm | 1.13 | 1.19* | cut off by the run's time limit | 1.43* | 1.00-1.17 | 2.4-3.9 | 583-633 |
+| libtorrent | 1.71 | | 2.37 (shared) | 2.19 (shared) | 2.6, clean | | 768, clean |
+
+On the shared machine libtorrent's clean case took 2.15, so deaths and overlap cost it little. The probes before the
+design had it at 1.50, which this harness did not reproduce.
+
 66 machines in 2 racks, 20 MB, links of 0.8 MB/s (shared, load 120-250 on 32 cores; one run each):
 
 | Design | Clean | 5% slow | 5% killed | Three bursts (load 320-620) | Copies from the origin | Copies into a rack | CPU-s |
@@ -51,8 +63,13 @@ The swarm won the slow case at 66 machines. In that seed both stripes' roots wer
 feed to compare with, the whole fleet looked slow, and the first verdict came after 10 s. The swarm needs no verdicts and ran
 at full rate throughout. The planner was changed for it, and the same case then took 1.38 (load 560).
 
+At 330 machines the swarm still wins the slow case, 1.19 against 1.27. The trees lose time until each verdict, and a swarm
+never waits on a slow machine for more than a piece. With three bursts on a starved host the two tie at p99, and the swarm's
+median is better (1.22 against 1.41).
+
 ## The choice
 
-The trees ship. They start sooner, take less CPU, and send one copy into a rack where the swarm sends three or four.
+The trees ship. They win the clean and the killed cases, and send about one copy into a rack where the swarm sends two
+to four.
 The swarm's strength is that it cannot misjudge anyone. It lacks resuming, priorities and serving from whole copies, so its
 300 lines are not a fair measure of what it would cost.

@@ -33,17 +33,33 @@ The cost is a dependency on the system's `libssl.so.3`.
 
 ## Results
 
-One run each. All but the first row have 1 MiB chunks.
+The last run, of the code as shipped. Its host was busier than on the earlier one, as the bare loop shows.
 
-| Way | GB/s | CPU, ns a byte | Peak MB | Longest stall of the event loop |
-|---|---|---|---|---|
-| Encrypted, as shipped | 1.60 | 3.29 | 95 | 17 ms |
-| Unencrypted, before it used `sendfile` | 1.63 | 1.98 | 65 | 16 ms |
-| libtorrent, unencrypted | 0.21 | 4.61 | | |
-| The bare loop, unencrypted | 5.59 | 1.20 | | |
-| The bare loop on `ssl`, in 8 processes | 2.86 | 2.61 | 66 for one | |
+| Way | Runs | GB/s | CPU, ns a byte | Peak MB | Longest stall of the event loop |
+|---|---|---|---|---|---|
+| Encrypted | 3 | 1.18 (1.18-1.20) | 3.73 (3.62-3.85) | 86-96 | 30-38 ms |
+| Encrypted, with OpenSSL 3.6.5 | 2 | 1.26-1.27 | 3.26-3.27 | 89-94 | 18-21 ms |
+| The same service on the `ssl` module | 1 | 0.21 | 8.9 | 83 | 12 ms |
+| Unencrypted | 3 | 1.47 (1.47-1.51) | 2.13 (2.06-2.15) | 66-73 | 19-25 ms |
+| libtorrent, unencrypted, `pread` storage | 1 | 0.57 | 3.29 | | |
+| The bare loop, unencrypted | 3 | 4.26 (4.17-4.33) | 1.34 (1.32-1.36) | | |
 
-**3 GB/s was missed.** Even with no protocol, no second read and no shared GIL, eight of these cores reach 2.86.
+The earlier run, once each, with 1 MiB chunks but for the first row:
+
+| Way | GB/s | CPU, ns a byte |
+|---|---|---|
+| Encrypted | 1.60 | 3.29 |
+| Unencrypted, before it used `sendfile` | 1.63 | 1.98 |
+| libtorrent with mapped files, and a sink writing to fresh pages | 0.21 | 4.61 |
+| The bare loop | 5.59 | 1.20 |
+| The bare loop on `ssl`, in 8 processes | 2.86 | 2.61 |
+
+The new stream is 5.7 times as fast as the old one, but **both aims were missed**: encrypted relaying reaches 1.2-1.6 GB/s,
+not 3, and unencrypted relaying takes 0.65 of the CPU of libtorrent's better storage, not half.
+
+The cipher is not the limit: a faster OpenSSL gained 7%, and only 4.4 of the 8 cores are busy. Turns at the GIL are the
+likely one, since the rate rose with every step below that removed some; I did not time the waits themselves. Worker
+processes are the next thing to build, but even their bare loop, with no protocol and no second read, stopped at 2.86.
 
 ## Following the bottleneck
 
@@ -66,6 +82,7 @@ take an agent past 300 MB.
 | Wrong guess | What happened |
 |---|---|
 | Stripes queue for one file's write lock | Spreading them over the files changed nothing at this rate on tmpfs. It stays, since it is free |
+| `sendfile` will cut the CPU of unencrypted relaying by a third | 1.59 times the bare loop's, against 1.65 before; within the noise |
 | Leaving the authority's certificate out makes handshakes much cheaper | 7.4-7.7 ms for both ends against 6.9-8.3 (shared). OpenSSL 3.6 takes 1.6-3.0 with either stream |
 | A frame's header can be read without giving up the GIL when bytes are waiting | Waiting bytes may be half a record, and then the whole agent would block. Dropped before it ran |
 
