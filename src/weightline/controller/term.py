@@ -46,7 +46,8 @@ class DeposedError(Exception):
 @dataclass(frozen=True)
 class _Waiting:
     submit: Submit
-    reply: Callable[[Outcome, int], None]
+    replies: dict[int, Callable[[Outcome, int], None]]
+    """By the id of each copy of the call."""
 
 
 class Term:
@@ -67,16 +68,22 @@ class Term:
         self._monotonic = asyncio.get_running_loop().time
         self._history = History(catalog, self._monotonic)
         self._waiting: deque[_Waiting] = deque()
+        self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
 
     def wake(self) -> None:
         self._woken.set()
 
     def submit(self, submit: Submit, reply: Callable[[Outcome, int], None]) -> None:
-        if len(self._waiting) >= MAX_WAITING:
+        # While commits are stuck, callers repeat themselves. Their copies must not fill the queue.
+        earlier = self._unanswered.get(submit.key)
+        if earlier and earlier.submit.command == submit.command:
+            earlier.replies[submit.id] = reply
+        elif len(self._waiting) >= MAX_WAITING:
             reply(Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full")), 0)
         else:
-            self._waiting.append(_Waiting(submit, reply))
+            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply})
+            self._waiting.append(self._unanswered[submit.key])
             self.wake()
 
     async def run(self) -> None:
@@ -97,7 +104,9 @@ class Term:
                 with COMMITTING.time():
                     revision = await self._commit(changes)
                 for waiting, outcome in zip(taken, outcomes, strict=False):
-                    waiting.reply(outcome, revision)
+                    self._unanswered.pop(waiting.submit.key, None)
+                    for reply in waiting.replies.values():
+                        reply(outcome, revision)
                 with suppress(WeightlineError):
                     await self._history.read_ahead()
             else:
