@@ -31,7 +31,7 @@ another machine means that a peer accepted it.
 
 ## Every failure seen
 
-All runs shared a 32-core machine with other work, at load averages from 60 to 580.
+All runs shared a 32-core machine with other work, at load averages from 30 to 580.
 
 | Run | Reported | Cause | Outcome |
 |---|---|---|---|
@@ -90,6 +90,20 @@ With no violation, after the fixes above. Starts include refused ones; servers a
 | 12, `--link 500kB/s`, 300 s | 172 | 4,557 | 1,669 | 3.2 | 21 |
 
 Adding a kind of fault changes a seed's draws. Seeds 6, 8 and 16 ran without `depose`, and 11 and 12 before it existed.
+
+### The closing check
+
+Commit 0843751, four new seeds side by side, each run once, with every kind of fault that its mode has. **No violation.**
+
+| Seed and options | Faults | Starts | Servers | Longest silence, s | Longest recovery, s |
+|---|---|---|---|---|---|
+| 101, 690 s | 408 | 25,555 | 16,866 | 4.6 | 16 |
+| 102, `--controllers 5 --machines 6`, 690 s | 341 | 17,130 | 9,480 | 3.6 | 28 |
+| 103, `--hosts --machines 5`, 690 s | 459 | 12,549 | 6,734 | 4.2 | 18 |
+| 104, `--machines 6 --link 500kB/s`, 400 s | 215 | 4,674 | 1,254 | 4.6 | 25 |
+| In all | 1,423 | 59,908 | 34,334 | | |
+
+Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
 ## Not covered
 
