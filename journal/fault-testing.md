@@ -103,11 +103,13 @@ Commit 0843751, four new seeds side by side, each run once, with every kind of f
 | 104, `--machines 6 --link 500kB/s`, 400 s | 215 | 4,674 | 1,254 | 4.6 | 25 |
 | In all | 1,423 | 59,908 | 34,334 | | |
 
+One fix followed, c48f24f. Seed 105 ran on it for 180 s: 105 faults, 8,004 starts, 5,498 servers, no violation.
+
 Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
 ## Not covered
 
-- Separate machines: none could be started. `--hosts` has real packet loss and loses unsynced writes, but one kernel and one clock.
+- Separate machines: none could be had for this suite. `--hosts` has real packet loss and loses unsynced writes, but one kernel and one clock.
   `load` and `witness.py` have run only against a cluster on loopback, without faults.
 - Backup, restore, `accept-loss` and replacing a controller under this load; `tests/catalog` has its own.
 - Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
