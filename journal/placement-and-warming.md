@@ -129,3 +129,16 @@ checked on the chosen machine; after one failure all candidates are checked once
 | `wants`, that run, after bounding a review's valuations | 3.5 ms | 24 ms | 67 ms |
 
 The longest `wants` is still over the 50 ms aimed for. We take it to be the batch in which three bursts of 1,000 get their spares and guidance.
+
+## A loss on the small fleet, found last
+
+Run beside the `baseline` commit on new seeds, `mixed-lab` waited longer in two of three live runs (docs/performance.md). The simulator shows
+the same, so the transfer path is not the cause:
+
+| Seed | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 |
+|---|---|---|---|---|---|---|---|---|
+| `baseline`, mean wait in s | 0.201 | 0.552 | 0.779 | 0.851 | 0.263 | 0.321 | 0.360 | 0.302 |
+| Final | 0.254 | 0.866 | 0.787 | 0.867 | 0.292 | 0.446 | 0.351 | 0.290 |
+
+Every change in between had been judged against the `kubernetes` policy, and none against our own earlier commit. The likely cause is the
+tighter warming budget, but that is a guess: the commits have not been bisected. The simulator does that in seconds.

@@ -18,11 +18,14 @@ It costs about 0.7 s of one core, and repeats exactly whatever Python's hash see
   running start that the mirror did not have yet. The controller took it for a survivor of a restore and asked the leader to adopt it.
   The command was delayed until the start had ended. The test for an orphan was "the agent has seen these orders", and had to be "the
   agent has seen these orders and no newer ones". The first 400 or so runs missed it.
-- **Copies of the same commands filled the leader's queue** (seed 10122, after more than 4,000 clean ones). While commits were stuck,
+- **Copies of the same commands filled the leader's queue** (seed 10122, the one failure in seeds 10,000 to 19,999). While commits were stuck,
   controllers and clients kept sending their commands again, until a start was refused as `overloaded` at a load of a few requests a second.
   A copy now joins the call that is already waiting.
 - **A fault of the simulation's own** (seeds 18, 20, 69 and 151): a timer that had been cancelled during a pause still ran afterwards.
   It now sets aside whole handles, so asyncio's own check applies.
+
+Seeds 1,000 to 4,999 were clean. The long run had 167,684 faults, 547,583 launches and 59,580 terms of leadership. It was made
+before the queue's fix; after it, that seed and the suite's 240 were run again.
 
 ## What it did not check at first
 An independent review found that it never read through the barrier, never raced two contents under one name, had no check on the
