@@ -1,6 +1,5 @@
 """`weightline catalog`, on whole clusters."""
 
-import shutil
 from pathlib import Path
 
 import psutil
@@ -73,11 +72,6 @@ def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor(
         cluster.processes["c0"].kill()
         eventually(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
 
-        assert "c3" in cluster.run("catalog", "replace", "c0", cluster.host("c3"), "--dir", cluster.setup)
-        home = (cluster.setup / "c3").rename(cluster.root / "c3")
-        for secret in [*(cluster.root / "c1").glob("*.token"), cluster.root / "c1" / "tokens.toml"]:
-            shutil.copy(secret, home)
-        cluster.start("controller", "c3")
-        cluster.await_voters()
+        cluster.replace("c0", "c3")
         with cluster.client() as client:
             assert {each.name for each in client.cluster().controllers} == {"c1", "c2", "c3"}

@@ -1,5 +1,6 @@
 """A cluster made by the commands of docs/operating.md, with a loopback address for each host."""
 
+import json
 import os
 import random
 import shutil
@@ -9,19 +10,22 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 import psutil
 
-from tests.support.clusters import PATIENCE_S, eventually, weightline, weightline_json
+from tests.support.clusters import PATIENCE_S, eventually
 from weightline.client import Client
 from weightline.lab.disks import remove_tree
 from weightline.records.reasons import WeightlineError
 
 
 class RealCluster:
-    def __init__(self, root: Path, controllers: int) -> None:
+    def __init__(self, root: Path, controllers: int, release: Path | None = None) -> None:
         rng = random.SystemRandom()
         self.root = root
+        self.release = release
+        """The source folder of another release, which then runs every command."""
         self.setup = root / "setup"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._network = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}"
@@ -29,21 +33,26 @@ class RealCluster:
         self._orphans: list[psutil.Process] = []
         self.controllers = [f"c{index}" for index in range(controllers)]
         hosts = [word for name in self.controllers for word in ("--controller", self.host(name))]
-        made = weightline_json("init", "--dir", self.setup, *hosts, "--origin", self.host("origin"))
-        for node in made["nodes"]:
+        made = self.command("init", "--dir", self.setup, *hosts, "--origin", self.host("origin"), "--json")
+        for node in json.loads(made)["nodes"]:
             Path(node["folder"]).rename(root / node["name"])
 
     def host(self, name: str) -> str:
         return self._hosts.setdefault(name, f"{self._network}.{len(self._hosts) + 1}")
 
     def start(self, role: str, name: str, *options: object) -> subprocess.Popen[bytes]:
-        words = [sys.executable, "-m", "weightline", role, "--dir", self.root / name, *options]
         with open(self.root / f"{name}.log", "ab") as log:
-            process = subprocess.Popen(
-                list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
-        self.processes[name] = process
-        return process
+            self.processes[name] = self._spawn(log, role, "--dir", self.root / name, *options)
+        return self.processes[name]
+
+    def _spawn(self, output: IO[bytes] | int, *words: object) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [sys.executable, "-m", "weightline", *map(str, words)],
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            env=os.environ | ({"PYTHONPATH": str(self.release)} if self.release else {}),
+        )
 
     def start_control_plane(self) -> None:
         self.start("origin", "origin")
@@ -89,9 +98,26 @@ class RealCluster:
         return Client.from_file(self.setup / "cluster.json")
 
     def run(self, *words: object) -> str:
-        result = weightline(*words, "--cluster", self.setup / "cluster.json")
-        assert result.returncode == 0, result.stderr + result.stdout
-        return result.stdout
+        return self.command(*words, "--cluster", self.setup / "cluster.json")
+
+    def command(self, *words: object) -> str:
+        process = self._spawn(subprocess.PIPE, *words)
+        output, errors = process.communicate(timeout=240)
+        assert process.returncode == 0, (errors + output).decode()
+        return output.decode()
+
+    def replace(self, old: str, new: str) -> None:
+        """Makes the new controller's folder and starts it. The old one is left as it is."""
+        assert new in self.run("catalog", "replace", old, self.host(new), "--dir", self.setup)
+        self.controllers = [name for name in self.controllers if name != old]
+        home, other = (self.setup / new).rename(self.root / new), self.root / self.controllers[0]
+        for secret in [*other.glob("*.token"), other / "tokens.toml"]:
+            shutil.copy(secret, home)
+        self.controllers.append(new)
+        self.start("controller", new)
+        with self.client() as client:
+            eventually(lambda: {each.name for each in client.cluster().controllers} == set(self.controllers))
+        self.await_voters()
 
     def await_voters(self) -> None:
         def all_vote() -> bool:
@@ -125,10 +151,10 @@ class RealCluster:
 
 
 @contextmanager
-def real_cluster(controllers: int = 3) -> Iterator[RealCluster]:
+def real_cluster(controllers: int = 3, release: Path | None = None) -> Iterator[RealCluster]:
     root = Path(tempfile.mkdtemp(prefix="weightline-test-"))
     root.chmod(0o755)
-    cluster = RealCluster(root, controllers)
+    cluster = RealCluster(root, controllers, release)
     try:
         cluster.start_control_plane()
         yield cluster
