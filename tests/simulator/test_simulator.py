@@ -1,7 +1,9 @@
 import json
 import subprocess
 import sys
+from collections import Counter
 from dataclasses import replace
+from itertools import product
 from random import Random
 
 import msgspec
@@ -60,8 +62,16 @@ def test_a_start_waits_for_its_publish_and_refusals_are_counted():
     assert 30 < summary.wait_mean_s < 31
 
 
-@pytest.mark.parametrize("kind", ["kill", "pause", "cut", "wipe", "corrupt"])
-@pytest.mark.parametrize("target", ["machine:0", "rack:0", "origin", "catalog:leader", "catalog:1"])
+@pytest.mark.parametrize(
+    ("kind", "target"),
+    [
+        *product(["kill", "pause", "cut"], ["origin"]),
+        *product(
+            ["kill", "pause", "cut", "wipe", "corrupt"],
+            ["machine:0", "rack:0", "catalog:leader", "catalog:1"],
+        ),
+    ],
+)
 def test_every_fault_costs_at_most_time(kind, target):
     workload = small(
         StartEvent(0, "a:1", 2, 50), FaultEvent(5, kind, target, 20), StartEvent(200, "a:1", 2, 1)
@@ -69,6 +79,27 @@ def test_every_fault_costs_at_most_time(kind, target):
     summary = simulate(workload, OURS).summary
     assert (summary.starts, summary.refused, summary.failed, summary.violations) == (4, 0, 0, 0)
     assert (summary.wait_max_s > 30) == (kind != "corrupt" and not target.startswith("catalog"))
+
+
+@pytest.mark.parametrize("settings", [OURS, BASELINE])
+@pytest.mark.parametrize("kind", ["wipe", "corrupt"])
+def test_what_the_origin_has_lost_starts_only_if_a_machine_holds_it(kind, settings):
+    events = (
+        StartEvent(0, "a:1", 1, 5),
+        StartEvent(45, "b:1", 1, 5),
+        FaultEvent(50, kind, "origin", 20),
+        StartEvent(100, "a:1", 2, 5),
+        StartEvent(200, "b:1", 2, 5),
+    )
+    result = simulate(small(*events), settings)
+    outcomes = Counter((sample.version, sample.wait_s is not None) for sample in result.samples)
+    assert outcomes == {("a:1", True): 3, ("b:1", False): 3}
+    assert (result.summary.failed, result.summary.violations) == (3, 0)
+
+
+def test_a_version_published_after_the_origin_was_wiped_starts():
+    events = FaultEvent(0, "wipe", "origin"), PublishEvent(10, "a:1"), StartEvent(20, "a:1", 2, 5)
+    assert waits(small(*events)) == pytest.approx([10.4, 10.4], abs=0.1)
 
 
 @pytest.mark.parametrize("name", ["standard-burst", "slow-machines", "killed-halfway", "three-bursts"])
@@ -123,6 +154,10 @@ def test_runs_repeat_exactly():
         ({"events": [{"at_s": 0, "do": "fault", "kind": "kill", "target": "machine:9"}]}, "machine:9"),
         ({"events": [{"at_s": 0, "do": "dance"}]}, "dance"),
         ({"fleet": {"machines": 0}}, "machines"),
+        ({"measure_from": 5}, "unknown field `measure_from`"),
+        ({"fleet": {"rack_bytes_per_sec": 5}}, "unknown field `rack_bytes_per_sec`"),
+        ({"models": [{"warn": 0}]}, "unknown field `warn`"),
+        ({"events": [{"at_s": 0, "do": "fault", "for": 5}]}, "unknown field `for`"),
     ],
 )
 def test_a_bad_workload_names_its_fault(tmp_path, change, cause):

@@ -18,6 +18,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
@@ -195,9 +196,16 @@ class SimulatedCluster:
             if replica.start.state is State.QUEUED and store.listed(replica.event.version):
                 self._launch(replica, machine)
             elif replica.start.state is State.QUEUED and replica.event.version in failures:
-                replica.rejected_by.append(machine.name)
-                if not self._place_again(replica, replica.rejected_by):
-                    self._end(replica)
+                self._rejected(replica, machine, failures[replica.event.version])
+
+    def _rejected(self, replica: Replica, machine: SimulatedMachine, reason: Reason) -> None:
+        replica.rejected_by.append(machine.name)
+        version = self.state.versions[replica.event.version]
+        if reason.code is Code.ORIGIN_CHANGED:
+            self._apply(replace(version, origin_broken=True))
+            self._end(replica)
+        elif not self._place_again(replica, replica.rejected_by):
+            self._end(replica)
 
     def _hear(self, report: Report) -> None:
         if report.machine not in self.offline:

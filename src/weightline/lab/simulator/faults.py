@@ -31,12 +31,9 @@ class Faults:
             machines = self._cluster.machines
             chosen = [machines[int(index)]] if kind == "machine" else machines[int(index) :: self._racks]
             self._hit_machines(chosen, event, outage_s)
-        elif event.kind == "corrupt":
-            return
         elif kind == "origin":
-            self._count_origin_outage(1)
-            self._clock.after(outage_s, self._count_origin_outage, -1)
-        else:
+            self._hit_origin(event, outage_s)
+        elif event.kind != "corrupt":
             self._hit_controller(self._leader if index == "leader" else int(index) % _CONTROLLERS, outage_s)
 
     def _hit_machines(self, machines: list[SimulatedMachine], event: FaultEvent, outage_s: float) -> None:
@@ -54,6 +51,13 @@ class Faults:
     def _count_outage(self, machine: SimulatedMachine, change: int) -> None:
         self._outages[machine.name] += change
         self._cluster.set_online(machine, not self._outages[machine.name])
+
+    def _hit_origin(self, event: FaultEvent, outage_s: float) -> None:
+        if event.kind != "corrupt":
+            self._count_origin_outage(1)
+            self._clock.after(outage_s, self._count_origin_outage, -1)
+        if event.kind in ("wipe", "corrupt"):
+            self._cluster.network.lose_at_origin(self._cluster.state.versions)
 
     def _count_origin_outage(self, change: int) -> None:
         self._outages["origin"] += change

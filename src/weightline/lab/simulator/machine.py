@@ -10,13 +10,14 @@ from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
 from weightline.lab.workloads.model import Fleet
 from weightline.policy.agent.actions import Agenda, BeginFetch, DiskJob, EndFetch
-from weightline.policy.agent.events import DiskDone, Fetched
+from weightline.policy.agent.events import DiskDone, Fetched, FetchFailed
 from weightline.policy.agent.inspector import FRESH_S
 from weightline.policy.agent.layout import Budget
 from weightline.policy.agent.ledger import Copy, Stage
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
 
 _REPORTS_PER_FETCH = 5
@@ -136,6 +137,11 @@ class SimulatedMachine:
 
     def _done(self, order: BeginFetch, flow: Flow) -> None:
         now, size = self._clock.now, self._world.sizes[flow.version]
+        if flow.lost:
+            reason = Reason(Code.ORIGIN_CHANGED, f"the origin no longer has {flow.version}")
+            self.store.fetch_failed(FetchFailed(order.job, reason), now)
+            self.advance()
+            return
         self.store.fetched(Fetched(order.job, dict.fromkeys(order.digests, b""), {}), now)
         if self._world.fleet.disk_bytes_per_s:
             self.memory.forget(flow.version)

@@ -21,6 +21,8 @@ class Flow:
     rate: float = 0.0
     done: float = 0.0
     settled_at: float = 0.0
+    lost: bool = False
+    """It ended because neither a machine nor the origin has its bytes."""
     turn: int = 0
     """Rises whenever the time of its end changes; negative once it has ended."""
 
@@ -38,6 +40,7 @@ class Network:
         """Versions that no machine can supply, with the bytes that the origin has sent so far."""
         self._offline: set[int] = set()
         self._origin_up = True
+        self._gone_from_origin: set[str] = set()
         self.fetched_bytes = 0.0
         self.origin_bytes = 0.0
 
@@ -66,6 +69,10 @@ class Network:
 
     def set_origin_up(self, up: bool) -> None:
         self._origin_up = up
+        self._rerate_origin()
+
+    def lose_at_origin(self, versions: Iterable[str]) -> None:
+        self._gone_from_origin.update(versions)
         self._rerate_origin()
 
     def review_source(self, version: str) -> None:
@@ -114,6 +121,9 @@ class Network:
     def _rerate(self, flows: Iterable[Flow]) -> None:
         for flow in flows:
             rate = EFFICIENCY * self._share(flow)
+            if rate and flow.version in self._gone_from_origin and flow.version in self._from_origin:
+                rate, flow.lost = 0.0, True
+                self._clock.after(0.0, self._finish, flow)
             if rate != flow.rate:
                 self.settle(flow)
                 flow.rate = rate
@@ -132,7 +142,7 @@ class Network:
             rate = min(rate, self._origin_up * self._fleet.origin_bytes_per_s / len(self._from_origin))
         return rate
 
-    def _finish(self, flow: Flow, turn: int) -> None:
-        if flow.turn == turn:
+    def _finish(self, flow: Flow, turn: int | None = None) -> None:
+        if flow.turn >= 0 and turn in (flow.turn, None):
             self.end(flow)
             flow.on_done(flow)

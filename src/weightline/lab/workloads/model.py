@@ -16,12 +16,16 @@ Seconds = Annotated[float, Meta(ge=0)]
 Target = Annotated[str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin)$")]
 
 
-class SlowMachine(Data):
+class _Written(Data, forbid_unknown_fields=True):
+    """People write these, and a misspelt optional key would silently change the result."""
+
+
+class SlowMachine(_Written):
     machine: Index
     link_bytes_per_s: Rate
 
 
-class Fleet(Data):
+class Fleet(_Written):
     """Machine `i` is `m<i>`, in rack `r<i mod racks>`."""
 
     machines: Count
@@ -47,7 +51,7 @@ class Fleet(Data):
         return next((s.link_bytes_per_s for s in self.slow if s.machine == machine), self.link_bytes_per_s)
 
 
-class ModelFile(Data):
+class ModelFile(_Written):
     """Files with the same content and size are the same file."""
 
     path: str
@@ -55,7 +59,7 @@ class ModelFile(Data):
     content: int
 
 
-class Model(Data):
+class Model(_Written):
     version: str
     gpus: Count
     files: Annotated[tuple[ModelFile, ...], Meta(min_length=1)]
@@ -73,7 +77,7 @@ class Model(Data):
         return {(file.content, file.bytes): file.bytes for file in self.files}
 
 
-class _Event(Data, tag_field="do"):
+class _Event(_Written, tag_field="do"):
     at_s: Seconds
 
 
@@ -102,7 +106,7 @@ class FaultEvent(_Event, tag="fault"):
 Event = PublishEvent | RetireEvent | StartEvent | FaultEvent
 
 
-class Workload(Data):
+class Workload(_Written):
     name: str
     fleet: Fleet
     models: tuple[Model, ...]
