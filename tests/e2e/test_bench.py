@@ -1,14 +1,16 @@
 """`weightline bench`, on its own cluster and on one that is already up."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
-from tests.support.clusters import weightline, weightline_json
+from tests.support.clusters import eventually, weightline, weightline_json
 
 MB = 1_000_000
 
@@ -33,6 +35,15 @@ def start(at_s: float, version: str, replicas: int, hold_s: float = 0.2, **more:
 
 def fault(at_s: float, kind: str, target: str) -> dict:
     return {"at_s": at_s, "do": "fault", "kind": kind, "target": target, "for_s": 1}
+
+
+def still_running(processes: list[psutil.Process]) -> list[psutil.Process]:
+    def runs(process: psutil.Process) -> bool:
+        with suppress(psutil.NoSuchProcess):
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return False
+
+    return list(filter(runs, processes))
 
 
 def test_figures_cover_only_the_measured_events(tmp_path):
@@ -102,5 +113,19 @@ def test_ctrl_c_leaves_nothing_behind(tmp_path):
         nodes = psutil.Process(bench.pid).children(recursive=True)
         bench.send_signal(signal.SIGINT)
     assert len(nodes) >= 12
-    assert [n for n in nodes if n.is_running() and n.status() != psutil.STATUS_ZOMBIE] == []
+    assert still_running(nodes) == []
+    assert list((tmp_path / "runs").iterdir()) == []
+
+
+def test_a_killed_run_leaves_nothing_behind(tmp_path):
+    workload = write_workload(tmp_path, [start(0, "early:1", 1), start(600, "late:1", 1)])
+    command = [sys.executable, "-m", "weightline", "bench", workload, "--dir", tmp_path / "runs"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, start_new_session=True) as bench:
+        assert any(line.startswith("playing") for line in bench.stderr)
+        nodes = psutil.Process(bench.pid).children(recursive=True)
+        os.killpg(bench.pid, signal.SIGKILL)
+        # The janitor has the same stderr, so this ends when it does.
+        bench.stderr.read()
+    assert len(nodes) >= 12
+    eventually(lambda: not still_running(nodes))
     assert list((tmp_path / "runs").iterdir()) == []

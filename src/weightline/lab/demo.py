@@ -43,7 +43,7 @@ class Outcome(Struct):
 
 def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
     floor_s = MODEL.bytes / RATE
-    with scratch_folder(roomy_folder((MACHINES + 2) * MODEL.bytes)) as folder:
+    with scratch_folder(roomy_folder((MACHINES + 2) * MODEL.bytes, say)) as folder:
         say(f"Starting an origin, 3 controllers and {MACHINES} machines, on links of {format_bytes(RATE)}/s.")
         cluster = LocalCluster(folder)
         cluster.up(machines=MACHINES, racks=3, link_bytes_per_s=RATE, origin_bytes_per_s=RATE)

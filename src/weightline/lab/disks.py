@@ -5,6 +5,7 @@ import random
 import shutil
 import stat
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -36,6 +37,11 @@ def flip_byte(path: Path | str) -> None:
 
 def remove_tree(folder: Path) -> None:
     """Also where an agent has made folders read-only."""
-    for parent, _, _ in os.walk(folder):
+    files: list[str] = []
+    for parent, _, names in os.walk(folder):
         os.chmod(parent, stat.S_IRWXU)
+        files += (os.path.join(parent, name) for name in names)
+    # Freeing a large cluster's pages takes one core many seconds.
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(os.unlink, files))
     shutil.rmtree(folder)

@@ -1,9 +1,14 @@
-"""A local cluster that is gone afterwards, however its user ends."""
+"""A local cluster that is gone afterwards, however its user ends.
+
+Run as a program, this is the janitor of one folder: a process that outlives even a SIGKILL of the user.
+"""
 
 import shutil
 import signal
+import subprocess
+import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,18 +17,25 @@ import psutil
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import format_bytes
 
 _MEMORY_DISK = Path("/dev/shm")
 _INTERRUPTS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
-def roomy_folder(need_bytes: int) -> Path:
+def roomy_folder(need_bytes: int, say: Callable[[str], None]) -> Path:
     """Memory if there is room: one disk shared by every machine would be the bottleneck of any burst."""
+    room = 0
     if _MEMORY_DISK.is_dir():
-        room = min(shutil.disk_usage(_MEMORY_DISK).free, psutil.virtual_memory().available)
-        if need_bytes < 0.8 * room:
-            return _MEMORY_DISK
-    return Path(tempfile.gettempdir())
+        room = int(0.8 * min(shutil.disk_usage(_MEMORY_DISK).free, psutil.virtual_memory().available))
+    if need_bytes < room:
+        return _MEMORY_DISK
+    folder = Path(tempfile.gettempdir())
+    say(
+        f"warning: this needs {format_bytes(need_bytes)} and {_MEMORY_DISK} can spare {format_bytes(room)}, "
+        f"so all machines share the disk of {folder}, and the times may be that disk's"
+    )
+    return folder
 
 
 @contextmanager
@@ -35,17 +47,36 @@ def scratch_folder(parent: Path, keep: bool = False) -> Iterator[Path]:
     except OSError as error:
         raise WeightlineError(Code.BAD_REQUEST, f"cannot work in {parent}: {error.strerror}") from None
     folder.chmod(0o755)
+    janitor = subprocess.Popen(
+        [sys.executable, "-m", __name__, folder.absolute(), "keep" if keep else "remove"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        cwd="/",
+        start_new_session=True,
+    )
     handlers = {number: signal.signal(number, signal.default_int_handler) for number in _INTERRUPTS}
     try:
         yield folder
     finally:
-        # A second Ctrl-C must not leave a thousand processes behind.
+        # Even after a second Ctrl-C, the next run must find the machine clear.
         for number in _INTERRUPTS:
             signal.signal(number, signal.SIG_IGN)
-        cluster = LocalCluster(folder)
-        if cluster.layout.blueprint.exists():
-            cluster.down()
-        if not keep:
-            remove_tree(folder)
+        # A byte, since a forked child may hold the pipe open.
+        janitor.communicate(b".")
+        if janitor.returncode:
+            _clean_up(folder, keep)
         for number, handler in handlers.items():
             signal.signal(number, handler)
+
+
+def _clean_up(folder: Path, keep: bool) -> None:
+    cluster = LocalCluster(folder)
+    if cluster.layout.blueprint.exists():
+        cluster.down()
+    if not keep:
+        remove_tree(folder)
+
+
+if __name__ == "__main__":
+    sys.stdin.buffer.read(1)
+    _clean_up(Path(sys.argv[1]), sys.argv[2] == "keep")

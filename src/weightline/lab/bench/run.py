@@ -36,7 +36,7 @@ def bench_new_cluster(
     _check(workload, Options().controllers)
     fleet, data_bytes = workload.fleet, _data_bytes(workload)
     need_bytes = fleet.machines * min(fleet.disk_bytes, data_bytes) + 2 * data_bytes
-    with scratch_folder(parent or roomy_folder(need_bytes), keep) as folder:
+    with scratch_folder(parent or roomy_folder(need_bytes, say), keep) as folder:
         say(f"starting {fleet.machines} machines in {folder}")
         cluster = LocalCluster(folder)
         cluster.up(**options_of_fleet(fleet), policy=policy)
@@ -53,7 +53,7 @@ def bench_existing_cluster(workload: Workload, cluster_file: Path, parent: Path 
     tag = f"-{os.urandom(4).hex()}"
     with (
         Client.from_file(cluster_file) as client,
-        scratch_folder(parent or roomy_folder(_data_bytes(workload))) as folder,
+        scratch_folder(parent or roomy_folder(_data_bytes(workload), say)) as folder,
     ):
         client.status()
         try:
