@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from tests.support.threads import no_new_threads
 from weightline.agent import rereading
 from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.disks import flip_byte
@@ -41,3 +42,14 @@ def test_the_disk_rate_is_never_beaten(files):
     began = time.monotonic()
     assert len(rereading.Pass(Limiter(100e6)).chunk_lists(files)) == len(SIZES)
     assert time.monotonic() - began >= sum(SIZES) / 100e6 - 0.02
+
+
+def test_it_needs_neither_a_new_thread_nor_a_new_process(files, monkeypatch):
+    def refuse(*_, **__):
+        raise BlockingIOError
+
+    monkeypatch.setattr(rereading, "WORKERS", 6)
+    monkeypatch.setattr(rereading, "BYTES_PER_WORKER", 1)
+    monkeypatch.setattr(rereading.subprocess, "Popen", refuse)
+    with no_new_threads():
+        assert len(rereading.Pass(Limiter(None)).chunk_lists(files)) == len(SIZES)

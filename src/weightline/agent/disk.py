@@ -4,7 +4,6 @@ import os
 import shutil
 import stat
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,17 +14,18 @@ from weightline.policy.agent import layout
 from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
 from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
 from weightline.protocol.files import sync
+from weightline.protocol.threads import Crew
 from weightline.records.manifests import FileEntry, Manifest
 
 SYNC_THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
+_SYNCERS = Crew("sync", SYNC_THREADS - 1)
 
 
 class Disk:
     def __init__(self, root: Path, fill_bytes_per_s: int | None = None) -> None:
         self._reclaimer = Reclaimer(fill_bytes_per_s)
         self.root = root
-        self._syncers = ThreadPoolExecutor(SYNC_THREADS, "sync")
 
     def path(self, relative: str) -> str:
         return f"{self.root}/{relative}"
@@ -51,7 +51,9 @@ class Disk:
                 case Remove():
                     self._remove(self.path(step.path))
                 case Sync():
-                    list(self._syncers.map(sync, map(self.path, step.paths)))
+                    _SYNCERS.share(
+                        lambda paths: list(map(sync, paths)), map(self.path, step.paths), SYNC_THREADS
+                    )
                 case Stat() if not stamps:
                     sizes = {digest: stamp.bytes for digest, stamp in self.stamps(step.digests).items()}
                     guards = self.lease(sizes, writing=False)

@@ -7,6 +7,7 @@ from contextlib import closing, suppress
 
 from weightline.policy.agent import AgentState
 from weightline.protocol.channel import split_address
+from weightline.protocol.listening import listening_socket
 from weightline.records.reports import Phase
 
 Sample = tuple[str, str, float | dict[str, float]]
@@ -44,7 +45,8 @@ async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Ser
             head = b"HTTP/1.1 %s\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: %d\r\n"
             writer.write(head % (status, len(body)) + b"Connection: close\r\n\r\n" + body)
 
-    return await asyncio.start_server(answer, *split_address(address))
+    # Asked to bind an address itself, uvloop starts four threads and keeps them for ever.
+    return await asyncio.start_server(answer, sock=listening_socket(*split_address(address)))
 
 
 def _render(found: list[Sample]) -> bytes:

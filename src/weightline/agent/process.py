@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import gc
 import logging
+import os
 import time
 from collections import deque
 from contextlib import AsyncExitStack
@@ -37,6 +38,8 @@ def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
     # With a heap for each thread, the origin client's threads would each keep their freed buffers.
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+    # That client would start a thread for each core of the machine, and keep them for ever.
+    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
     run_until_stopped(config.name, lambda: _serve(config, config_file))
 
 
@@ -85,14 +88,13 @@ class Agent:
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
-        try:
-            await self._transfers.start()
-            cleanup.push_async_callback(self._transfers.close)
-            if config.metrics_address:
+        await self._transfers.start()
+        cleanup.push_async_callback(self._transfers.close)
+        if config.metrics_address:
+            try:
                 cleanup.callback((await metrics.serve(config.metrics_address, self._samples)).close)
-        except OSError as error:
-            message = f"cannot listen on `peer_address` or `metrics_address`: {error}"
-            raise WeightlineError(Code.BAD_CONFIG, message) from None
+            except WeightlineError as error:
+                raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `metrics_address`") from None
         await self._servers.boot()
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._link.run())

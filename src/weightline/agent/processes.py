@@ -13,6 +13,7 @@ from pathlib import Path
 
 from weightline.agent import kernel
 from weightline.agent.keeper import Charter, read_charter
+from weightline.protocol.threads import in_thread
 
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 START_VARIABLE = "WEIGHTLINE_START_ID"
@@ -126,7 +127,7 @@ async def kill_strays(root: Path, start_id: str) -> None:
                 os.kill(pid, signal.SIGKILL)
         return bool(strays)
 
-    while await asyncio.to_thread(kill):
+    while await in_thread("kill", kill):
         await asyncio.sleep(0.05)
 
 

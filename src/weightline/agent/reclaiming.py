@@ -5,12 +5,14 @@ than a capped link, so a head start and a higher rate keep the blocks in use wit
 """
 
 import os
+import sys
 import threading
 import time
 from collections import deque
 from contextlib import suppress
 
 from weightline.agent.leases import MAX_LEASES, Lease
+from weightline.protocol.threads import try_to_start
 
 HEAD_START_S = 1.0
 SPEED_OVER_LINK = 1.5
@@ -42,8 +44,9 @@ class Reclaimer:
         """Call it after deleting, and before fetching."""
         with self._lock:
             if self._free(self._link_bytes_per_s * HEAD_START_S) and not self._running:
-                self._running = True
-                threading.Thread(target=self._keep_ahead, name="reclaim", daemon=True).start()
+                self._running = try_to_start("reclaim", self._keep_ahead)
+                if not self._running:
+                    self._free(sys.maxsize)
 
     def _keep_ahead(self) -> None:
         freed_at = time.monotonic()

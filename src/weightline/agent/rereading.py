@@ -1,6 +1,5 @@
 """Hashing files that are already on the disk, in parallel and through the page cache."""
 
-import asyncio
 import errno
 import marshal
 import os
@@ -8,8 +7,8 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from subprocess import PIPE
 from typing import IO, cast
 
 from weightline.agent.disk import Disk
@@ -20,6 +19,7 @@ from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
 from weightline.policy.agent.events import Inspected, Stamps
 from weightline.protocol.limiter import Limiter
+from weightline.protocol.threads import Crew, in_thread
 from weightline.records.manifests import FileEntry
 
 _MIB = 1024 * 1024
@@ -32,6 +32,8 @@ SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 SCRUB_BYTES_PER_S = 200e6
 _FAULTS_OF_THE_FILE = (errno.ENOENT, errno.EIO, errno.EISDIR, errno.ELOOP, errno.EBADMSG, errno.EUCLEAN)
 _WORKER = light_python("weightline.agent.hasher", "blake3")
+_READERS = Crew("reread", max(WORKERS, THREADS) - 1)
+_WORKER_SLOTS = threading.Semaphore(WORKERS)
 
 _Hasher = Callable[[Span], bytes | int]
 
@@ -60,14 +62,9 @@ class Pass:
         work = [span for of_file in spans.values() for span in of_file]
         workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
         threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(files) // 64)
-        hashers = [_in_worker] * workers if workers > threads else [_in_thread] * threads
-        queue = iter(work)
+        hasher = _in_worker if workers > threads else _in_thread
         results: dict[Span, bytes] = {}
-        with ThreadPoolExecutor(len(hashers), "reread") as pool:
-            helpers = [pool.submit(self._drain, queue, hasher, results) for hasher in hashers[1:]]
-            self._drain(queue, hashers[0], results)
-        for helper in helpers:
-            helper.result()
+        _READERS.share(lambda queue: self._drain(queue, hasher, results), work, max(workers, threads))
         lists = {digest: b"".join(results.get(span, b"") for span in spans[digest]) for digest in spans}
         return {digest: hashes for digest, hashes in lists.items() if digest_of(hashes) == digest}
 
@@ -108,7 +105,16 @@ def _in_thread() -> Iterator[_Hasher]:
 
 @contextmanager
 def _in_worker() -> Iterator[_Hasher]:
-    with subprocess.Popen(_WORKER, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+    """Or in this thread after all, if no process is to be had."""
+    with ExitStack() as cleanup:
+        worker = None
+        if _WORKER_SLOTS.acquire(blocking=False):
+            cleanup.callback(_WORKER_SLOTS.release)
+            with suppress(BlockingIOError):
+                worker = cleanup.enter_context(subprocess.Popen(_WORKER, stdin=PIPE, stdout=PIPE))
+        if worker is None:
+            yield cleanup.enter_context(_in_thread())
+            return
         requests, replies = cast(IO[bytes], worker.stdin), cast(IO[bytes], worker.stdout)
 
         def ask(span: Span) -> bytes | int:
@@ -122,10 +128,10 @@ def _in_worker() -> Iterator[_Hasher]:
         yield ask
 
 
-async def inspect(disk: Disk, order: Inspect, reading: Pass, threads: ThreadPoolExecutor) -> Inspected:
+async def inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
     """Raises OSError."""
     try:
-        return await asyncio.get_running_loop().run_in_executor(threads, _inspect, disk, order, reading)
+        return await in_thread("inspect", _inspect, disk, order, reading)
     finally:
         reading.cancel()
 

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import logging
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
@@ -16,6 +15,7 @@ from weightline.agent.rereading import Pass, inspect
 from weightline.policy.agent import actions, events, layout
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.limiter import Limiter
+from weightline.protocol.threads import in_thread
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import CopyWork, Phase
@@ -58,8 +58,6 @@ class Storage:
         self._tasks = tasks
         self._emit = emit
         self._limiter = Limiter(config.disk_bytes_per_s)
-        # Threads start on demand. There are enough that no short job waits behind a long read.
-        self._threads = ThreadPoolExecutor(64, "disk")
         self._queue: asyncio.Queue[actions.StoreAction] = asyncio.Queue()
         self._failed = False
         self._fetches: dict[int, _Fetching] = {}
@@ -109,11 +107,10 @@ class Storage:
                 fetching.importing.cancel()
 
     async def _perform(self, action: actions.StoreAction) -> None:
-        in_thread = asyncio.get_running_loop().run_in_executor
         match action:
             case actions.Survey():
                 self._failed = False
-                self._emit(await in_thread(self._threads, self._disk.survey))
+                self._emit(await in_thread("disk", self._disk.survey))
             case actions.Withdraw():
                 for digest in action.digests:
                     self._transfers.withdraw(digest)
@@ -122,7 +119,7 @@ class Storage:
             case _ if self._failed:
                 pass
             case actions.DiskJob():
-                self._emit(await in_thread(self._threads, self._disk.perform, action))
+                self._emit(await in_thread("disk", self._disk.perform, action))
             case actions.BeginFetch():
                 fetching = self._fetches[action.job]
                 fetching.task = self._tasks.create_task(self._fetch(fetching))
@@ -137,8 +134,7 @@ class Storage:
         files = order.manifest.distinct_files()
         wanted = {path: files[digest] for digest, path in targets.items()}
         log.info("fetching %d of the files of %s", len(targets), order.manifest.version)
-        loop = asyncio.get_running_loop()
-        fetching.prepared = loop.run_in_executor(self._threads, self._prepare, fetching, wanted)
+        fetching.prepared = asyncio.create_task(in_thread("disk", self._prepare, fetching, wanted))
         await asyncio.shield(fetching.prepared)
         self._admit_intruders()
         outcome: events.Event
@@ -183,7 +179,7 @@ class Storage:
     async def _inspect(self, order: actions.Inspect) -> None:
         outcome: events.Event
         try:
-            outcome = await inspect(self._disk, order, self._inspections[order.job], self._threads)
+            outcome = await inspect(self._disk, order, self._inspections[order.job])
         except OSError as error:
             outcome = events.InspectionFailed(order.job, self._explain(error))
         del self._inspections[order.job]

@@ -1,19 +1,22 @@
 """The files of one fetch as they fill: what its feeds share."""
 
-import os
 import threading
 import time
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from weightline.chunks import Buffer
+from weightline.protocol.threads import Crew
 from weightline.records.manifests import Manifest
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.meter import Meter
 from weightline.transfer.shelf import Shelf
 from weightline.transfer.stripes import Piece, Stripes
 from weightline.transfer.wire import CHUNK_LIST, Note
+
+CHECKING_THREADS = 4
+"""More of them only queue for the GIL."""
+_CHECKERS = Crew("check", CHECKING_THREADS - 1)
 
 
 class ArrivingCopy:
@@ -44,20 +47,16 @@ class ArrivingCopy:
         if not leftovers:
             return
         self.checked_bytes = 0
-        threads = min(len(os.sched_getaffinity(0)), 8, 1 + len(leftovers) // 256)
 
-        def check(part: int) -> None:
+        def check(chunks: Iterator[tuple[ArrivingFile, int]]) -> None:
             scratch = memoryview(bytearray(max(file.entry.chunk_bytes for file in self.files.values())))
-            for file, chunk in leftovers[
-                len(leftovers) * part // threads : len(leftovers) * (part + 1) // threads
-            ]:
+            for file, chunk in chunks:
                 if stop.is_set():
                     return
                 file.hash_leftover(chunk, scratch)
                 self.checked_bytes = (self.checked_bytes or 0) + file.piece_bytes(chunk)
 
-        with ThreadPoolExecutor(threads) as pool:
-            list(pool.map(check, range(threads)))
+        _CHECKERS.share(check, leftovers, min(CHECKING_THREADS, 1 + len(leftovers) // 256))
         for file in self.files.values():
             if file.leftovers and file.matches(CHUNK_LIST, file.leftovers):
                 self._learn(file, bytes(file.leftovers))

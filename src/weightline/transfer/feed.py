@@ -29,6 +29,8 @@ HELP_MARGIN_S = 0.1
 ADVANCING_S = 1.0
 MAX_BACKOFF_S = 4.0
 ORIGIN_TRIES = 3
+TURN_S = (2.0, 64.0)
+"""How long to keep a thread that others wait for. It doubles while turns bring nothing."""
 _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 
 
@@ -76,6 +78,9 @@ class Feed:
         self._advanced_at = self._help_at = 0.0
         self._help_window = 1
         self._origin_wrongs = 0
+        self._turn_s = TURN_S[0]
+        self._turn_began_at = 0.0
+        self._turn_is_barren = True
 
     def steer(self, route: Route) -> None:
         """A source that is delivering may finish its piece: on a slow link, every one could be wasted."""
@@ -107,8 +112,12 @@ class Feed:
             self._router.origin_failures >= ORIGIN_TRIES,
         )
 
-    def run(self) -> None:
-        """Until the copy is complete or stopped. Raises WeightlineError if final, OSError for our disk."""
+    def take_turn(self) -> None:
+        """Until the copy is complete or stopped, or others want the thread.
+
+        Raises WeightlineError if final, OSError for our disk.
+        """
+        self._turn_began_at, self._turn_is_barren = time.monotonic(), True
         while not self._copy.complete:
             self._wake.clear()
             if self._stop.is_set():
@@ -119,10 +128,19 @@ class Feed:
                 self.reason = _YIELDING if outranked else None
             if outranked or choice is None or not self._stripes.has_unclaimed(self._stripe):
                 self._wake.wait(IDLE_S)
+                if self._station.turns.wanted:
+                    return
             elif isinstance(choice, Peer):
                 self._read_peer(choice)
             else:
                 self._read_origin()
+            if self._turn_is_over():
+                self._turn_s = min(2 * self._turn_s, TURN_S[1]) if self._turn_is_barren else TURN_S[0]
+                return
+
+    def _turn_is_over(self) -> bool:
+        turn_s = self._turn_s if self._turn_is_barren else TURN_S[0]
+        return self._station.turns.wanted and time.monotonic() > self._turn_began_at + turn_s
 
     def _read_peer(self, peer: Peer) -> None:
         self.reading = peer
@@ -164,7 +182,11 @@ class Feed:
         self._source, self.reading = source, peer or ORIGIN
         try:
             while not (self._stop.is_set() or self._wake.is_set() or self._copy.complete):
-                if self._router.choose(time.monotonic()) != choice or self._outranked():
+                if (
+                    self._router.choose(time.monotonic()) != choice
+                    or self._outranked()
+                    or self._turn_is_over()
+                ):
                     return
                 self._ask(source, helping=peer is not None)
                 if self._asked:
@@ -264,6 +286,7 @@ class Feed:
         elif delay > 0:
             time.sleep(delay)
         self._copy.keep(piece, data)
+        self._turn_is_barren &= piece.chunk == CHUNK_LIST
         self.reason = self.last_fault = None
         if peer:
             self._router.fed(peer, time.monotonic())

@@ -7,7 +7,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from weightline.records.manifests import Manifest
@@ -48,7 +48,6 @@ class Fetch:
             Feed(station, self._copy, stripe, self._plan.routes[0], self._stop, self._outranked, self._feeds)
             for stripe in range(self._copy.stripes.count)
         ]
-        self._threads: list[threading.Thread] = []
         self._ended = asyncio.Event()
         self._failure: WeightlineError | None = None
 
@@ -57,7 +56,7 @@ class Fetch:
             self._copy.files[digest].handle = handle
         self._others.add(self)
         self._station.shelf.arriving.update(self._copy.files)
-        self._spawn(self._lead)
+        self._working = asyncio.create_task(self._work())
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
         """With no plan, the last one stays."""
@@ -102,8 +101,7 @@ class Fetch:
         for digest, file in self._copy.files.items():
             if arriving.get(digest) is file:
                 del arriving[digest]
-        while any(thread.is_alive() for thread in self._threads):
-            await asyncio.sleep(0.005)
+        await asyncio.shield(self._working)
         for file in self._copy.files.values():
             file.handle = None
         self._others.discard(self)
@@ -113,21 +111,18 @@ class Fetch:
             message = f"{file.entry.path} did not read back as it was written; check this machine's disk"
             self._end(WeightlineError(Code.DISK_ERROR, message))
 
-    def _spawn(self, work: Callable[[], None]) -> None:
-        thread = threading.Thread(target=self._guard, args=(work,), name="fetch", daemon=True)
-        thread.start()
-        self._threads.append(thread)
+    async def _work(self) -> None:
+        await self._take_turn(partial(self._copy.prepare, self._stop))
+        await asyncio.gather(*map(self._run_feed, self._feeds))
 
-    def _lead(self) -> None:
-        self._copy.prepare(self._stop)
-        for feed in self._feeds[1:]:
-            self._spawn(feed.run)
-        self._feeds[0].run()
+    async def _run_feed(self, feed: Feed) -> None:
+        while not self._stop.is_set():
+            await self._take_turn(feed.take_turn)
 
-    def _guard(self, work: Callable[[], None]) -> None:
+    async def _take_turn(self, work: Callable[[], None]) -> None:
         failure = None
         try:
-            work()
+            await self._station.turns.take(work, self._stop)
         except WeightlineError as error:
             failure = error
         except OSError as error:
@@ -137,8 +132,7 @@ class Fetch:
             log.exception("the fetch of %s broke", self._version)
             failure = WeightlineError(Code.STALLED, f"the fetch of {self._version} broke: {error}")
         if failure or self._copy.complete:
-            with suppress(RuntimeError):  # The loop has closed.
-                self._station.loop.call_soon_threadsafe(self._end, failure)
+            self._end(failure)
 
     def _end(self, failure: WeightlineError | None) -> None:
         if not self._ended.is_set():

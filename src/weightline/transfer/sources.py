@@ -7,6 +7,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Protocol
 
 from weightline.records.plans import Peer
+from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import (
@@ -22,6 +23,8 @@ from weightline.transfer.wire import (
 )
 
 MIB = 1024 * 1024
+LOST_S = 30.0
+"""The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives."""
 _ANSWERS = (memoryview, Note)
 Reply = tuple[memoryview | Note | None, float]
 """The piece, a note that it is still to come, or None if it will not; and the source's time starved."""
@@ -106,29 +109,32 @@ class PeerSource:
 class OriginSource:
     """Keeps several ranges in flight, since each request to a bucket is slow. Raises WeightlineError."""
 
-    MEMORY_BYTES = 96 * MIB
-    """For all of an agent's reads together."""
-
     def __init__(self, station: Station) -> None:
         self._station = station
-        self._reads: deque[Future[memoryview]] = deque()
+        self._unsent: deque[list[Piece]] = deque()
+        self._reads: deque[tuple[Future[memoryview], int]] = deque()
+        """Each with the bytes that it has booked, oldest first."""
         self._unread = memoryview(b"")
+        self._unread_booked = 0
         self._aborted: Future[memoryview] = Future()
-        station.origin_readers.add(self)
+        station.read_ahead.readers.add(self)
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        return min(bytes_per_s * 0.4, self.MEMORY_BYTES / len(self._station.origin_readers))
+        return min(bytes_per_s * 0.4, self._station.read_ahead.share_bytes)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        for run in runs(pieces, min(window_bytes / 4, 8 * MIB)):
-            self._reads.append(asyncio.run_coroutine_threadsafe(self._read(run), self._station.loop))
+        self._unsent += runs(pieces, min(window_bytes / 4, 8 * MIB))
 
     def receive(self, piece: Piece) -> Reply:
         if not self._unread:
-            wait((self._reads[0], self._aborted), NOTE_S, FIRST_COMPLETED)
-            if not self._reads[0].done():
+            self._drop_unread()
+        self._send_reads()
+        if not self._unread:
+            wait((self._reads[0][0], self._aborted), NOTE_S, FIRST_COMPLETED)
+            if not self._reads[0][0].done():
                 return Note(), 0.0
-            self._unread = self._reads.popleft().result()
+            read, self._unread_booked = self._reads.popleft()
+            self._unread = read.result()
         data, self._unread = self._unread[: piece.size], self._unread[piece.size :]
         return data, 0.0
 
@@ -137,13 +143,50 @@ class OriginSource:
             self._aborted.set_result(memoryview(b""))
 
     def close(self) -> None:
-        self._station.origin_readers.discard(self)
-        for read in self._reads:
+        self._station.read_ahead.readers.discard(self)
+        self._drop_unread()
+        while self._reads:
+            read, booked = self._reads.popleft()
             read.cancel()
+            self._station.read_ahead.release(booked)
+
+    def _drop_unread(self) -> None:
+        self._station.read_ahead.release(self._unread_booked)
+        self._unread, self._unread_booked = memoryview(b""), 0
+
+    def _send_reads(self) -> None:
+        while self._unsent:
+            run = self._unsent[0]
+            booked = self._station.read_ahead.book(sum(piece.size for piece in run))
+            if not booked and (self._reads or self._unread):
+                return
+            self._unsent.popleft()
+            # A feed's thread is allowed one piece, so it gets on even while others have all the room.
+            if not booked and len(run) > 1:
+                self._unsent.appendleft(run[1:])
+                run = run[:1]
+            self._reads.append(
+                (asyncio.run_coroutine_threadsafe(self._read(run), self._station.loop), booked)
+            )
 
     async def _read(self, run: list[Piece]) -> memoryview:
         origin, file = self._station.origin, run[0].file.entry
-        if run[0].chunk == CHUNK_LIST:
-            return memoryview(await origin.chunk_list(file))
-        offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
-        return memoryview(b"".join([part async for part in origin.read(file, offset, length)]))
+        try:
+            async with asyncio.timeout(LOST_S) as silence:
+                if run[0].chunk == CHUNK_LIST:
+                    return memoryview(await origin.chunk_list(file))
+                data, filled = memoryview(bytearray(sum(piece.size for piece in run))), 0
+                async for part in origin.read(file, run[0].chunk * file.chunk_bytes, len(data)):
+                    data[filled : filled + len(part)] = part
+                    filled += len(part)
+                    silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
+                return data
+        except TimeoutError:
+            raise WeightlineError(
+                Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
+            ) from None
+        except BaseException as error:
+            # How the origin's client says that it has no thread. The class cannot be imported.
+            if type(error).__name__ == "PanicException":
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"cannot read the origin: {error}") from None
+            raise

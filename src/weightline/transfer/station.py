@@ -7,8 +7,10 @@ from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials
 from weightline.transfer.link import Direction
+from weightline.transfer.read_ahead import ReadAhead
 from weightline.transfer.shelf import Shelf
 from weightline.transfer.stream import Streams
+from weightline.transfer.turns import Turns
 
 
 class Station:
@@ -18,7 +20,8 @@ class Station:
         self.config = config
         self.streams = Streams(Credentials(config.credentials), gate)
         self.origin = Origin(config.origin, gate)
-        self.origin_readers: set[object] = set()
+        self.read_ahead = ReadAhead()
+        self.turns = Turns()
         self.inbound = Direction(config, inbound=True)
         self.outbound = Direction(config, inbound=False)
         self.shelf = Shelf()

@@ -8,8 +8,11 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 
+from weightline.protocol import threads
 from weightline.protocol.channel import split_address
+from weightline.protocol.listening import listening_socket
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.files import StoredFile
 from weightline.transfer.station import Station
@@ -50,15 +53,11 @@ class Uploads:
         self._accepting: asyncio.Task[None] | None = None
 
     def listen(self, address: str) -> None:
-        host, port = split_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            listener = socket.create_server((host, port), family=family, backlog=1024)
-        except OSError as error:
-            message = f"cannot listen for peers on {address}: {error.strerror}; change `listen_peer`"
-            raise WeightlineError(Code.BAD_CONFIG, message) from None
-        listener.setblocking(False)
-        self._listener = listener
+            self._listener = listening_socket(*split_address(address))
+        except WeightlineError as error:
+            raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `listen_peer`") from None
+        self._listener.setblocking(False)
         self._accepting = asyncio.create_task(self._accept())
 
     async def close(self) -> None:
@@ -88,12 +87,7 @@ class Uploads:
             if not self._slots.acquire(blocking=False):
                 connection.close()
                 continue
-            try:
-                threading.Thread(target=self._serve, args=(connection,), name="upload", daemon=True).start()
-            except RuntimeError as error:
-                log.warning("cannot serve a peer: %s", error)
-                self._slots.release()
-                connection.close()
+            await threads.start("upload", partial(self._serve, connection))
 
     def _serve(self, connection: socket.socket) -> None:
         try:

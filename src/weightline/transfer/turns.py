@@ -1,0 +1,36 @@
+"""Bounds the threads and buffers of an agent's fetches, however many versions it is asked for."""
+
+import asyncio
+import threading
+from collections.abc import Callable
+from itertools import count
+
+from weightline.protocol.threads import in_thread
+
+MAX_THREADS = 32
+"""Four of the largest versions at once. Each thread holds one chunk."""
+POLL_S = 0.02
+
+
+class Turns:
+    """First come, first served."""
+
+    def __init__(self) -> None:
+        self._line: list[int] = []
+        self._tickets = count()
+
+    @property
+    def wanted(self) -> bool:
+        """Whether some work is waiting for a thread. From any thread."""
+        return len(self._line) > MAX_THREADS
+
+    async def take(self, work: Callable[[], None], stop: threading.Event) -> None:
+        """Runs `work` in a thread, unless `stop` is set before its turn has come."""
+        self._line.append(ticket := next(self._tickets))
+        try:
+            while not stop.is_set():
+                if ticket in self._line[:MAX_THREADS]:
+                    return await in_thread("fetch", work)
+                await asyncio.sleep(POLL_S)
+        finally:
+            self._line.remove(ticket)

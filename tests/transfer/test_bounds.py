@@ -1,0 +1,94 @@
+"""An agent's threads and memory, whatever it is asked for and whatever the system refuses."""
+
+import asyncio
+from typing import Any
+
+import pytest
+
+from tests.support.origin import noise
+from tests.support.threads import no_new_threads, thread_count
+from tests.support.transfer import Model, Rig, until, via
+from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
+from weightline.records.plans import FetchPlan
+from weightline.transfer import feed, read_ahead, sources, turns
+
+
+async def test_with_no_threads_to_be_had_both_ends_wait(
+    rig: Rig, model: Model, caplog: pytest.LogCaptureFixture
+) -> None:
+    first, holder, machine = [await rig.machine() for _ in range(3)]
+    holder.hold(model)
+    with no_new_threads():
+        fetch = machine.fetch(model, via(first))
+        await until(lambda: "a fetch thread" in caplog.text and fetch.work().reason)
+    await until(lambda: len(fetch.work().detail.sources) == 1)
+    with no_new_threads():
+        fetch.update(via(holder), True)
+        await until(lambda: "upload thread" in caplog.text)
+    await machine.finish(fetch, model)
+    await until(lambda: thread_count("fetch") == thread_count("upload") == 0)
+
+
+async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(turns, "MAX_THREADS", 3)
+    monkeypatch.setattr(feed, "TURN_S", (0.05, 1.0))
+    stalled = [await rig.publish({"w": noise(300_000 + i)}, f"stalled:{i}") for i in range(4)]
+    cut, holder, machine = [await rig.machine() for _ in range(3)]
+    holder.hold(model)
+    for each in stalled:
+        cut.hold(each)
+    cut.set_gate(CUT_INBOUND | CUT_OUTBOUND)
+    fetches = [machine.fetch(each, via(cut)) for each in stalled]
+    working, most, take_turn = set(), [], feed.Feed.take_turn
+
+    def counted(self: feed.Feed) -> None:
+        working.add(self)
+        most.append(len(working))
+        take_turn(self)
+        working.remove(self)
+
+    monkeypatch.setattr(feed.Feed, "take_turn", counted)
+    await machine.get(model, via(holder))
+    await fetches.pop().close()
+    cut.set_gate(0)
+    await asyncio.gather(*map(machine.finish, fetches, stalled))
+    assert max(most) == 3
+
+
+@pytest.mark.parametrize("room", [0, 200_000])
+async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, room: int
+) -> None:
+    monkeypatch.setattr(read_ahead, "MEMORY_BYTES", room)
+    models = [await rig.publish({"w": noise(2_000_000 + i)}, f"many:{i}") for i in range(3)]
+    machine, lengths, most = await rig.machine(), [], []
+    origin = machine.transfers.station.origin
+    read = origin.read
+
+    async def counted(file: Any, offset: int, length: int) -> Any:
+        lengths.append(length)
+        most.append(sum(lengths))
+        async for part in read(file, offset, length):
+            yield part
+        lengths.remove(length)
+
+    monkeypatch.setattr(origin, "read", counted)
+    await asyncio.gather(*(machine.get(model, FetchPlan()) for model in models))
+    assert max(most) <= room + 6 * 65536
+
+
+async def test_a_read_of_the_origin_that_is_lost_is_made_again(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(sources, "LOST_S", 2.0)
+    machine = await rig.machine()
+    origin = machine.transfers.station.origin
+
+    async def never(file: Any) -> None:
+        del origin.chunk_list
+        await asyncio.Future()
+
+    origin.chunk_list = never
+    await machine.get(model, FetchPlan())
