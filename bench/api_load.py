@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -78,31 +79,94 @@ def failover(cluster: LocalCluster, _: argparse.Namespace) -> None:
             cluster.fault(undo, target)
 
 
-async def hammer(url: str, request: bytes, connections: int, seconds: float) -> dict[str, list[float]]:
-    """Each connection asks again as soon as it has an answer, ignoring Retry-After. `---` is no answer."""
-    taken = defaultdict(list)
-    address, until = urlsplit(url), time.monotonic() + seconds
+class Hammer:
+    """Sends one request again and again, ignoring Retry-After. Times are by status; `---` is no answer."""
 
-    async def keep_asking() -> None:
-        writer = None
-        while (began := time.monotonic()) < until:
-            try:
-                async with asyncio.timeout(10):
-                    if writer is None or writer.is_closing():
-                        reader, writer = await asyncio.open_connection(address.hostname, address.port)
-                    writer.write(request)
-                    head = await reader.readuntil(b"\r\n\r\n")
-                    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
-            except (OSError, EOFError):
-                head = b"HTTP/1.1 ---\r\nConnection: close"
-            taken[head[9:12].decode()].append(time.monotonic() - began)
-            if writer and b"Connection: close" in head:
-                writer.close()
-        if writer:
-            writer.close()
+    def __init__(self, url: str, request: bytes) -> None:
+        self.taken: dict[str, list[float]] = defaultdict(list)
+        self.request = request
+        self.idle: list[_Connection] = []
+        self.on_idle: Callable[[], None] = lambda: None
+        self.under_way = 0
+        self._address = urlsplit(url)
+        self._dials: set[asyncio.Task[None]] = set()
 
-    await asyncio.gather(*(keep_asking() for _ in range(connections)))
-    return taken
+    def ask(self) -> None:
+        """On an idle connection or else a new one, as a pool without a limit does."""
+        self.under_way += 1
+        if self.idle:
+            self.idle.pop().ask(time.monotonic())
+        else:
+            self._dials.add(asyncio.create_task(self._dial(time.monotonic())))
+
+    def answered(self, status: str, began: float) -> None:
+        self.taken[status].append(time.monotonic() - began)
+        self.under_way -= 1
+        self.on_idle()
+
+    async def _dial(self, began: float) -> None:
+        host, port = self._address.hostname, self._address.port
+        try:
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: _Connection(self), host, port
+            )
+        except OSError:
+            self.answered("---", began)
+        else:
+            connection.ask(began)
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, hammer: Hammer) -> None:
+        self._hammer = hammer
+        self._received = b""
+        self._began: float | None = None
+
+    def connection_made(self, transport) -> None:
+        self._transport = transport
+
+    def ask(self, began: float) -> None:
+        self._began = began
+        self._transport.write(self._hammer.request)
+
+    def data_received(self, data: bytes) -> None:
+        self._received += data
+        head, ended, body = self._received.partition(b"\r\n\r\n")
+        if ended and len(body) == int(head.partition(b"Content-Length: ")[2].partition(b"\r")[0]):
+            began, self._began, self._received = self._began, None, b""
+            if b"Connection: close" not in head:
+                self._hammer.idle.append(self)
+            self._hammer.answered(head[9:12].decode(), began)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._began:
+            self._hammer.answered("---", self._began)
+        elif self in self._hammer.idle:
+            self._hammer.idle.remove(self)
+
+
+async def hammer(
+    url: str, request: bytes, connections: int, seconds: float, per_s: float | None = None
+) -> dict[str, list[float]]:
+    """Keeps `connections` busy. With `per_s` it sends on schedule instead, on at most that many."""
+    flood, began, sent = Hammer(url, request), time.monotonic(), 0
+
+    def top_up() -> None:
+        nonlocal sent
+        elapsed_s = time.monotonic() - began
+        while (
+            flood.under_way < connections and elapsed_s < seconds and not (per_s and sent > per_s * elapsed_s)
+        ):
+            sent += 1
+            flood.ask()
+
+    flood.on_idle = top_up
+    while (elapsed_s := time.monotonic() - began) < seconds or (flood.under_way and elapsed_s < seconds + 10):
+        top_up()
+        await asyncio.sleep(0.002)
+    if flood.under_way:
+        flood.taken["---"] += [10.0] * flood.under_way
+    return flood.taken
 
 
 def run_hammer(*arguments) -> dict[str, list[float]]:

@@ -5,14 +5,15 @@ import json
 import signal
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 from bench.control_plane import calm, storms
 from bench.control_plane.fleet import Fleet, light_fleet
-from bench.control_plane.measuring import Figures
-from weightline.client import State
+from bench.control_plane.measuring import Figures, profile
 
 CASES: dict[str, Callable[[Fleet], Figures]] = {
+    "balance": calm.balance,
     "idle": calm.idle,
     "warm": calm.warm,
     "burst": calm.burst,
@@ -30,14 +31,9 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "restart": storms.restart,
     "rack": storms.rack,
     "flood": storms.flood,
+    "stampede": storms.stampede,
     "weeks": calm.weeks,
 }
-
-
-def _stop_everything(fleet: Fleet) -> None:
-    for state in (State.QUEUED, State.PLACED, State.RUNNING):
-        fleet.client.stop([start.id for start in fleet.client.starts(state=state)])
-    fleet.wait_until(lambda status: not any(status.starts.values()))
 
 
 def _show(case: str, figures: Figures) -> None:
@@ -53,6 +49,7 @@ def main() -> None:
     parser.add_argument("--controllers", type=int, default=5)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
+    parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
     options = parser.parse_args()
     cases = {name: CASES[name] for name in options.cases or CASES}
     with light_fleet(
@@ -61,8 +58,9 @@ def main() -> None:
         status = fleet.client.status()
         _show("up", {"all_ready_after_s": round(fleet.up_s, 1), "copies": status.copies})
         for name, case in cases.items():
-            _show(name, case(fleet))
-            _stop_everything(fleet)
+            with profile(fleet, options.profile / name) if options.profile else nullcontext():
+                _show(name, case(fleet))
+            fleet.stop_everything()
 
 
 if __name__ == "__main__":

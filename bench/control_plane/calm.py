@@ -8,8 +8,24 @@ from functools import partial
 from itertools import islice
 
 from bench.control_plane.fleet import Fleet
-from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_usage
+from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
 from bench.control_plane.traffic import send
+
+
+def balance(fleet: Fleet) -> Figures:
+    """Until no more agents move between controllers."""
+    began = moved_at = time.monotonic()
+    first = last = fleet.agents()
+    with watch_silence(fleet) as silence:
+        while time.monotonic() < moved_at + 5:
+            time.sleep(0.5)
+            if (now := fleet.agents()) != last:
+                last, moved_at = now, time.monotonic()
+    return {
+        "from": [*first.values()],
+        "to": [*last.values()],
+        "after_s": round(moved_at - began, 1),
+    } | silence
 
 
 def idle(fleet: Fleet) -> Figures:

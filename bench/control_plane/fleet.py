@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import multiprocessing
+import re
 import shutil
 import tempfile
 import time
@@ -12,13 +13,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import Any
+from urllib.request import Request, urlopen
 
 import psutil
 from aetcd import rpc
 
 from bench.control_plane.light_agent import LINK_BYTES_PER_S, Share, run_share
 from weightline.catalog.etcd import Etcd
-from weightline.client import Client
+from weightline.client import Client, ClusterFile, State
 from weightline.controller.mesh import DECODER
 from weightline.controller.messages import Submit
 from weightline.lab.blueprint import Kind
@@ -82,6 +84,17 @@ class Fleet:
             for node in self.cluster.nodes(Kind.CONTROLLER)
         }
 
+    def agents(self) -> dict[str, int]:
+        """How many each controller serves."""
+        described = ClusterFile.load(self.cluster.layout.cluster_file)
+        counts = {}
+        for node, url in zip(self.cluster.nodes(Kind.CONTROLLER), described.api, strict=True):
+            with urlopen(
+                Request(f"{url}/metrics", headers={"Authorization": f"Bearer {described.token}"})
+            ) as reply:
+                counts[node.name] = int(re.findall(rb"\nweightline_agents (\d+)", reply.read())[0])
+        return counts
+
     def etcd_statuses(self, make_leader: str | None = None) -> dict[str, Any]:
         async def ask() -> dict[str, Any]:
             members = {
@@ -107,6 +120,11 @@ class Fleet:
                     return time.monotonic() - began
             time.sleep(0.2)
         raise TimeoutError(self.client.status())
+
+    def stop_everything(self) -> None:
+        for state in (State.QUEUED, State.PLACED, State.RUNNING):
+            self.client.stop([start.id for start in self.client.starts(state=state)])
+        self.wait_until(lambda status: not any(status.starts.values()))
 
     def wait_until_ready(self) -> float:
         return self.wait_until(lambda status: status.machines.get("ready") == self.machines)

@@ -1,10 +1,14 @@
 """What the cases share."""
 
+import signal
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import chain
+from pathlib import Path
 
 from bench.control_plane.fleet import Fleet
 
@@ -26,9 +30,8 @@ def time_ms(call: Callable[[], object]) -> float:
 def watch_usage(fleet: Fleet) -> Iterator[Figures]:
     """Each controller's share of a core and its memory, the leader first."""
     leader = fleet.client.cluster().leader
-    processes = [
-        process for name, process in sorted(fleet.controllers().items(), key=lambda p: p[0] != leader)
-    ]
+    controllers = dict(sorted(fleet.controllers().items(), key=lambda each: each[0] != leader))
+    processes = list(controllers.values())
     porters = [[child for child in each.children() if "etcd" not in child.name()] for each in processes]
     for process in chain(processes, *porters):
         process.cpu_percent()
@@ -36,10 +39,31 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
     yield usage
     usage["cpu_percent"] = [round(process.cpu_percent()) for process in processes]
     usage["porters_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in porters]
+    usage["agents"] = list(map(fleet.agents().get, controllers))
     usage["memory_mb"] = [
         sum(each.memory_info().rss for each in (process, *some)) // 10**6
         for process, some in zip(processes, porters, strict=True)
     ]
+
+
+@contextmanager
+def profile(fleet: Fleet, stem: Path) -> Iterator[None]:
+    """Leaves the stacks of the leader and of one standby, folded, as py-spy saw them."""
+    leader, controllers = fleet.client.cluster().leader, fleet.controllers()
+    chosen = {"leader": controllers.pop(leader), "standby": controllers.popitem()[1]}
+    record = [Path(sys.executable).with_name("py-spy"), "record", "--nonblocking", "--gil", "--format=raw"]
+    spies = [
+        subprocess.Popen(
+            [*record, f"--pid={process.pid}", f"--output={stem}-{role}.txt"], stdout=subprocess.DEVNULL
+        )
+        for role, process in chosen.items()
+    ]
+    try:
+        yield
+    finally:
+        for spy in spies:
+            spy.send_signal(signal.SIGINT)
+            spy.wait()
 
 
 @contextmanager

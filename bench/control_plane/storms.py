@@ -10,10 +10,12 @@ from itertools import chain
 from bench.api_load import quantiles, run_hammer
 from bench.control_plane.fleet import FIRST_RACK, WORKERS, Fleet
 from bench.control_plane.light_agent import LINK_BYTES_PER_S
-from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence
+from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
 from bench.control_plane.traffic import LEAD_S, send
 from weightline.client import ClusterFile, State
 from weightline.lab.blueprint import Kind
+
+FLOOD_FACTOR = 10
 
 
 def failover(action: str, undo: str) -> Callable[[Fleet], Figures]:
@@ -91,21 +93,50 @@ def rack(fleet: Fleet) -> Figures:
 
 
 def flood(fleet: Fleet) -> Figures:
-    """Each controller gets starts on 2,000 connections that ignore Retry-After, beside ordinary clients."""
-    described, leader = ClusterFile.load(fleet.cluster.layout.cluster_file), fleet.client.cluster().leader
+    """Finds how many starts the API takes, then sends ten times as many, beside ordinary clients."""
+    capacity = len(_hammer_all(fleet, 100, 3, None)()["200"]) // 3
+    fleet.stop_everything()
+    return {"capacity_per_s": capacity} | _beside_flood(fleet, 4_000, FLOOD_FACTOR * capacity)
+
+
+def stampede(fleet: Fleet) -> Figures:
+    """Each controller gets starts on 4,000 connections that ask again as soon as they are answered."""
+    return _beside_flood(fleet, 4_000, None)
+
+
+def _beside_flood(fleet: Fleet, connections: int, per_s: float | None) -> Figures:
+    seconds, leader = 8, fleet.client.cluster().leader
+    with watch_silence(fleet) as silence, watch_usage(fleet) as usage:
+        results = _hammer_all(fleet, connections, seconds, per_s)
+        answers = send(fleet, 20, 1, seconds - LEAD_S, hold_s=None)
+        taken = results()
+    replies = {status: f"{len(times) // seconds}/s, {quantiles(times)} ms" for status, times in taken.items()}
+    after = {
+        "next_answer_ms": time_ms(lambda: fleet.client.start(fleet.most_popular)),
+        "same_leader": fleet.client.cluster().leader == leader,
+    }
+    return answers.summary() | replies | silence | after | usage
+
+
+def _hammer_all(
+    fleet: Fleet, connections: int, seconds: float, per_s: float | None
+) -> Callable[[], dict[str, list[float]]]:
+    """Begins to flood every controller. The result waits for the end, and gives the times by status."""
+    described = ClusterFile.load(fleet.cluster.layout.cluster_file)
     body = f'{{"version": "{fleet.most_popular}", "replicas": 1}}'
     head = f"Host: x\r\nAuthorization: Bearer {described.token}\r\nContent-Length: {len(body)}"
     request = f"POST /v1/starts HTTP/1.1\r\n{head}\r\n\r\n{body}".encode()
-    seconds, taken = 8, defaultdict(list)
-    with (
-        multiprocessing.get_context("spawn").Pool(len(described.api)) as pool,
-        watch_silence(fleet) as silence,
-    ):
-        floods = pool.starmap_async(run_hammer, [(url, request, 2_000, seconds) for url in described.api])
-        answers = send(fleet, 20, 1, seconds - LEAD_S, hold_s=None)
-        for status, times in chain.from_iterable(each.items() for each in floods.get()):
-            taken[status] += times
-    replies = {status: f"{len(times) // seconds}/s, {quantiles(times)} ms" for status, times in taken.items()}
-    after_ms = time_ms(lambda: fleet.client.start(fleet.most_popular))
-    kept = fleet.client.cluster().leader == leader
-    return answers.summary() | replies | silence | {"next_answer_ms": after_ms, "same_leader": kept}
+    pool = multiprocessing.get_context("spawn").Pool(len(described.api))
+    share = per_s and per_s / len(described.api)
+    floods = pool.starmap_async(
+        run_hammer, [(url, request, connections, seconds, share) for url in described.api]
+    )
+
+    def results() -> dict[str, list[float]]:
+        taken = defaultdict(list)
+        with pool:
+            for status, times in chain.from_iterable(each.items() for each in floods.get()):
+                taken[status] += times
+        return taken
+
+    return results

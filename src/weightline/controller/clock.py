@@ -1,13 +1,17 @@
 """A controller's clocks."""
 
+import logging
 import statistics
 import time
 
 TICK_S = 0.1
 MAX_TICK_S = 0.25
+STALL_S = 0.3
 TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
 """Readings that were held up on their way look like a slow clock, until fresh ones follow."""
+
+log = logging.getLogger(__name__)
 
 
 class Clock:
@@ -30,6 +34,8 @@ class Clock:
     def tick(self) -> None:
         ticked_at = time.monotonic()
         self.awake_s += min(ticked_at - self._ticked_at, MAX_TICK_S)
+        if (still_s := ticked_at - self._ticked_at - TICK_S) > STALL_S:
+            log.warning("this controller stood still for %.1f s", still_s)
         self._ticked_at = ticked_at
 
     def hear(self, controller: str, wall: float, awake_s: float) -> None:

@@ -107,6 +107,9 @@ class Core:
         states = self.replica.states().items()
         return {name: "down" if self._mesh.has_hung_up(name) else state for name, state in states}
 
+    def agents(self) -> int:
+        return len(self._hub)
+
     def usable(self, machine: str) -> bool:
         return machine in self._leadership.scheduler.liveness.usable
 

@@ -1,5 +1,7 @@
 """Whether this controller is any use to an agent."""
 
+import logging
+
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.mesh import Mesh
@@ -10,6 +12,8 @@ ISOLATED_S = 3.0
 STARTING_GRACE_S = 1.5
 HOLD_CALLS_S = 6.0
 HOLD_CALLS_IN_OUTAGE_S = 1.0
+
+log = logging.getLogger(__name__)
 
 
 class Fitness:
@@ -58,4 +62,15 @@ class Fitness:
         elif not in_minority:
             self._all_starting_s = awake_s
         self.starting = not catalog.loaded and awake_s - self._all_starting_s < STARTING_GRACE_S
-        self.fit = catalog.loaded and not (behind or unheard or (in_minority and self.still_s > ISOLATED_S))
+        faults = {
+            "it has no mirror": not catalog.loaded,
+            "its mirror is behind": behind,
+            "the leader does not hear it": unheard,
+            "it is cut off from the majority": in_minority and self.still_s > ISOLATED_S,
+        }
+        fault = next(filter(faults.get, faults), None)
+        if fault and self.fit:
+            log.warning("sending agents to other controllers, because %s", fault)
+        elif not fault and not self.fit:
+            log.info("serving agents")
+        self.fit = fault is None

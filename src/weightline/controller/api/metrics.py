@@ -51,6 +51,7 @@ class _ClusterGauges:
         halted = sum(deployment.halted for deployment in self.api.state.deployments.values())
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", status.leader == core.config.name),
+            ("agents", "Agents that this controller serves.", core.agents()),
             ("catalog_revision", "It stands still while this controller is cut off.", core.catalog.revision),
             ("notices", "Things that `weightline status` wants an operator to know.", len(core.notices())),
             ("gpus", "GPUs on machines that are not dead.", status.gpus),
