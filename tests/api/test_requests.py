@@ -116,7 +116,7 @@ def test_a_version_can_be_put_back_as_it_was_read(http):
     assert http("PUT", "/v1/versions/m:1", version).body == version
 
 
-def test_a_full_lane_refuses_at_once_and_leaves_the_others_open(http):
+def test_a_caller_at_its_limit_is_refused_at_once_but_other_calls_and_callers_are_not(http):
     with ExitStack() as streams:
         for _ in range(MAX_IN_PROGRESS[Lane.STREAM]):
             assert streams.enter_context(http.open("GET", "/v1/events")).status == 200
@@ -124,6 +124,7 @@ def test_a_full_lane_refuses_at_once_and_leaves_the_others_open(http):
         assert refused.refusal == (429, "overloaded")
         assert refused.headers["Retry-After"] == "1"
         assert http("GET", "/v1/machines").status == 200
+        assert streams.enter_context(http.open("GET", "/v1/events", User_Agent="another")).status == 200
     eventually(lambda: 'in_progress{lane="stream"} 0.0' in http("GET", "/metrics").body)
 
 

@@ -45,7 +45,8 @@ class Client:
         if not (token.isascii() and token.isprintable()):
             raise WeightlineError(Code.BAD_CONFIG, "the token has characters that no token has")
         self._controllers = Controllers([api] if isinstance(api, str) else api, ca_file)
-        self._headers = {"Authorization": f"Bearer {token}"}
+        # An overloaded controller shares itself out by this name, so a runaway neighbour can't take our part.
+        self._headers = {"Authorization": f"Bearer {token}", "User-Agent": f"weightline (pid {os.getpid()})"}
         self._timeout_s = timeout_s
         self._described: ClusterFile | None = None
 

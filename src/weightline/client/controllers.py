@@ -84,6 +84,10 @@ class Attempt:
         self._abandoned = False
         threading.Thread(target=self._run, args=(call, finished), daemon=True).start()
 
+    @property
+    def overloaded(self) -> bool:
+        return self.error is not None and self.error.reason.code is Code.OVERLOADED
+
     def abandon(self) -> None:
         self._abandoned = True
         if sock := self.connection.sock:
@@ -104,7 +108,8 @@ class Attempt:
             self.retry_after_s = RETRY_S
             # Whatever broke this connection has probably broken the idle ones too.
             self.controller.close()
-        if self.error or self._abandoned:
+        # A new connection would cost an overloaded controller a handshake.
+        if self._abandoned or (self.error and not self.overloaded):
             self.connection.close()
         finished.put(self)
 
@@ -180,7 +185,9 @@ class Controllers:
                 if attempt.error is None or attempt.retry_after_s is None:
                     return self._answered(attempt, call)
                 errors[attempt.controller] = attempt.error
-                only_refused = only_refused and attempt.error.reason.code is Code.OVERLOADED
+                only_refused = only_refused and attempt.overloaded
+                if attempt.overloaded:
+                    attempt.controller.keep(attempt.connection)
                 hedge_at = time.monotonic()
                 free_at[attempt.controller] = hedge_at + attempt.retry_after_s
         finally:

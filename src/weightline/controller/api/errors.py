@@ -35,13 +35,9 @@ def failure_response(reason: Reason) -> web.Response:
     status = _STATUS_OF.get(reason.code, 409)
     # A message may quote bytes from a URL or a header that are not text.
     printable = Reason(reason.code, reason.message.encode(errors="replace").decode())
-    response = web.Response(
+    return web.Response(
         body=msgspec.json.encode(Failure(printable)),
         status=status,
         headers=_HEADERS.get(status),
         content_type="application/json",
     )
-    if reason.code is Code.OVERLOADED:
-        # Callers that retry at once then queue in the kernel, instead of lengthening each turn of the loop.
-        response.force_close()
-    return response

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from functools import cache, partial
@@ -15,6 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from weightline.controller.api import catalog, deployments, events, fleet, metrics, snapshot, starts, versions
+from weightline.controller.api.admission import Places, Turnstile
 from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 8.0
 MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
+"""For one caller. All together may have twice as many."""
 OPEN_PATHS = ("/v1/enrolment", "/console")
 """Enrolment checks its own credentials, and the console's static files hold no data."""
 
@@ -84,10 +85,16 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
 class _Front:
     def __init__(self, api: Api) -> None:
         self._api = api
-        self._in_progress: Counter[Lane] = Counter()
+        self._places = {lane: Places(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
+        self._turnstile = Turnstile()
+        message = f"{api.core.config.name} has too many calls of this kind; nothing was changed"
+        self._overloaded = Reason(Code.OVERLOADED, message)
+        self._refused = {
+            route.handler: metrics.REQUESTS.labels(route.handler.__name__, 429) for route in ROUTES
+        }
         self._route_of: dict[web.AbstractRoute, Route] = {}
-        for lane in Lane:
-            metrics.IN_PROGRESS.labels(lane).set_function(partial(self._in_progress.__getitem__, lane))
+        for lane, places in self._places.items():
+            metrics.IN_PROGRESS.labels(lane).set_function(partial(getattr, places, "taken"))
 
     def application(self, others: Iterable[web.AbstractRouteDef]) -> web.Application:
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_REQUEST_BYTES)
@@ -98,13 +105,19 @@ class _Front:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        began = time.monotonic()
         route = self._route_of.get(request.match_info.route)
+        if route and not self._places[route.lane].has_room_for(_caller(request)):
+            await self._turnstile.pass_through()
+            self._refused[route.handler].inc()
+            return failure_response(self._overloaded)
+        began = time.monotonic()
         try:
             if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 self._authorise(request, route.role if route else "read")
             response = await handler(request)
         except WeightlineError as error:
+            if error.reason.code is Code.OVERLOADED:
+                await self._turnstile.pass_through()
             response = failure_response(error.reason)
         except web.HTTPMethodNotAllowed as error:
             allowed = ", ".join(sorted(error.allowed_methods))
@@ -136,21 +149,21 @@ class _Front:
 
     async def _answer(self, request: web.Request) -> web.StreamResponse:
         route = self._route_of[request.match_info.route]
-        if self._in_progress[route.lane] >= MAX_IN_PROGRESS[route.lane]:
-            message = f"{self._api.core.config.name} has too many calls of this kind; nothing was changed"
-            raise WeightlineError(Code.OVERLOADED, message)
-        self._in_progress[route.lane] += 1
         try:
-            async with asyncio.timeout(ANSWER_WITHIN_S) as deadline:
-                arguments = await read_arguments(route, request)
-                if route.lane in (Lane.LONG, Lane.STREAM):
-                    deadline.reschedule(None)
-                reply = await route.handler(self._api, **arguments)
+            with self._places[route.lane].held_by(_caller(request)):
+                async with asyncio.timeout(ANSWER_WITHIN_S) as deadline:
+                    arguments = await read_arguments(route, request)
+                    if route.lane in (Lane.LONG, Lane.STREAM):
+                        deadline.reschedule(None)
+                    reply = await route.handler(self._api, **arguments)
         except TimeoutError:
             message = f"no answer within {ANSWER_WITHIN_S:g} s, so the outcome is unknown; retry"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
-        finally:
-            self._in_progress[route.lane] -= 1
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+
+def _caller(request: web.Request) -> tuple[str | None, ...]:
+    """Tells programs apart, for fairness. Only a token's holder gets as far as holding a place."""
+    return request.remote, request.headers.get("Authorization"), request.headers.get("User-Agent")
