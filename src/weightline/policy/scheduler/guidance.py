@@ -14,6 +14,10 @@ from weightline.records.reports import Phase
 from weightline.records.starts import State
 
 REPLAN_S = 0.25
+REPLAN_S_A_RECEIVER = 0.000_25
+"""Looking one over takes about 15 us, so however many there are, this takes under a tenth of the time."""
+REST_SAVED_S = 0.1
+"""So several small swarms can share a step, and large ones take turns."""
 MIN_HOLDERS_OFFERED = 32
 _NO_WANTS = Wants()
 
@@ -24,6 +28,7 @@ class _Swarm:
     sources: dict[str, None] = field(default_factory=dict)
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
     replan_at: float = 0.0
+    """Zero if a machine is waiting for its plan."""
 
 
 class Guide:
@@ -43,6 +48,7 @@ class Guide:
         self._swarms: dict[str, _Swarm] = {}
         self._unsent: dict[str, None] = {}
         self._sequence = 0
+        self._rested_at = 0.0
 
     def resend(self, machine: str) -> None:
         self._unsent[machine] = None
@@ -82,12 +88,12 @@ class Guide:
             self._wants[machine] = wants
             self._unsent[machine] = None
             self.review(machine)
-        for version, swarm in list(self._swarms.items()):
+        for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].replan_at):
             if not swarm.receivers:
                 del self._swarms[version]
                 self._fanout.end(version)
                 self._planner.set_slow(version, set())
-            elif swarm.replan_at <= ledger.now:
+            elif not swarm.replan_at or max(swarm.replan_at, self._rested_at) <= ledger.now:
                 self._replan(version, swarm)
         self._sequence += 1
         unsent, self._unsent = self._unsent, {}
@@ -103,6 +109,9 @@ class Guide:
 
     def _replan(self, version: str, swarm: _Swarm) -> None:
         ledger = self._ledger
+        if swarm.replan_at:
+            rested_at = max(self._rested_at, ledger.now - REST_SAVED_S)
+            self._rested_at = rested_at + len(swarm.receivers) * REPLAN_S_A_RECEIVER
         swarm.replan_at = ledger.now + REPLAN_S
         receivers = {
             name: Receiver(

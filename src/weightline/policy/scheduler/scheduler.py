@@ -110,7 +110,8 @@ class Scheduler:
             return
         last = self._ledger.reports.get(news.machine)
         self._ledger.reports[news.machine] = news
-        self._due[news.machine] = None
+        if last is None or not _is_only_progress(last, news):
+            self._due[news.machine] = None
         self.planner.heard(news, now)
         if last is None or (last.generation, last.incarnation) != (news.generation, news.incarnation):
             self.liveness.review(news.machine)
@@ -253,6 +254,16 @@ class Scheduler:
             self._due[record.name] = None
             if new is None:
                 self._inventories.pop(record.name, None)
+
+
+def _is_only_progress(old: Report, new: Report) -> bool:
+    """Most reports during a burst are. They change no start, and the sweeps read them soon enough."""
+    return (
+        (old.incarnation, old.generation, old.revision) == (new.incarnation, new.generation, new.revision)
+        and old.holdings == new.holdings
+        and [(work.version, work.phase) for work in old.work]
+        == [(work.version, work.phase) for work in new.work]
+    )
 
 
 def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
