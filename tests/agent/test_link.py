@@ -24,13 +24,16 @@ class Cluster:
         self.hellos: asyncio.Queue[tuple[str, Hello]] = asyncio.Queue()
         self.deaf: set[str] = set()
         self.refusals: list[Code] = []
+        self.invitations: dict[str, str] = {}
+        self.beats: asyncio.Queue[str] = asyncio.Queue()
 
     def accept(self, channel: Channel, address: str) -> None:
         def hear(message: FromAgent) -> None:
             if address in self.deaf:
                 return
             if isinstance(message, Heartbeat):
-                channel.send(message)
+                channel.send(Heartbeat(self.invitations.get(address)))
+                self.beats.put_nowait(address)
             elif self.refusals:
                 channel.send(Rejection(Reason(self.refusals.pop(0), "refused")))
             else:
@@ -94,3 +97,14 @@ async def test_a_superseded_or_revoked_process_gives_up_at_once(joined, code):
     with pytest.raises(WeightlineError) as raised:
         await running
     assert raised.value.reason.code is code
+
+
+async def test_it_moves_where_it_is_asked_to_and_stays_if_it_cannot_get_there(joined):
+    cluster, _ = joined
+    first, _ = await cluster.hellos.get()
+    with listening_socket("127.0.0.1", 0) as mute:
+        cluster.invitations[first] = f"127.0.0.1:{mute.getsockname()[1]}"
+        for _ in range(3):
+            assert await cluster.beats.get() == first
+    cluster.invitations[first] = cluster.addresses[2]
+    assert (await cluster.hellos.get())[0] == cluster.addresses[2]

@@ -9,6 +9,7 @@ from weightline.catalog.replica import Replica
 from weightline.catalog.store import Catalog
 from weightline.controller import hub as agents
 from weightline.controller import porters
+from weightline.controller.balancer import Balancer
 from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.leadership import Leadership
@@ -58,6 +59,7 @@ class Core:
         self._fitness = Fitness(clock, catalog, mesh)
         self._submitter = Submitter(catalog, mesh, self._fitness)
         self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
+        self._balancer = Balancer(clock, catalog, mesh, self._fitness, self._hub, self.telemetry)
         self._questions = Questions(mesh, self._hub, self.telemetry)
 
         self.now = clock.now
@@ -69,6 +71,7 @@ class Core:
         catalog.on_change = self._catalog_changed
         mesh.on_message = self._receive
         mesh.on_dialled = self._dialled
+        mesh.is_fit = lambda: self._fitness.fit
         self._relay.on_news = self._leadership.hear
         self._relay.on_arrival = self._leadership.reconnected
 
@@ -136,7 +139,7 @@ class Core:
 
     async def _tick(self) -> None:
         while True:
-            for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay):
+            for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay, self._balancer):
                 part.tick()
             if self._clock.agree(at_once=not self.catalog.loaded) and self.catalog.loaded:
                 log.warning("the controllers' clocks have jumped, so the scheduler starts over")

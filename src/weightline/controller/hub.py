@@ -35,6 +35,8 @@ from weightline.records.reports import Presence, Report
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
+INVITATION_S = 3.0
+"""An agent that has not moved by then cannot reach the other controller."""
 
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
 log = logging.getLogger(__name__)
@@ -49,6 +51,8 @@ class _Session:
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
     adopting: bool = False
+    open_questions: int = 0
+    """The asker of one gives up when the agent changes controller."""
 
 
 class Hub:
@@ -72,6 +76,10 @@ class Hub:
         self._silent_s: dict[str, float] = {}
         self._waiting: OrderedDict[_Session, Hello] = OrderedDict()
         self._greetings_left = GREETINGS_A_TICK
+        self._leaving: dict[_Session, tuple[str, float]] = {}
+        """Where each was asked to go, and when. Oldest first."""
+        self._invitations_left = 0
+        self._invite_to = ""
         self._early_guidance: dict[str, Guidance] = {}
         self._directory: tuple[tuple[str, ...], tuple[str, ...]] = ((), ())
         """The controllers' addresses and the revoked credentials, as agents were last told."""
@@ -80,6 +88,14 @@ class Hub:
 
     def __len__(self) -> int:
         return len(self._sessions)
+
+    @property
+    def leaving(self) -> int:
+        return len(self._leaving)
+
+    def hand_on(self, count: int, address: str) -> None:
+        """The next agents to send a heartbeat are asked to move to that controller."""
+        self._invitations_left, self._invite_to = count, address
 
     def accept(self, channel: Channel[FromAgent]) -> None:
         session = _Session(channel.peer.name, channel)
@@ -101,6 +117,8 @@ class Hub:
 
     def ask(self, machine: str, question: Question) -> None:
         if session := self._sessions.get(machine):
+            session.open_questions += 1
+            self._leaving.pop(session, None)
             session.channel.send(question)
 
     def disconnect_all(self) -> None:
@@ -126,6 +144,8 @@ class Hub:
             self._relay.pass_presence(name, Presence.SILENT)
         while self._silent_s and awake_s - next(iter(self._silent_s.values())) > ABANDONED_AFTER_S:
             self._sessions[next(iter(self._silent_s))].channel.close()
+        while self._leaving and awake_s - next(iter(self._leaving.values()))[1] > INVITATION_S:
+            del self._leaving[next(iter(self._leaving))]
         directory = tuple(member.address for member in self._catalog.members), tuple(self._revoked)
         if directory != self._directory:
             self._directory = directory
@@ -138,7 +158,7 @@ class Hub:
             self._mark_heard(session.name)
         match message:
             case Heartbeat() if self._fitness.fit or self._fitness.starting:
-                session.channel.send(message)
+                session.channel.send(self._echo_for(session) if active else message)
             case Hello():
                 self._waiting[session] = message
                 self._greet_waiting()
@@ -149,7 +169,15 @@ class Hub:
             case Inventory(name=session.name, incarnation=session.incarnation) if active:
                 self._relay.pass_news(message)
             case Answer():
+                session.open_questions -= 1
                 self.on_answer(session.name, message)
+
+    def _echo_for(self, session: _Session) -> Heartbeat:
+        leaving = self._leaving
+        if self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
+            self._invitations_left -= 1
+            leaving[session] = self._invite_to, self._clock.awake_s
+        return Heartbeat(leaving[session][0] if session in leaving else None)
 
     def _greet_waiting(self) -> None:
         """A rationed number in each tick, so that a fleet arriving at once crowds out nothing else."""
@@ -254,6 +282,7 @@ class Hub:
 
     def _closed(self, session: _Session) -> None:
         self._waiting.pop(session, None)
+        self._leaving.pop(session, None)
         if self._sessions.get(session.name) is session:
             del self._sessions[session.name]
             self._silent_s.pop(session.name, None)

@@ -37,6 +37,7 @@ class Mesh:
         self.name = name
         self.on_message: Callable[[str, BetweenControllers], None] = lambda *_: None
         self.on_dialled: Callable[[str], None] = lambda _: None
+        self.is_fit: Callable[[], bool] = lambda: False
         self.pulses: dict[str, Pulse] = {}
         self._credentials = credentials
         self._gate = gate
@@ -107,6 +108,7 @@ class Mesh:
                 self._catalog.loaded,
                 self._clock.wall(),
                 self._clock.awake_s,
+                self.is_fit(),
             )
         )
 

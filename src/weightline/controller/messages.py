@@ -16,6 +16,7 @@ class Pulse(Data, tag="pulse"):
     loaded: bool = False
     wall: float | None = None
     awake_s: float = 0.0
+    fit: bool = False
 
 
 class AgentNews(Data, tag="agents"):

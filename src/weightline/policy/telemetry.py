@@ -76,6 +76,9 @@ class Telemetry:
     def claimed_by(self, controller: str) -> list[str]:
         return list(self._claimed.get(controller, ()))
 
+    def count_claimed(self, controller: str) -> int:
+        return len(self._claimed.get(controller, ()))
+
     def set_relaying(self, controller: str, relaying: bool, awake_s: float) -> None:
         if relaying == (controller in self._relaying):
             return

@@ -66,6 +66,7 @@ class Link:
         self._standby: _Connection | None = None
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._left = ""
+        self._invited_to: str | None = None
         self._unanswered = 0
         self._failures = 0
         self._rejection: Reason | None = None
@@ -145,10 +146,13 @@ class Link:
                 self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
                 log.warning("%s; still trying", self._complaint)
         else:
-            if self._has_standby() or (self._active and self._active.address == address):
+            superfluous = self._has_standby() and address != self._invited_to
+            if superfluous or (self._active and self._active.address == address):
                 channel.close()
             else:
-                self._standby = _Connection(address, channel)
+                replaced, self._standby = self._standby, _Connection(address, channel)
+                if replaced:
+                    replaced.channel.close()
         finally:
             del self._dials[address]
 
@@ -172,7 +176,9 @@ class Link:
     def _hear(self, message: ToAgent) -> None:
         match message:
             case Heartbeat():
-                self._unanswered = 0
+                self._unanswered, self._invited_to = 0, message.move_to
+                if message.move_to:
+                    self._move_to(message.move_to)
             case Rejection():
                 self._rejection = message.reason
                 self._hang_up()
@@ -185,6 +191,13 @@ class Link:
                 self._on_message(message)
             case _ if self.welcomed:
                 self._on_message(message)
+
+    def _move_to(self, address: str) -> None:
+        """The old connection stays until the new one is made, so an unreachable controller costs nothing."""
+        if self._standby and self._has_standby() and self._standby.address == address:
+            self._hang_up()
+        else:
+            self._start_dialling(address)
 
     async def _beat(self) -> None:
         await asyncio.sleep(self._rng.uniform(0, HEARTBEAT_S))

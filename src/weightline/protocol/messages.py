@@ -26,6 +26,9 @@ class Hello(Data, tag="hello"):
 class Heartbeat(Data, tag="beat"):
     """The controller echoes it, also before its Welcome, unless another controller would serve better."""
 
+    move_to: str | None = None
+    """In an echo: the address of a controller with fewer agents. The agent goes once it has reached it."""
+
 
 class Welcome(Data, tag="welcome"):
     """Answers Hello, and is sent again when it changes. The agent then sends its Inventory and Report."""

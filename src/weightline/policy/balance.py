@@ -1,0 +1,22 @@
+"""How many agents each controller should serve."""
+
+from collections.abc import Mapping
+
+LARGE_FLEET = 1_500
+"""From here on the leader serves no agents, because deciding needs its core."""
+SLACK_SHARE = 0.05
+SLACK_AGENTS = 2
+
+
+def surplus_of(controller: str, agents: Mapping[str, int], leader: str, machines: int) -> tuple[int, str]:
+    """How many agents it should hand on, and to whom. `agents` has every controller that can take some."""
+    # With one standby left, that one would have the whole fleet, and the next fault would move all of it.
+    spared = leader if machines >= LARGE_FLEET and len(agents) > 2 else None
+    takers = {name: count for name, count in agents.items() if name != spared}
+    emptiest = min(takers, key=takers.__getitem__)
+    if controller == spared:
+        return agents[controller], emptiest
+    share = sum(agents.values()) // len(takers)
+    if takers[emptiest] >= share - SLACK_AGENTS - SLACK_SHARE * share:
+        return 0, emptiest
+    return max(0, agents[controller] - share), emptiest
