@@ -3,12 +3,14 @@
 from pathlib import Path
 
 import psutil
+import pytest
 
 from tests.conftest import Up
-from tests.support.clusters import eventually, publish, run_replicas, weightline, weightline_json
+from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline, weightline_json
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
+from weightline.records.reasons import WeightlineError
 
 CONTROLLERS = ("c0", "c1", "c2")
 
@@ -63,7 +65,38 @@ def test_a_controller_that_is_only_cut_off_is_not_made_to_go_on_alone(up: Up, tm
         eventually(lambda: weightline_json("catalog", "status", cluster=cluster)["open"])
         for words in (["accept-loss"], ["restore", backup, "--discard", str(generation), "--without"]):
             assert weightline("catalog", *words, "c1", "c2", cluster=cluster).returncode == 1
+        with pytest.raises(WeightlineError, match="c1, c2 is running"):
+            c0.accept_loss(["c1", "c2"])
+        with pytest.raises(WeightlineError, match="c1, c2 is running"):
+            c0.restore(backup, discard=generation, without=["c1", "c2"])
+        with pytest.raises(WeightlineError, match="cannot tell whether c1, c2 is gone"):
+            c0.call("POST", "/v1/catalog/accept-loss", dict, {"without": ["c1", "c2"]})
         assert c0.catalog().generation == generation
+
+        # Now they are gone, and still c0 has only its caller's word for it.
+        cluster.fault("kill", "c1", "c2")
+        assert c0.accept_loss(["c1", "c2"]).generation > generation
+
+
+def test_a_controller_refuses_to_go_on_without_one_whose_api_it_can_reach() -> None:
+    with real_cluster() as cluster, CatalogClient.from_file(cluster.setup) as client:
+        url = next(replica.api for replica in client.catalog().replicas if replica.name == "c0")
+        for name in ("c1", "c2"):
+            cluster.stop(name)
+        # It comes back with the wrong address for the others, so only its API is of any use.
+        config = cluster.root / "c2" / "config.toml"
+        config.write_text(config.read_text().replace(":7402", ":7409"))
+        cluster.start("controller", "c2")
+        with CatalogClient(
+            url, ClusterFile.load(cluster.setup).token, ca_file=f"{cluster.setup}/ca.pem"
+        ) as c0:
+            eventually(lambda: c0.catalog().waiting_for == ("c1", "c2"))
+            eventually(lambda: len(c0.ask_each(c0.catalog().replicas)) == 2)
+            request = ("POST", "/v1/catalog/accept-loss", dict, {"without": ["c1", "c2"]})
+            with pytest.raises(WeightlineError, match=r"^c2 is running"):
+                c0.call(*request)
+            cluster.stop("c2")
+            assert c0.call(*request, timeout_s=PATIENCE_S)["generation"]
 
 
 def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor() -> None:

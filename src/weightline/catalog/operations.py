@@ -7,7 +7,7 @@ from time import monotonic, time
 
 from msgspec.structs import replace
 
-from weightline.catalog import codec
+from weightline.catalog import absence, codec
 from weightline.catalog.backup import BackupInfo, Pairs, check_backup, write_backup
 from weightline.catalog.etcd import Etcd, UnavailableError
 from weightline.catalog.news import Membership, Override
@@ -31,11 +31,17 @@ async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:
         yield [(key, value) for key, value in pairs if key != codec.HEADER_KEY]
 
 
-async def restore(catalog: Catalog, backup: Path, discard: int | None, without: Collection[str]) -> None:
+async def restore(
+    catalog: Catalog,
+    backup: Path,
+    discard: int | None,
+    without: Collection[str],
+    answered: Collection[str] | None = None,
+) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation."""
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
-    _check_absent(catalog, without)
+    _check_absent(catalog, without, await _knock(catalog, without), answered)
     if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
         raise WeightlineError(
             Code.CONFLICT,
@@ -50,25 +56,35 @@ async def restore(catalog: Catalog, backup: Path, discard: int | None, without: 
         replica.backup = None
 
 
-async def accept_loss(catalog: Catalog, without: Collection[str]) -> None:
+async def accept_loss(
+    catalog: Catalog, without: Collection[str], answered: Collection[str] | None = None
+) -> None:
     """Begins a new generation from the freshest disk at hand. `without` names the absent or the emptied."""
+    signs = await _knock(catalog, without)
     rejoin = catalog.replica.rejoin
     blockers = rejoin.waiting_for or rejoin.lost_disks
     if not blockers:
         raise WeightlineError(
             Code.CONFLICT, "the catalog is not waiting for anyone, so there is no loss to accept"
         )
-    # Naming them guards against a controller that is merely cut off from a working majority.
     if set(without) != set(blockers):
         raise WeightlineError(
             Code.CONFLICT,
             f"{rejoin.name} is waiting for {', '.join(blockers)}; to go on without, name exactly those",
         )
-    _check_absent(catalog, rejoin.waiting_for)
+    _check_absent(catalog, rejoin.waiting_for, signs, answered)
     await _await_opening(catalog, rejoin.order(rejoin.waiting_for, False, monotonic(), time()))
 
 
-def _check_absent(catalog: Catalog, named: Collection[str]) -> None:
+async def _knock(catalog: Catalog, names: Collection[str]) -> dict[str, absence.Sign]:
+    replica = catalog.replica
+    return await absence.knock(replica.config, [member for member in replica.members if member.name in names])
+
+
+def _check_absent(
+    catalog: Catalog, named: Collection[str], signs: dict[str, absence.Sign], answered: Collection[str] | None
+) -> None:
+    """A controller that is cut off takes the others for dead, and going on alone would drop their writes."""
     rejoin = catalog.replica.rejoin
     if rejoin.own.override:
         raise WeightlineError(Code.CONFLICT, "a new generation is being started already")
@@ -78,6 +94,7 @@ def _check_absent(catalog: Catalog, named: Collection[str]) -> None:
         heard = f"nothing from {', '.join(absent)}" if absent else "every controller"
         fix = "bring them back, or name exactly those with --without" if absent else "leave out --without"
         raise WeightlineError(Code.CONFLICT, f"{rejoin.name} hears {heard}; {fix}")
+    absence.check_gone(rejoin.name, {name: signs.get(name, absence.Sign.NONE) for name in absent}, answered)
 
 
 async def _await_opening(catalog: Catalog, override: Override) -> None:

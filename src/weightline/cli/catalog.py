@@ -2,8 +2,6 @@
 
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,9 +13,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
     from weightline.client.catalog import CatalogClient
-    from weightline.records.replicas import CatalogView, NewGeneration
-
-_PROBE_S = 2.0
+    from weightline.records.replicas import NewGeneration
 
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")
 
@@ -25,9 +21,11 @@ catalog = App(name="catalog", help="Back up and restore the catalog, and look af
 @catalog.command
 def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Show the replicas, and whom they are waiting for. Works without a majority."""
-    view = _connect(cluster).catalog()
+    client = _connect(cluster)
+    view = client.catalog()
     if not view.open:
-        view = next((other for other in _views_of_absent(cluster, view) if other.open), view)
+        others = client.ask_each([replica for replica in view.replicas if replica.state == "down"])
+        view = next((other for other in others if other.open), view)
     if json:
         return print_json(view)
     state = f"open at revision {view.revision}" if view.open else "closed"
@@ -74,7 +72,7 @@ def restore(
     without
         Controllers that are gone for good.
     """
-    client = _connect_without(cluster, _names(without))
+    client = _connect(cluster)
     _print_generation(client.restore(file.expanduser(), discard=discard, without=_names(without)), json)
 
 
@@ -89,8 +87,7 @@ def accept_loss(
     controllers
         Exactly those that `weightline catalog status` names. Make sure first that they are not running.
     """
-    names = _names(controllers)
-    _print_generation(_connect_without(cluster, names).accept_loss(names), json)
+    _print_generation(_connect(cluster).accept_loss(_names(controllers)), json)
 
 
 @catalog.command
@@ -170,38 +167,6 @@ def _connect(cluster: str | None) -> "CatalogClient":
     from weightline.client.catalog import CatalogClient
 
     return CatalogClient.from_file(cluster)
-
-
-def _connect_without(cluster: str | None, names: list[str]) -> "CatalogClient":
-    """A controller that is cut off takes the others for dead, and going on alone would drop their writes."""
-    client = _connect(cluster)
-    view = client.catalog()
-    if running := [each.controller for each in _views_of_absent(cluster, view) if each.controller in names]:
-        raise WeightlineError(
-            Code.CONFLICT,
-            f"{', '.join(running)} can be reached from here, though not from {view.controller}; "
-            "mend the network between the controllers, or stop those first",
-        )
-    return client
-
-
-def _views_of_absent(cluster: str | None, view: "CatalogView") -> list["CatalogView"]:
-    """From those who are down in `view`, and yet answer us."""
-    from weightline.client import ClusterFile
-    from weightline.client.catalog import CatalogClient
-
-    file = ClusterFile.load(cluster)
-
-    def ask(url: str) -> "CatalogView | None":
-        with (
-            suppress(WeightlineError),
-            CatalogClient([url], file.token, ca_file=file.ca_file, timeout_s=_PROBE_S) as client,
-        ):
-            return client.catalog()
-        return None
-
-    with ThreadPoolExecutor() as pool:
-        return list(filter(None, pool.map(ask, (r.api for r in view.replicas if r.state == "down"))))
 
 
 def _names(words: list[str] | None) -> list[str]:

@@ -2,7 +2,10 @@
 
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 from tempfile import NamedTemporaryFile
@@ -17,10 +20,29 @@ from weightline.protocol.files import sync
 from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
 
+_PROBE_S = 2.0
+
 
 class CatalogClient(Client):
+    def __init__(
+        self, api: str | Sequence[str], token: str, *, ca_file: str | None = None, timeout_s: float = 9.0
+    ) -> None:
+        super().__init__(api, token, ca_file=ca_file, timeout_s=timeout_s)
+        self._client_of = partial(CatalogClient, token=token, ca_file=ca_file, timeout_s=_PROBE_S)
+
     def catalog(self) -> views.CatalogView:
         return self.call("GET", "/v1/catalog", views.CatalogView)
+
+    def ask_each(self, replicas: Collection[views.ReplicaView]) -> list[views.CatalogView]:
+        """The views of those that answer."""
+
+        def ask(replica: views.ReplicaView) -> views.CatalogView | None:
+            with suppress(WeightlineError), self._client_of(replica.api) as client:
+                return client.catalog()
+            return None
+
+        with ThreadPoolExecutor() as pool:
+            return list(filter(None, pool.map(ask, replicas)))
 
     def back_up(self, path: Path) -> BackupInfo:
         """The file appears only once it is whole, checked and on disk."""
@@ -46,20 +68,27 @@ class CatalogClient(Client):
         self, path: Path, *, discard: int | None = None, without: Sequence[str] = ()
     ) -> views.NewGeneration:
         check_backup(path)
-        query = urlencode({"discard": discard or "", "without": ",".join(without)})
+        probe = {"probed": "true", "answered": ",".join(self._answering(without))}
+        query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe)
         headers = self._headers | {"Content-Type": "application/octet-stream"}
         call = Call("POST", f"/v1/catalog/restore?{query}", path.read_bytes(), headers, LONG_CALL_S)
         self.catalog()  # Finds a controller that answers, since this call must not go to two.
         return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
 
     def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
-        return self._call_one("/v1/catalog/accept-loss", views.AcceptLossBody(tuple(without)))
+        body = views.AcceptLossBody(tuple(without), True, self._answering(without))
+        return self._call_one("/v1/catalog/accept-loss", body)
 
     def recover_versions(self) -> views.NewGeneration:
         return self._call_one("/v1/catalog/recover-versions", None)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
         return self.call("PUT", f"/v1/catalog/replicas/{_segment(old)}", views.CatalogView, new)
+
+    def _answering(self, names: Collection[str]) -> tuple[str, ...]:
+        """A controller that is cut off cannot find this out for itself."""
+        named = [replica for replica in self.catalog().replicas if replica.name in names]
+        return tuple(view.controller for view in self.ask_each(named))
 
     def _call_one(self, path: str, body: object) -> views.NewGeneration:
         self.catalog()

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from weightline.records.views import Body, Name, View
+from weightline.records.views import Body, Name, Names, View
 
 
 class ReplicaView(View):
@@ -43,10 +43,18 @@ class RestoreQuery(Body):
     """The generation that the replicas hold now, if any."""
     without: str = ""
     """Controllers that are gone, separated by commas."""
+    probed: bool = False
+    """The caller has tried to reach each of `without` itself."""
+    answered: str = ""
+    """Those that answered it, separated by commas."""
 
 
 class AcceptLossBody(Body):
     without: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=100)]
+    probed: bool = False
+    """The caller has tried to reach each of `without` itself."""
+    answered: Names = ()
+    """Those that answered it."""
 
 
 class ReplacementBody(Body):

@@ -76,7 +76,8 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
     async def restore() -> views.NewGeneration:
         try:
             without = [name for name in query.without.split(",") if name]
-            await operations.restore(api.core.catalog, upload, query.discard, without)
+            answered = query.answered.split(",") if query.probed or query.answered else None
+            await operations.restore(api.core.catalog, upload, query.discard, without, answered)
         finally:
             upload.unlink()
         return await _recover_versions(api)
@@ -90,7 +91,8 @@ async def accept_loss(api: Api, body: views.AcceptLossBody) -> views.NewGenerati
     """Go on without the replicas that the catalog is waiting for. Writes that only they held are lost."""
 
     async def accept() -> views.NewGeneration:
-        await operations.accept_loss(api.core.catalog, body.without)
+        answered = body.answered if body.probed or body.answered else None
+        await operations.accept_loss(api.core.catalog, body.without, answered)
         return await _recover_versions(api)
 
     return await asyncio.shield(accept())
