@@ -13,7 +13,7 @@ from tests.support.real_cluster import RealCluster, real_cluster
 
 RELEASE = "b18e873"
 MACHINES = ("gpu1", "gpu2")
-FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".gitattributes": 40}
+FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}
 SETTLED = ["running", "running", "stopped", "stopped"]
 LASTING = {
     "versions": ("version", "bytes", "gpus", "files", "published_at", "keep", "retired", "purged"),

@@ -1,5 +1,6 @@
 """`weightline publish` and `purge` on a running cluster."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.support.clusters import run_replicas, sha256_of_files, weightline, weightline_json, write_model
@@ -51,3 +52,11 @@ def test_of_racing_publishes_of_one_name_exactly_one_wins(cluster, tmp_path):
         assert client.get_version("raced:1").files[0].sha256 == sha256_of_files(winner)["w"]
     codes = [error.reason.code for error in errors if isinstance(error, WeightlineError)]
     assert codes == [Code.VERSION_CONFLICT] * 5
+
+
+def test_the_command_says_which_hidden_files_it_left_out(cluster, tmp_path):
+    source = write_model(tmp_path / "a", {"w": 100, ".env": 20})
+    result = weightline("publish", "discreet:1", source, "--json", cluster=cluster)
+    assert [file["path"] for file in json.loads(result.stdout)["files"]] == ["w"]
+    assert "Left out as hidden: '.env'" in result.stderr
+    assert not any(sha256_of_files(source)[".env"] in key for key in stored(cluster))

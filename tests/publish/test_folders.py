@@ -54,13 +54,39 @@ async def test_a_snapshot_of_links_gives_the_bytes_of_their_targets(origin, tmp_
         ({"include": ["*.json"]}, "a.json sub/a.json"),
         ({"include": "**/*.json", "exclude": ["sub"]}, "a.json"),
         ({"exclude": ["original/", ".*"]}, "a.json a.pth sub/a.json"),
-        ({"exclude": ["./original/*", "a.*"]}, ".gitattributes"),
+        ({"exclude": ["./original/*", "a.json"]}, ".gitattributes a.pth"),
     ],
 )
 async def test_patterns(origin, tmp_path, patterns, expected):
     names = ".git/config .cache/huggingface/x .gitattributes a.json a.pth original/b.pth sub/a.json"
     source = write_folder(tmp_path / "m", dict.fromkeys(names.split(), b"x"))
     assert await paths(origin, source, **patterns) == expected.split()
+
+
+@pytest.mark.parametrize(
+    ("patterns", "taken", "told"),
+    [
+        ({}, "ckpt/.metadata w", "'.aws', '.env', 'sub/.env'"),
+        ({"include": ["*", "*.env"]}, "ckpt/.metadata w", "'.aws', '.env', 'sub/.env'"),
+        ({"include": ["*", "sub/.env"], "exclude": ".aws"}, "ckpt/.metadata sub/.env w", "'.env'"),
+        ({"include": ["w", ".aws"]}, ".aws/keys w", "'.aws/.old', '.env', 'sub/.env'"),
+        ({"include": ["*", ".*"]}, ".aws/.old .aws/keys .env ckpt/.metadata sub/.env w", None),
+        ({"exclude": ".*"}, "w", None),
+    ],
+)
+async def test_hidden_files_are_taken_only_by_name(origin, tmp_path, caplog, patterns, taken, told):
+    names = ".env .aws/keys .aws/.old sub/.env ckpt/.metadata w"
+    source = write_folder(tmp_path / "m", dict.fromkeys(names.split(), b"x"))
+    assert await paths(origin, source, **patterns) == taken.split()
+    assert [message.split(". To take")[0] for message in caplog.messages] == (
+        [f"Left out as hidden: {told}"] if told else []
+    )
+
+
+async def test_naming_only_a_hidden_file_does_not_make_a_version_of_it_alone(origin, tmp_path):
+    source = write_folder(tmp_path / "m", {".vocabulary": b"x", "w": b"w"})
+    with pytest.raises(WeightlineError, match="only hidden files"):
+        await paths(origin, source, include=".vocabulary")
 
 
 async def test_sources_that_are_no_model(origin, tmp_path):

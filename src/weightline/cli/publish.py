@@ -46,7 +46,8 @@ def publish(
     warm
         Copies to make ahead of the first start. Default: as many as the model's recent demand calls for.
     include
-        Take only files that match this pattern. May be repeated.
+        Take only files that match this pattern. May be repeated. A hidden file, such as .env, is taken
+        only if a pattern spells out its dot.
     exclude
         Leave out files that match this pattern. May be repeated.
     in_place

@@ -131,10 +131,12 @@ class Origin:
         return await Purge(self.bucket, self.copies).run(manifest, list(others))
 
 
-def name_taken(version: str) -> WeightlineError:
+def name_taken(version: str, path: str | None = None) -> WeightlineError:
+    where = f" ({shown(path)} differs)" if path else ""
     return WeightlineError(
         Code.VERSION_CONFLICT,
-        f"{version} is already saved with other bytes, and a version never changes; publish under a new tag",
+        f"{version} is already saved with other bytes{where}, and a version never changes; "
+        "publish under a new tag",
     )
 
 

@@ -1,5 +1,6 @@
 """From a source to the origin: list, select, inspect, store, and check that nothing changed meanwhile."""
 
+import logging
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -13,8 +14,13 @@ from weightline.publish.sources.base import Source, SourceFile, bad_file, change
 from weightline.publish.storing import Storing
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_paths
+from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
+
+log = logging.getLogger(__name__)
+
+_MOST_NAMED = 10
 
 
 class Progress(Data):
@@ -39,16 +45,18 @@ async def upload(
 
     `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
     """
-    selection = Selection(include, exclude)
+    selection = Selection(include, exclude, [file.path for file in saved.files] if saved else ())
     opened = open_source(source, selection, origin.bucket.access)
     try:
         listed = await opened.files()
+        _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
         if in_place:
             await opened.link(
                 max(files, key=lambda file: file.bytes)
             )  # Fails early on a source that has no links.
-        await inspect(opened, files, {file.path for file in listed} - {file.path for file in files})
+        visible = {file.path for file in listed if not selection.hidden_at(file.path)}
+        await inspect(opened, files, visible - {file.path for file in files})
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
         matched = await _match(files, saved, storing) if saved else files
         entries = [] if saved and saved.purged else await storing.store(matched)
@@ -56,6 +64,16 @@ async def upload(
         return entries
     finally:
         await opened.close()
+
+
+def _tell_of_hidden(listed: list[SourceFile], selection: Selection) -> None:
+    places = (selection.hidden_at(file.path) for file in listed if not selection.excludes(file.path))
+    if hidden := sorted(set(filter(None, places))):
+        more = f" and {len(hidden) - _MOST_NAMED} more" if hidden[_MOST_NAMED:] else ""
+        log.warning(
+            "Left out as hidden: %s. To take one as well, add --include '*' --include NAME.",
+            ", ".join(map(shown, hidden[:_MOST_NAMED])) + more,
+        )
 
 
 def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
@@ -67,6 +85,9 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
             else "the source has no files"
         )
         raise WeightlineError(Code.BAD_SOURCE, problem)
+    if all("/." in f"/{file.path}" for file in files) and any("/." not in f"/{f.path}" for f in listed):
+        problem = "the patterns select only hidden files; add --include '*' to take the others as well"
+        raise WeightlineError(Code.BAD_SOURCE, problem)
     for file in files:
         if file.problem:
             raise bad_file(file.path, file.problem)
@@ -76,14 +97,14 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
 
 async def _match(files: list[SourceFile], saved: VersionView, storing: Storing) -> list[SourceFile]:
     """Hashes first, so that a name which is taken is refused with nothing uploaded."""
-    if [(file.path, file.bytes) for file in files] != sorted((file.path, file.bytes) for file in saved.files):
-        raise name_taken(saved.version)
+    if different := {(f.path, f.bytes) for f in files} ^ {(f.path, f.bytes) for f in saved.files}:
+        raise name_taken(saved.version, min(different)[0])
     expected = {file.path: file.sha256 for file in saved.files}
 
     async def match_one(file: SourceFile) -> SourceFile:
         sha256 = file.sha256 or (await storing.hash(file)).sha256
         if sha256 != expected[file.path]:
-            raise name_taken(saved.version)
+            raise name_taken(saved.version, file.path)
         return replace(file, sha256=sha256)
 
     return await in_parallel(match_one, files, 8)
