@@ -40,6 +40,8 @@ class World:
         self.up: dict[str, float] = {}
         self.locked_out: set[str] = set()
         self.uplinks: dict[str, float] = {}
+        self.exits: dict[str, float] = {}
+        self.lulls: dict[tuple[str, int], float] = {}
         self.idle: set[str] = set()
         self.now = 0.0
 
@@ -113,6 +115,9 @@ class World:
                 racks = {self.peers[each].rack for each in (name, parent) if each}
                 if len(racks) > 1 or parent is None:  # The origin is in no rack.
                     rate = min(rate, *(self.uplinks.get(rack, LINK) / self.stripes for rack in racks))
+                if parent and len(racks) > 1:
+                    rate = min(rate, self.exits.get(self.peers[parent].rack, LINK) / self.stripes)
+                rate *= self.lulls.get((name, stripe), 1.0)
                 if parent is None and name in self.locked_out:
                     feeds[name].append(StripeState(round(before), origin_fails=True))
                     continue
@@ -215,6 +220,47 @@ def test_a_rack_with_a_slow_uplink_holds_no_other_up(rack: str) -> None:
     behind = {name for name in everyone if world.peers[name].rack == rack}
     assert world.time_for(set(everyone) - behind) < 1.15
     assert world.fanout.slow("m:1") == behind
+
+
+@pytest.mark.parametrize("rack", ["r0", "r1", "r2", "r3", "r4"])
+@pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
+def test_a_rack_that_only_sends_slowly_holds_nobody_up(rack: str, stripes: int) -> None:
+    world = World(5, version_of(SIZE_BY_STRIPES[stripes]))
+    everyone = world.add(100)
+    world.exits = {rack: LINK / 4}
+    assert world.time_for(set(everyone)) < 1.15
+    assert world.fanout.slow("m:1") == set()
+
+
+def test_a_lull_is_forgiven_in_a_machine_that_has_kept_pace() -> None:
+    world = World()
+    world.add(60)
+    world.run(10)
+    before = dict(world.plans)
+    world.down = {"m0": LINK / 4}
+    world.run(1.5)
+    assert world.plans == before
+    world.run(2)
+    assert world.fanout.slow("m:1") == {"m0"}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_deaths_among_uneven_stripes_keep_only_single_machines_waiting(seed: int) -> None:
+    rng, world = Random(seed), World()
+    everyone = world.add(200)
+    feeds = [(name, stripe) for name in everyone for stripe in range(world.stripes)]
+    for _ in range(5):
+        world.lulls = dict.fromkeys(rng.sample(feeds, 40), 0.2)
+        world.run(1)
+        world.lulls = {}
+        world.run(1)
+    before = set(world.edges())
+    world.remove(rng.sample(everyone, 10))
+    world.run(1.5)
+    world.check()
+    assert len(set(world.edges()) - before) < len(before) / 4
+    waiting = [name for name, found in world.feeds.items() if not all(feed.bytes_per_s for feed in found)]
+    assert len(waiting) <= 10
 
 
 @pytest.mark.parametrize("count", [2, 50])

@@ -57,6 +57,9 @@ class Blame:
             if racks[name] in slow_racks or self._holds_itself_up(name, found)
         }
         self.sources = self._slow_sources()
+        slow_exits = self._slow_exits()
+        self.rack_senders = {name: slow_exits[rack] for name, rack in racks.items() if rack in slow_exits}
+        """Machines behind an uplink that is slow on the way out."""
         # Below a slow root nobody has a fast feed to show. Being held up both ways is then the only sign.
         for name in self.sources:
             found = feeds.get(name, [])
@@ -117,3 +120,21 @@ class Blame:
             if len(found) >= self._stripes and all(map(self._is_held_up, found))
         }
         return {rack: shortfall for rack, shortfall in shortfalls.items() if shortfall.pace < self._bar}
+
+    def _slow_exits(self) -> dict[str, Shortfall]:
+        """Racks whose every feed to another rack is held up, although both its ends do well otherwise."""
+        leaving: dict[str, list[StripeState]] = defaultdict(list)
+        doubtful = set[str]()
+        for name, found in self._feeds.items():
+            for feed in found:
+                rack = self._racks.get(feed.source or "")
+                if rack in (None, self._racks[name]) or name in self._known_slow:
+                    continue
+                leaving[rack].append(feed)
+                if name in self.receivers or not self._is_held_up(feed):
+                    doubtful.add(rack)
+        return {
+            rack: self._shortfall(found, min(len(found), self._stripes))
+            for rack, found in leaving.items()
+            if rack not in doubtful and any(feed.source not in self.sources for feed in found)
+        }

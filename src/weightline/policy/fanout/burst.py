@@ -3,13 +3,13 @@
 Receivers stand in tiers. A tier is a group at about the same point of the transfer, woven into striped trees
 and fed by the slots that holders and earlier tiers have to spare. Late joiners make a new tier, and slow
 machines come last, so nobody waits on a machine that will finish later. When a machine leaves a tier its
-children are grafted elsewhere; only if that fails are the tiers from there on woven afresh.
+children are grafted elsewhere; only if that fails are tiers woven afresh, the later ones first.
 """
 
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from weightline.policy.fanout.graft import adopt, graft
+from weightline.policy.fanout.graft import adopt, graft, make_room
 from weightline.policy.fanout.members import Edge, Member, Receiver
 from weightline.policy.fanout.pace import Pace
 from weightline.policy.fanout.routes import routes_for
@@ -23,6 +23,8 @@ TIER_CHUNKS = 48
 """A tier's width: about twice what its trees hold in flight."""
 TIER_S = 0.6
 """Or, on fast links, a little more than the age of a report."""
+LEVEL_CHUNKS = 6
+"""Machines that are no further apart than this in a stripe count as level."""
 YOUNG_TIERS = 3
 """How many may hang one below another before they are merged."""
 MERGE_EVERY_S = 0.05
@@ -118,10 +120,15 @@ class Burst:
         orphans, self._orphans = [edge for edge in edges if edge[0] in staying], []
         for member in moving:
             member.detach()
-        if orphans:
-            ahead = [member for member in self.members.values() if member not in moving]
-            reweave_from = min(reweave_from, self._graft(orphans, ahead, now))
+        loose = orphans
+        while loose and (loose := self._graft(loose, moving, now)):
+            # Later tiers give up their slots first, which often spares the orphan's own.
+            first = min(child.tier for child, _ in loose)
+            reweave_from = min((m.tier for m in placed if m.tier > first and m not in moving), default=first)
             moving |= {member: None for member in placed if member.tier >= reweave_from}
+            for member in moving:
+                member.detach()
+            loose = [edge for edge in loose if edge[0] not in moving]
         if reweave_from < math.inf:
             self._rewoven_at = now
         self._weave(moving, now)
@@ -183,7 +190,15 @@ class Burst:
             self._crowded = True
             tiers += (member.tier for member in fit)
         if not self._crowded:
-            tiers += (p.tier for m in fit for p in m.parents if p in fit and fit[p] > fit[m] + 2 * width)
+            # Stripes drift apart, so a parent that is behind on the whole may be ahead in the one it gives.
+            tiers += (
+                parent.tier
+                for member in fit
+                for stripe, parent in enumerate(member.parents)
+                if parent in fit
+                and fit[parent] > fit[member] + 2 * width
+                and parent.lacking[stripe] > member.lacking[stripe] + 2 * width / self.stripes
+            )
         return min(tiers)
 
     def _first_chained_tier(self, placed: list[Member], now: float) -> float:
@@ -207,10 +222,13 @@ class Burst:
             for tiers in entering.values()
         )
 
-    def _graft(self, orphans: list[Edge], staying: list[Member], now: float) -> float:
-        """Returns the first tier that could not be mended."""
+    def _graft(self, orphans: list[Edge], moving: Collection[Member], now: float) -> list[Edge]:
+        """Returns the edges that could not be mended."""
+        staying = [member for member in self.members.values() if member not in moving]
         free = self._free_slots(staying)
-        loose = graft(orphans, free, self._tier_bytes / self.stripes)
+        stripe_bytes_per_s = self.pace.link_bytes_per_s / self.stripes
+        slack_bytes = max(LEVEL_CHUNKS * self._chunk_bytes, TIER_S * stripe_bytes_per_s, 1)
+        loose = graft(orphans, free, slack_bytes)
         for stripe in range(self.stripes):
             cut_off = [child for child, each in loose if each == stripe]
             rooted = (m.holder or (m.parents[stripe] is None and m not in cut_off) for m in staying)
@@ -218,10 +236,10 @@ class Burst:
                 # The origin's reader has gone. Its heir has the slots that the other orphans need.
                 heir = max(cut_off, key=lambda child: sum(m.top(stripe) is child for m in free))
                 loose.remove((heir, stripe))
-        for child, _ in orphans:
+        loose = make_room(graft(loose, free, slack_bytes), free, staying, slack_bytes)
+        for child, _ in orphans + loose:
             child.placed_at = now
-        loose = graft(loose, free, self._tier_bytes)
-        return min((child.tier for child, _ in loose), default=math.inf)
+        return graft(loose, free, math.inf)
 
     def _weave(self, moving: Collection[Member], now: float) -> None:
         self._holders_grew = False

@@ -1,7 +1,7 @@
 """Mending trees in place, so that a fault costs a few new connections and leaves the rest undisturbed."""
 
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from weightline.policy.fanout.members import Edge, Member
 
@@ -39,6 +39,38 @@ def graft(orphans: Sequence[Edge], free: dict[Member, int], slack_bytes: float) 
         if not free[parent]:
             del free[parent]
     return list(waiting)
+
+
+def make_room(
+    loose: Sequence[Edge], free: Collection[Member], members: Collection[Member], slack_bytes: float
+) -> list[Edge]:
+    """Gives each orphan that feeds others the slot of one that feeds nobody. Returns who is loose then.
+
+    The free slots are too far behind, or hang from the orphan itself. This way only one machine waits.
+    """
+    unfed = dict.fromkeys(loose)
+    for child, stripe in loose:
+        if not child.feeds_in(stripe):
+            continue
+        ranks = {
+            leaf: (
+                max(parent.lacking[stripe] - child.lacking[stripe], 0) // slack_bytes,
+                parent.peer.rack != child.peer.rack,
+                parent.lacking[stripe] - leaf.lacking[stripe],
+                parent.lacking[stripe],
+            )
+            for leaf in members
+            if (parent := leaf.parents[stripe])
+            and parent.tier <= child.tier <= leaf.tier
+            and not (leaf in free or leaf.feeds_in(stripe))
+        }
+        ranked = sorted(ranks, key=ranks.__getitem__)
+        if leaf := next((each for each in ranked if (each.top(stripe), stripe) not in unfed), None):
+            child.attach(stripe, leaf.parents[stripe])
+            leaf.attach(stripe, None)
+            del unfed[child, stripe]
+            unfed[leaf, stripe] = None
+    return list(unfed)
 
 
 def adopt(running: Sequence[Member], members: Mapping[str, Member]) -> list[Edge]:

@@ -45,6 +45,9 @@ class Member:
         for stripe in range(len(self.parents)):
             self.attach(stripe, None)
 
+    def feeds_in(self, stripe: int) -> bool:
+        return any(each == stripe for _, each in self.children)
+
     def ancestors(self, stripe: int) -> Iterator["Member"]:
         member = self.parents[stripe]
         while member:

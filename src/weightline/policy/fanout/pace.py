@@ -1,7 +1,7 @@
 """Keeping track of which machines in one fan-out are unfit to forward."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
@@ -21,6 +21,9 @@ PATIENCE_S = 0.4
 """The time that a machine may cost others before it is moved. The slower it is, the sooner that adds up."""
 SOURCE_PATIENCE_S = 1.0
 """Longer, since moving the slow receivers often clears a source."""
+TRUST = 0.15
+"""Each second at a healthy pace adds this much patience: real links have lulls, and a move is not free."""
+MAX_TRUST_S = 2.0
 MAX_STRIKES = 2
 """A machine that is blamed again after its move sinks below any that was blamed by mistake."""
 DESERTED_AFTER_S = 2.0
@@ -37,8 +40,8 @@ class Verdict:
 class Suspects:
     """Adds up each machine's shortfall for as long as it lasts."""
 
-    def __init__(self, patience_s: float) -> None:
-        self._patience_s = patience_s
+    def __init__(self, patience_s: float, trust_s: Mapping[str, float]) -> None:
+        self._patience_s, self._trust_s = patience_s, trust_s
         self.guilty: dict[str, Verdict] = {}
         self._lost_s: dict[str, float] = {}
         self._updated_at = 0.0
@@ -50,7 +53,7 @@ class Suspects:
         for name, (pace, measured_s) in shortfalls.items():
             span_s = min(now - self._updated_at if name in before else measured_s, 0.5)
             lost_s = before.get(name, 0.0) + (bar - pace + max(floor - pace, 0)) / 2 * span_s
-            if lost_s >= self._patience_s:
+            if lost_s >= self._patience_s + self._trust_s.get(name, 0.0):
                 known = self.guilty.get(name) or Verdict(pace, 0, now)
                 self.guilty[name] = Verdict(known.pace, min(known.strikes + 1, MAX_STRIKES), now)
                 lost_s = -PATIENCE_S  # Reports from before the move are still to come.
@@ -61,8 +64,9 @@ class Suspects:
 
 class Pace:
     def __init__(self, stripes: int) -> None:
-        self.receivers = Suspects(PATIENCE_S)
-        self.sources = Suspects(SOURCE_PATIENCE_S)
+        self._trust_s: dict[str, float] = {}
+        self.receivers = Suspects(PATIENCE_S, self._trust_s)
+        self.sources = Suspects(SOURCE_PATIENCE_S, self._trust_s)
         self.origin_strikes = Counter[str]()
         """How often each machine has been found unable to read the origin."""
         self.link_bytes_per_s = 0.0
@@ -71,7 +75,7 @@ class Pace:
         """Most feeds are well below that of a healthy link."""
         self._stripes = stripes
         self._history = History()
-        self._rotate_at = 0.0
+        self._rotate_at = self._judged_at = 0.0
 
     def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
         self._rotate_origin_readers(members, now)
@@ -95,13 +99,16 @@ class Pace:
             blame = blame_at(rate, bar)
             if len(blame.receivers | blame.sources) <= max(1, most * len(feeds)):
                 break
+        earned_s, self._judged_at = TRUST * min(now - self._judged_at, 0.5), now
         for name, total in totals.items():
+            if total >= UNSTEADY_PACE * rate * self._stripes:
+                self._trust_s[name] = min(self._trust_s.get(name, 0.0) + earned_s, MAX_TRUST_S)
             if total >= FULL_PACE * rate * self._stripes:
                 self._history.proven.add(name)
                 if bar != STRAINED_PACE:
                     self.receivers.guilty.pop(name, None)
         self.receivers.update(blame.receivers, bar, now)
-        self.sources.update(blame.sources | _deserted(members, now), bar, now)
+        self.sources.update(blame.sources | blame.rack_senders | _deserted(members, now), bar, now)
 
     def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
         """The fault may be the reader's own, such as a stale credential. If not, ever less often."""

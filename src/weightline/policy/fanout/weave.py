@@ -8,6 +8,7 @@ enters a rack and at most one leaves it.
 
 from collections import Counter, deque
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from itertools import cycle, islice
 from typing import TypeVar
 
 from weightline.policy.fanout.members import Member
@@ -66,8 +67,14 @@ def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots:
     return taken
 
 
-def _deal(slots: Sequence[Slot], stripes: int) -> list[list[Slot]]:
-    return [list(slots[stripe::stripes]) for stripe in range(stripes)]
+def _deal(slots: Sequence[Member], stripes: int) -> list[list[Slot]]:
+    """The stripes take turns, each at the slot whose owner is furthest ahead in it."""
+    left = dict(enumerate(slots))
+    choices = [iter(sorted(left, key=lambda index: left[index].lacking[stripe])) for stripe in range(stripes)]
+    dealt: list[list[Slot]] = [[] for _ in range(stripes)]
+    for stripe in islice(cycle(range(stripes)), len(slots)):
+        dealt[stripe].append(left.pop(next(index for index in choices[stripe] if index in left)))
+    return dealt
 
 
 def _weave_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
