@@ -4,18 +4,31 @@
 design had a synced pin record before `placed` and a synced launch record before the launch: two flushes on every start's path,
 queued behind whatever a fetch is writing to the same disk.
 
-## Why neither is needed
+## Between the pin and the launch
 
-| The agent dies | What protects the copy | Why it cannot launch twice |
-|---|---|---|
-| After pinning, before `placed` | A new agent evicts nothing before its first orders. They show the start as queued, so it holds the copy, verifies it and pins again. | Nothing was launched |
-| After `placed`, before the launch | Nothing needs to: the start fails with `machine_restarted` | `placed` names the incarnation that pinned, and no other may launch |
-| After the launch | The server's keeper holds the start's record, and the new agent finds it before it looks at the disk | The same |
-| With the machine | No server is left | The same |
+0.1.0 kept no record at all, and let only the process that granted a pin launch it. That is safe, but a start whose agent died after
+reporting the pin failed with `machine_restarted`. We had put that window at some tens of milliseconds. It is longer: the scheduler
+commits `placed` for an agent that is dead already, and a cut-off or paused agent stays in the window for as long as the cut lasts.
 
-A record would matter only if a new agent could launch what its predecessor pinned. That would save the starts caught between
-`placed` and the launch, some tens of milliseconds, and it would rest "at most once" on a disk that may have been rolled back.
-The catalog's incarnation cannot be. So a warm start writes no record and syncs nothing.
+To launch in its predecessor's place, an agent needs proof that the predecessor did not.
+
+| Where the proof is kept | Trouble |
+|---|---|
+| Nowhere (0.1.0) | The start fails |
+| A synced file, deleted and synced again before the launch | Two flushes a start. A disk that is rolled back brings the file back, and the start launches twice |
+| A file under `/run` or `/dev/shm` | No flush and no rollback, but a second place to configure, to protect from servers and to clean |
+| **The memory file of the keeper that will run the server** | The keeper must exist before the pin is reported. It mostly does, since it is started during the fetch or re-read |
+
+The launch overwrites the pin with the charter, so one record says either "never launched" or "this server", and both end with the machine.
+
+| The agent dies | What follows |
+|---|---|
+| After pinning, and the start is still queued | The new agent evicts nothing before its first orders, drops the record, verifies the copy and pins again |
+| After `placed`, before the launch | The record names the attempt and incarnation that `placed` names. The new agent re-reads the copy, empties the record and launches |
+| After the launch | The keeper holds the charter, and the new agent adopts the server |
+| With the machine | No record and no server is left, and the start fails with `machine_restarted` |
+
+A crash in the few system calls between emptying the record and writing the charter still fails the start. It cannot launch it twice.
 
 ## Where the record of a running server lives
 

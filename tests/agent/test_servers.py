@@ -12,11 +12,17 @@ import tomli_w
 
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, sha256_of_files
 from weightline.client import State
+from weightline.lab.addresses import is_listening
 from weightline.lab.disks import used_bytes
 from weightline.protocol.config import AgentConfig, load
 from weightline.records.reasons import Code
 
 CAP_BYTES = 20_000_000
+DIE_AT_LAUNCH = """
+import os
+from weightline.agent.servers import Servers
+Servers.launch = lambda *_: os._exit(9)
+"""
 VANDAL = """
 import json, os, sys, time
 model, outcomes = os.environ["WEIGHTLINE_MODEL_DIR"], {}
@@ -219,6 +225,38 @@ def test_runtimes_reload_and_a_bad_file_changes_nothing(cluster, client, version
     path.write_text("[runtimes.oops")
     eventually(lambda: "keeping the earlier runtimes" in cluster.layout.log("m0").read_text())
     run_replicas(cluster, version, runtime="new")
+
+
+@pytest.mark.parametrize("fault", ["crash", "kill"])
+def test_a_start_placed_just_before_a_crash_runs_unless_the_machine_died(
+    cluster, client, version, tmp_path, monkeypatch, fault
+):
+    def keepers() -> list[psutil.Process]:
+        folder = str(cluster.layout.disk("m0").resolve())
+        everyone = psutil.process_iter(["environ"])
+        return [p for p in everyone if (p.info["environ"] or {}).get("WEIGHTLINE_AGENT_DIR") == folder]
+
+    eventually(lambda: not keepers())
+    (tmp_path / "sitecustomize.py").write_text(DIE_AT_LAUNCH)
+    cluster.fault("crash", "m0")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path))
+        cluster.fault("restart", "m0")
+    eventually(lambda: client.get_machine("m0").state == "ready")
+    (start,) = client.start(version, runtime="env")
+    eventually(lambda: client.get_start(start.id).state is State.PLACED)
+    eventually(lambda: not is_listening(config_of(cluster).peer_address))
+
+    cluster.fault(fault, "m0")
+    cluster.fault("restart", "m0")
+    (start,) = client.wait([start], PATIENCE_S)
+    if fault == "kill":
+        assert start.reason.code is Code.MACHINE_RESTARTED
+    else:
+        assert start.state is State.RUNNING
+        assert client.logs(start.id).text.count("default ready") == 1
+        client.stop(start.id)
+    eventually(lambda: not keepers())
 
 
 def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again(cluster, version):

@@ -1,6 +1,7 @@
 """From queued to exited, on the state machine alone."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.scene import MB, SPEC, Scene
 from tests.support.fake_agent import READY_TIMEOUT_S, manifest_of
@@ -46,6 +47,47 @@ def test_a_placement_made_for_an_earlier_process_never_launches():
     assert scene.phase(start) is Phase.PINNED
     scene.change(start, state=State.PLACED, incarnation=scene.incarnation - 1)
     assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.MACHINE_RESTARTED, [])
+
+
+def pinned_and_placed_behind_its_back(scene: Scene) -> str:
+    start = scene.queue(MODEL)
+    scene.settle()
+    scene.starts[start] = replace(scene.starts[start], state=State.PLACED, incarnation=scene.incarnation)
+    return start
+
+
+def test_a_pin_outlives_agents_that_crash_before_the_launch_and_is_used_once():
+    scene = Scene()
+    start = pinned_and_placed_behind_its_back(scene)
+    scene.crash()
+    scene.agent.hashed.clear()
+    scene.crash()
+    scene.settle()
+    assert (scene.phase(start), scene.agent.hashed, scene.agent.pins) == (Phase.READY, ["a", "b"], {})
+    scene.agent.servers.clear()
+    scene.crash()
+    scene.settle()
+    assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.MACHINE_RESTARTED, [start])
+
+
+def test_an_inherited_pin_launches_nothing_on_a_copy_that_has_rotted():
+    scene = Scene()
+    start = pinned_and_placed_behind_its_back(scene)
+    scene.agent.corrupt("a", silently=True)
+    scene.crash()
+    scene.settle()
+    assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
+    assert scene.agent.pins == {}
+
+
+@pytest.mark.parametrize("change", [{"attempt": 2}, {"incarnation": 99}, {"state": State.STOPPING}])
+def test_an_inherited_pin_serves_only_the_placement_that_it_was_granted_for(change):
+    scene = Scene()
+    start = pinned_and_placed_behind_its_back(scene)
+    scene.starts[start] = replace(scene.starts[start], **change)
+    scene.crash()
+    scene.settle()
+    assert (scene.phase(start), scene.agent.launches, scene.agent.pins) == (Phase.EXITED, [], {})
 
 
 def test_a_server_that_exits_is_not_launched_again():

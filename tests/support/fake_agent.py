@@ -48,6 +48,8 @@ class FakeAgent:
     scrub_period_s: float = 0.0
     disk: FakeDisk = field(default_factory=FakeDisk)
     servers: dict[str, Server] = field(default_factory=dict)
+    pins: dict[str, Start] = field(default_factory=dict)
+    """The records of pins whose server is not launched. Like servers, they outlive the agent."""
     launches: list[str] = field(default_factory=list)
     fetched: list[str] = field(default_factory=list)
     """Every blob that was downloaded, in order."""
@@ -75,12 +77,14 @@ class FakeAgent:
         self._intruded: set[str] = set()
         """Blobs whose lease is broken."""
         alive = self.servers.values()
-        self.tell(events.Booted(tuple(events.Adoption(s.start, None, READY_TIMEOUT_S) for s in alive)))
+        adopted = tuple(events.Adoption(server.start, None, READY_TIMEOUT_S) for server in alive)
+        self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
         for start_id in [start_id for start_id, server in self.servers.items() if server.ready]:
             self.tell(events.ServerReady(start_id))
 
     def lose_power(self, rng: Random, survival: float = 0.5) -> None:
         self.servers.clear()
+        self.pins.clear()
         self.disk.lose_power(rng, survival)
         self.restart()
 
@@ -92,7 +96,14 @@ class FakeAgent:
                     self.inspections[action.job] = self._inspect(action)
                 case actions.CancelInspection():
                     self.inspections.pop(action.job, None)
+                case actions.RecordPin():
+                    assert self.pins.setdefault(action.start.name, action.start) is action.start, (
+                        "two records"
+                    )
+                case actions.DiscardServer():
+                    self.pins.pop(action.start_id, None)
                 case actions.Launch():
+                    self.pins.pop(action.start.name, None)
                     launched.append(self._launch(action.start))
                 case actions.StopServer():
                     self.servers[action.start_id].stopping = True

@@ -4,7 +4,7 @@ It lives exactly as long as the server and all its descendants, and holds the `C
 agent learns what is pinned. It uses only light parts of the standard library: there is one for each server.
 
 Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe for "ready"; argv[1] is a memory file with the
-charter. SIGTERM stops the server.
+charter, or until the launch with the pin. SIGTERM stops the server.
 """
 
 import marshal
@@ -194,25 +194,29 @@ def _announce_ready(charter: Charter) -> None:
         return
 
 
-def read_charter(path: str) -> Charter | None:
-    """None if it is not written, or not wholly: then the agent died before the launch."""
+def read_record(path: str) -> Charter | bytes | None:
+    """Bytes are a pin. None if nothing is written, or not wholly."""
     with open(path, "rb") as file:
         try:
-            return Charter(**marshal.loads(file.read()))
+            record = marshal.loads(file.read())
         except EOFError:
             return None
+    return record if isinstance(record, bytes) else Charter(**record)
 
 
 def main() -> None:
     confinement.prctl(confinement.PR_SET_CHILD_SUBREAPER, 1)
     os.set_inheritable(int(sys.argv[1]), False)
     os.read(0, 1)
-    charter = read_charter(f"/proc/self/fd/{sys.argv[1]}")
-    if charter and charter.command:
-        _Keeper(charter).run()
-    elif charter:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        _announce_ready(charter)
-        signal.sigwait([signal.SIGTERM])
-        _mark(f"{charter.files}{EXIT}0")
+    match read_record(f"/proc/self/fd/{sys.argv[1]}"):
+        case bytes():
+            # The agent died before the launch. The next one takes the pin, and ends this process.
+            signal.pause()
+        case Charter(command=[]) as charter:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            _announce_ready(charter)
+            signal.sigwait([signal.SIGTERM])
+            _mark(f"{charter.files}{EXIT}0")
+        case Charter() as charter:
+            _Keeper(charter).run()
     os._exit(0)

@@ -12,6 +12,7 @@ from pathlib import Path
 from random import Random
 
 from weightline.agent import directory, metrics
+from weightline.agent.charters import Drafter
 from weightline.agent.disk import Disk
 from weightline.agent.runtimes import RuntimesWatcher
 from weightline.agent.servers import Servers
@@ -81,7 +82,7 @@ class Agent:
         # An import is not held to the link's rate.
         disk = Disk(root, None if config.import_dirs else config.link_bytes_per_s)
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
-        self._servers = Servers(config, root, config_file, watcher, tasks, self._emit)
+        self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
         controllers = list(dict.fromkeys((*config.controllers, *self._remembered)))
         context = Credentials(config.credentials).client_context()
         self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
@@ -128,6 +129,8 @@ class Agent:
                 self._storage.cancel_inspection(action.job)
             case actions.PrepareServer(start=start):
                 self._servers.prepare(start.name, soon=bool(self._state.store.listed(start.spec.version)))
+            case actions.RecordPin():
+                self._servers.record_pin(action.start)
             case actions.DiscardServer():
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):

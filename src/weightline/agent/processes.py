@@ -10,9 +10,10 @@ from collections.abc import Iterator
 from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
+from typing import Any
 
 from weightline.agent import kernel
-from weightline.agent.keeper import Charter, read_charter
+from weightline.agent.keeper import Charter, read_record
 from weightline.protocol.threads import in_thread
 
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
@@ -48,12 +49,27 @@ class Process:
             self._handle = None
 
 
+class PinKeeper(Process):
+    """Its agent died between the pin and the launch."""
+
+    def __init__(self, pid: int, record_path: str, pin: bytes) -> None:
+        super().__init__(pid)
+        self.pin = pin
+        self._record = open(record_path, "r+b", buffering=0)  # noqa: SIM115
+
+    def void(self) -> None:
+        """The record is gone on return, however long the process takes to die."""
+        with self._record as file:
+            file.truncate()
+        self.send(signal.SIGKILL)
+
+
 class NewKeeper(Process):
     """Starts at once, and runs nothing until it is given a charter."""
 
     def __init__(self, root: Path) -> None:
-        self._charter = open(kernel.memfd_create("charter"), "wb")  # noqa: SIM115
-        descriptor = str(self._charter.fileno())
+        self._record = open(kernel.memfd_create("charter"), "wb")  # noqa: SIM115
+        descriptor = str(self._record.fileno())
         (go, self._go), (self.ready_pipe, ready) = os.pipe(), os.pipe()
         try:
             self._child = subprocess.Popen(
@@ -80,11 +96,18 @@ class NewKeeper(Process):
     def alive(self) -> bool:
         return self._child.poll() is None
 
+    def record(self, content: bytes | dict[str, Any] | None) -> None:
+        """A pin, or a charter's fields. A crash halfway leaves neither."""
+        self._record.seek(0)
+        self._record.truncate()
+        self._record.write(marshal.dumps(content) if content else b"")
+        self._record.flush()
+
     def release(self, charter: Charter | None) -> None:
         """Launches the server, or with None lets the keeper exit."""
         try:
-            with self._charter as file:
-                file.write(marshal.dumps(vars(charter)) if charter else b"")
+            with self._record:
+                self.record(vars(charter) if charter else None)
         finally:
             os.close(self._go)
 
@@ -102,19 +125,22 @@ async def readable(descriptor: int) -> None:
         loop.remove_reader(descriptor)
 
 
-def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], set[str]]:
+def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], list[PinKeeper], set[str]]:
     """The keepers of earlier agents on this directory, and the ids of all starts with a process left."""
-    keepers, starts = [], set()
+    keepers, pins, starts = [], [], set()
     for pid, environment in _marked(root):
         if START_VARIABLE in environment:
             starts.add(environment[START_VARIABLE])
         elif _CHARTER_VARIABLE in environment:
             with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                # Until its exec, a keeper's child looks the same, but leads no session.
-                charter = read_charter(f"/proc/{pid}/fd/{environment[_CHARTER_VARIABLE]}")
-                if charter and os.getsid(pid) == pid:
-                    keepers.append((Process(pid), charter))
-    return keepers, starts
+                path = f"/proc/{pid}/fd/{environment[_CHARTER_VARIABLE]}"
+                match read_record(path):
+                    # Until its exec, a keeper's child looks the same, but leads no session.
+                    case Charter() as charter if os.getsid(pid) == pid:
+                        keepers.append((Process(pid), charter))
+                    case bytes(pin):
+                        pins.append(PinKeeper(pid, path, pin))
+    return keepers, pins, starts
 
 
 async def kill_strays(root: Path, start_id: str) -> None:

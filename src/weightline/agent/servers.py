@@ -35,20 +35,21 @@ class Servers:
         self,
         config: AgentConfig,
         root: Path,
-        config_file: Path | None,
+        drafter: Drafter,
         watcher: RuntimesWatcher,
         tasks: asyncio.TaskGroup,
         emit: Callable[[events.Event], None],
     ) -> None:
         self._config = config
         self._root = root
-        self._drafter = Drafter(config, root, config_file)
+        self._drafter = drafter
         self._watcher = watcher
         self._tasks = tasks
         self._emit = emit
         self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
         self._keepers: dict[str, Process] = {}
-        found, self._with_processes = processes.survivors(root)
+        found, pins, self._with_processes = processes.survivors(root)
+        self._pins_before = [(json.decode(keeper.pin, type=Start), keeper) for keeper in pins]
         self._found = [(keeper, json.decode(charter.adoption, type=Launched)) for keeper, charter in found]
         self.logs = ServerLogs(
             root / layout.LOGS,
@@ -71,7 +72,8 @@ class Servers:
                 events.Adoption(launched.start, self._endpoint(launched), launched.ready_timeout_s)
             )
             self._look_after(keeper, launched, held)
-        self._emit(events.Booted(tuple(adopted), self.logs.exit_reasons()))
+        pins = tuple(start for start, _ in self._pins_before)
+        self._emit(events.Booted(tuple(adopted), self.logs.exit_reasons(), pins))
 
     def prepare(self, start_id: str, soon: bool) -> None:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
@@ -79,7 +81,14 @@ class Servers:
             delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
             self._spares[start_id] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start_id)
 
+    def record_pin(self, start: Start) -> None:
+        """In the keeper's memory: unlike a disk, that takes no sync and cannot come back from the past."""
+        with suppress(OSError):  # The start then fails if this agent dies before the launch.
+            keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+            keeper.record(json.encode(start))
+
     def discard(self, start_id: str) -> None:
+        self._void_earlier_pin(start_id)
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
@@ -89,6 +98,7 @@ class Servers:
             launched = self._launch(start, manifest, keeper := keeper or NewKeeper(self._root), held)
         except (WeightlineError, OSError) as error:
             held.close()
+            self._void_earlier_pin(start.name)
             if keeper:
                 self._dismiss(keeper)
             self.logs.retire(start.name)
@@ -101,6 +111,13 @@ class Servers:
     def stop(self, start_id: str) -> None:
         if keeper := self._keepers.get(start_id):
             keeper.send(signal.SIGTERM)
+
+    def _void_earlier_pin(self, start_id: str) -> None:
+        for start, keeper in self._pins_before.copy():
+            if start.name == start_id:
+                keeper.void()
+                self._pins_before.remove((start, keeper))
+                self._tasks.create_task(keeper.ended())
 
     def _prepare(self, start_id: str) -> None:
         del self._spares[start_id]
@@ -140,7 +157,9 @@ class Servers:
             runtime.ready_timeout_s,
             self.logs.admit(start.name),
         )
-        keeper.release(self._drafter.draft(launched, name, runtime, manifest, self.logs.files(start.name)))
+        charter = self._drafter.draft(launched, name, runtime, manifest, self.logs.files(start.name))
+        self._void_earlier_pin(start.name)
+        keeper.release(charter)
         held.callback(os.close, keeper.ready_pipe)
         log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
         return launched

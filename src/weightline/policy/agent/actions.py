@@ -123,6 +123,15 @@ class PrepareServer(Data):
     start: Start
 
 
+class RecordPin(Data):
+    """Comes before the report of the pin. `start.incarnation` is this agent's.
+
+    A later agent must find the record, in Booted, only if neither Launch nor Discard has followed.
+    """
+
+    start: Start
+
+
 class DiscardServer(Data):
     start_id: str
 
@@ -160,6 +169,7 @@ Action = (
     | Inspect
     | CancelInspection
     | PrepareServer
+    | RecordPin
     | DiscardServer
     | Launch
     | StopServer

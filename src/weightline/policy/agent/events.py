@@ -38,6 +38,8 @@ class Booted(Data):
     adopted: tuple[Adoption, ...] = ()
     ended: dict[str, Reason] = {}
     """By start id: how earlier servers ended, as far as is known."""
+    pins: tuple[Start, ...] = ()
+    """As earlier agent processes recorded them. None of these has been launched."""
 
 
 class Welcomed(Data):

@@ -1,14 +1,23 @@
 """The life of each start on this machine: wait, pin, launch, stop, release.
 
-A pin is a holding in one of PINNING. It needs no record of its own: only the process that granted it may
-launch the server, and from the launch on, the server's own process carries it to the next agent.
+A pin is a holding in one of PINNING. Its record passes to the next agent process, and proves that the server
+was never launched. Without the record, only the process that granted the pin may launch.
 """
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
-from weightline.policy.agent.actions import Agenda, DiscardServer, Launch, PrepareServer, StopServer
+from msgspec.structs import replace
+
+from weightline.policy.agent.actions import (
+    Agenda,
+    DiscardServer,
+    Launch,
+    PrepareServer,
+    RecordPin,
+    StopServer,
+)
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
@@ -28,6 +37,8 @@ class Hold:
     """As last ordered, or as launched."""
     phase: Phase
     launched: bool = False
+    inherited: bool = False
+    """An earlier agent process granted the pin, and left its record."""
     due: bool = False
     """Only a last look at its files stands between it and its launch."""
     endpoint: str | None = None
@@ -47,12 +58,13 @@ class Holdings:
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
         self._ended_before: dict[str, Reason] = {}
+        self._pins_before: tuple[Start, ...] = ()
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {hold.version: None for hold in self.holds.values() if hold.phase in phases}
 
     def boot(self, booted: Booted, now: float) -> None:
-        self._ended_before = booted.ended
+        self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:
             self.holds[server.start.name] = Hold(server.start, Phase.STARTING, launched=True)
             self.launched(ServerLaunched(server.start.name, server.endpoint, server.ready_timeout_s), now)
@@ -60,6 +72,7 @@ class Holdings:
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
         self._lost = orders.machine.lost
+        self._inherit_pins()
         for name, hold in list(self.holds.items()):
             start = self._ordered.get(name)
             if hold.phase in ALIVE:
@@ -82,17 +95,28 @@ class Holdings:
                 )
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
 
+    def _inherit_pins(self) -> None:
+        """Nothing is evicted before the first orders. A start that is still queued is simply pinned anew."""
+        for pin in self._pins_before:
+            start = self._ordered.get(pin.name)
+            if start and (start.attempt, start.incarnation) == (pin.attempt, pin.incarnation):
+                self.holds.setdefault(pin.name, Hold(start, Phase.PINNED, inherited=True))
+            else:
+                self._agenda.add(DiscardServer(pin.name))
+        self._pins_before = ()
+
     def awaited(self) -> dict[str, None]:
         """The versions whose files a start is waiting to have checked."""
         return {h.version: None for h in self.holds.values() if h.phase is Phase.WAITING or h.due}
 
-    def checked(self, version: str) -> None:
+    def checked(self, version: str, incarnation: int) -> None:
         """The copy is right as of this moment: the only way to a pin, and the only way to a launch."""
         for hold in self.holds.values():
             if hold.version != version:
                 continue
             if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
+                self._agenda.add(RecordPin(replace(hold.start, incarnation=incarnation)))
             elif hold.due and not self._users_of(hold.start.gpus):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
@@ -163,7 +187,7 @@ class Holdings:
             return
         elif (
             start.state is not State.PLACED
-            or start.incarnation != incarnation
+            or not (start.incarnation == incarnation or hold.inherited)
             or hold.phase is not Phase.PINNED
         ):
             stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")

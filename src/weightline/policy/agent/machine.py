@@ -140,7 +140,7 @@ class AgentState:
             case events.Inspected():
                 # With the saved manifest at hand, the store has compared it with the copy's own.
                 if (version := self.inspector.inspected(event, now)) and version in self._manifests:
-                    self.holdings.checked(version)
+                    self.holdings.checked(version, self.incarnation)
             case events.InspectionFailed():
                 self.inspector.failed(event, now)
             case events.DamageSuspected():
