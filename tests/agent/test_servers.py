@@ -218,15 +218,6 @@ def test_a_restarted_agent_adopts_its_servers_and_learns_what_became_of_them(
     assert are_gone([server])
 
 
-def test_runtimes_reload_and_a_bad_file_changes_nothing(cluster, client, version):
-    path = Path(config_of(cluster).runtimes_file)
-    path.write_text(tomli_w.dumps({"runtimes": RUNTIMES | {"new": shell("echo ready; exec sleep 600")}}))
-    eventually(lambda: client.start(version, runtime="new")[0].state is not State.REFUSED)
-    path.write_text("[runtimes.oops")
-    eventually(lambda: "keeping the earlier runtimes" in cluster.layout.log("m0").read_text())
-    run_replicas(cluster, version, runtime="new")
-
-
 @pytest.mark.parametrize("fault", ["crash", "kill"])
 def test_a_start_placed_just_before_a_crash_runs_unless_the_machine_died(
     cluster, client, version, tmp_path, monkeypatch, fault
@@ -257,6 +248,15 @@ def test_a_start_placed_just_before_a_crash_runs_unless_the_machine_died(
         assert client.logs(start.id).text.count("default ready") == 1
         client.stop(start.id)
     eventually(lambda: not keepers())
+
+
+def test_runtimes_reload_and_a_bad_file_changes_nothing(cluster, client, version):
+    path = Path(config_of(cluster).runtimes_file)
+    path.write_text(tomli_w.dumps({"runtimes": RUNTIMES | {"new": shell("echo ready; exec sleep 600")}}))
+    eventually(lambda: client.start(version, runtime="new")[0].state is not State.REFUSED)
+    path.write_text("[runtimes.oops")
+    eventually(lambda: "keeping the earlier runtimes" in cluster.layout.log("m0").read_text())
+    run_replicas(cluster, version, runtime="new")
 
 
 def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again(cluster, version):
