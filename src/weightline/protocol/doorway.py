@@ -9,6 +9,11 @@ from contextlib import suppress
 
 HANDSHAKES_A_TURN = 8
 """Each costs over a millisecond, and heartbeats must be answered in between."""
+MAX_UNFINISHED = 100
+"""The callers' replies can all arrive in one turn, and each costs another millisecond."""
+UNFINISHED_COUNTS_S = 1.0
+"""So that callers which never finish cannot shut the door."""
+FULL_POLL_S = 0.002
 STALE_S = 0.4
 """A caller that has waited this long is about to try another controller."""
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -29,6 +34,8 @@ class Doorway:
         self._make = make
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[tuple[float, socket.socket]] = deque()
+        self._unfinished: dict[socket.socket, float] = {}
+        """When each recent handshake began, oldest first."""
         self._knocked = asyncio.Event()
         self._tasks = {asyncio.create_task(self._admit())}
         self._loop.add_reader(listener, self._accept_all)
@@ -50,15 +57,21 @@ class Doorway:
 
     async def _admit(self) -> None:
         while await self._knocked.wait():
-            for _ in range(min(HANDSHAKES_A_TURN, len(self._waiting))):
-                task = asyncio.create_task(self._shake_hands(self._waiting.pop()[1]))
+            now, unfinished = self._loop.time(), self._unfinished
+            while unfinished and now - next(iter(unfinished.values())) > UNFINISHED_COUNTS_S:
+                del unfinished[next(iter(unfinished))]
+            room = min(HANDSHAKES_A_TURN, MAX_UNFINISHED - len(unfinished))
+            for _ in range(min(room, len(self._waiting))):
+                _, caller = self._waiting.pop()
+                unfinished[caller] = now
+                task = asyncio.create_task(self._shake_hands(caller))
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
-            while self._waiting and self._loop.time() - self._waiting[0][0] > STALE_S:
+            while self._waiting and now - self._waiting[0][0] > STALE_S:
                 self._waiting.popleft()[1].close()
             if not self._waiting:
                 self._knocked.clear()
-            await asyncio.sleep(0)
+            await asyncio.sleep(0 if room else FULL_POLL_S)
 
     async def _shake_hands(self, caller: socket.socket) -> None:
         with suppress(OSError):
@@ -66,3 +79,4 @@ class Doorway:
             await self._loop.connect_accepted_socket(
                 self._make, caller, ssl=self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
             )
+        self._unfinished.pop(caller, None)
