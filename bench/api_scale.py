@@ -34,8 +34,15 @@ from weightline.records.catalog import Fence, Record
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
-from weightline.records.starts import EndedStart, Start, StartSpec, State
+from weightline.records.starts import EndedStart, Start, StartSpec, State, start_id
 from weightline.records.versions import Version
+
+NOW = time.time()
+
+
+def id_of(number: int, machines: int) -> str:
+    """They were made evenly over the last week."""
+    return start_id(NOW - 7 * 86_400 * (1 - number / (29 * machines)))
 
 
 def records(machines: int) -> Iterator[Record]:
@@ -56,7 +63,7 @@ def records(machines: int) -> Iterator[Record]:
         live = n >= 25 * machines
         state = State.RUNNING if live else State.FAILED if n % 1000 == 0 else State.STOPPED
         spec = StartSpec(rng.choice(live_versions), 1)
-        start = Start(f"s-{n:019x}", spec, state, 1e9, f"m{n % machines}", 1, (n % 8,), placed_at=1e9)
+        start = Start(id_of(n, machines), spec, state, 1e9, f"m{n % machines}", 1, (n % 8,), placed_at=1e9)
         yield start if live else EndedStart(start.name, start)
 
 
@@ -112,9 +119,15 @@ def install(folder: Path) -> Path:
 def measure(cluster_file: Path, machines: int, longest_stall_s) -> None:
     client = Client.from_file(cluster_file, timeout_s=60)
     began = time.monotonic()
-    next(client.starts(state="ended", page_size=1))
-    print(f"history indexed in {time.monotonic() - began:.1f} s; stall {longest_stall_s.value * 1000:.0f} ms")
-    live, ended = f"s-{25 * machines:019x}", f"s-{0:019x}"
+    for label, query in (
+        ("newest", "newest_first=true"),
+        ("oldest", "newest_first=false"),
+        ("all", "machine=m1"),
+    ):
+        client.call("GET", f"/v1/starts?state=ended&limit=100&{query}", dict, hedge_s=60)
+        print(f"{label} ended starts listed {time.monotonic() - began:.2f} s after the load")
+    print(f"longest stall meanwhile: {longest_stall_s.value * 1000:.0f} ms")
+    live, ended = id_of(25 * machines, machines), id_of(0, machines)
 
     def report(label: str, action) -> None:
         longest_stall_s.value = 0

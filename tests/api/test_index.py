@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from weightline.controller.api.index import Names, StartIndex
+from weightline.controller.api.index import Gap, Names, StartIndex
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.deployments import Deployment, RollLimits
@@ -48,6 +48,20 @@ def test_pages_agree_with_a_scan(changes, states, filters, limit, reverse):
         return start.state in states and filters.items() <= fields.items()
 
     assert found == sorted((id for id, start in starts.items() if matches(start)), reverse=reverse)
+
+
+@settings(derandomize=True, deadline=None, max_examples=500)
+@given(st.sets(IDS), IDS, IDS, st.just("") | IDS, st.integers(1, 4), st.booleans())
+def test_a_page_that_the_gap_cannot_change_is_the_page_of_the_whole_index(
+    ids, low, high, after, limit, reverse
+):
+    whole, partial, gap = StartIndex(), StartIndex(), Gap(low, high)
+    for id in ids:
+        for index in (whole,) if low < id <= high else (whole, partial):
+            index.put(Start(id, StartSpec("m:1"), State.STOPPED, 0.0))
+    found = partial.find([State.STOPPED], (), after, limit, reverse)
+    if not gap.could_change(found, after, limit, reverse):
+        assert found == whole.find([State.STOPPED], (), after, limit, reverse)
 
 
 def test_names_can_be_read_while_they_come_and_go():

@@ -22,9 +22,9 @@ def printable(text: str) -> str:
 
 def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Plain columns, which print quickly however many rows there are, and which awk can read."""
-    lines = [list(headings), *([_cell(value) for value in row] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    print(printable("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)))
+    columns = [_cells(column) for column in zip(headings, *rows, strict=True)]
+    layout = "".join(f"%-{max(map(len, column))}s  " for column in columns)
+    print("\n".join([(layout % line).rstrip() for line in zip(*columns, strict=True)]))
 
 
 def format_counts(counts: Mapping[Any, int]) -> str:
@@ -38,5 +38,8 @@ def format_seconds(seconds: float) -> str:
     return f"{seconds:.3f}s" if seconds < 1 else f"{seconds:.1f}s"
 
 
-def _cell(value: object) -> str:
-    return "-" if value is None or value == "" else str(value).replace("\n", " ")
+def _cells(column: Iterable[object]) -> list[str]:
+    cells = ["-" if value is None else str(value) or "-" for value in column]
+    if "".join(cells).isprintable():
+        return cells
+    return [printable(cell.replace("\n", " ")) for cell in cells]

@@ -20,6 +20,11 @@ class State(StrEnum):
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 
 
+def start_id(created_at: float, epoch: int = 0, number: int = 0) -> str:
+    """Ids sort by time. The epoch keeps two schedulers' apart even if their clocks disagree."""
+    return f"s-{int(created_at * 1000):011x}{epoch % 0x1000:03x}{number % 0x100000:05x}"
+
+
 class StartSpec(Data):
     version: str
     gpus: int | None = None

@@ -1,12 +1,12 @@
 """What handlers share: the controller, and the indexes and events that follow its mirror."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from aiohttp import web
 
 from weightline.controller.api.eventlog import EventLog, Position
-from weightline.controller.api.index import Names, StartIndex
+from weightline.controller.api.index import Gap, Names, StartIndex, Term
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.render import Renderer
 from weightline.controller.api.routes import Role
@@ -18,13 +18,15 @@ from weightline.records.catalog import Record
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import EndedStart, Start
+from weightline.records.starts import ENDED_STATES, EndedStart, Start, State, start_id
 from weightline.records.versions import Version
 
 READ_BATCH = 500
 SCAN_BATCH = 8_000
 """etcd counts the whole remaining range for each page, so small pages make a scan quadratic."""
 RETRY_S = 0.2
+RECENT_S = [2**doublings for doublings in range(20)]
+ENOUGH_RECENT = 500
 
 
 class Api:
@@ -38,7 +40,8 @@ class Api:
         self.starts = StartIndex()
         self._tally = FleetTally(self.state, self.render)
         self.live_indexed = asyncio.Event()
-        self.history_indexed = asyncio.Event()
+        self._unindexed = Gap()
+        self._indexed_more = asyncio.Event()
         self.closing = False
         self._tokens = TokenFile(core.config.tokens_file)
         self._loads = 0
@@ -81,6 +84,19 @@ class Api:
             return machine
         raise WeightlineError(Code.UNKNOWN_MACHINE, f"there is no machine called {shown(name)}")
 
+    async def find_starts(
+        self, states: Collection[State], terms: Collection[Term], after: str, limit: int, reverse: bool
+    ) -> list[str]:
+        """After a load, waits only for the part of the history that could be in the answer."""
+        while True:
+            if self.live_indexed.is_set():
+                ids = self.starts.find(states, terms, after, limit, reverse)
+                if ENDED_STATES.isdisjoint(states) or not self._unindexed.could_change(
+                    ids, after, limit, reverse
+                ):
+                    return ids
+            await self._indexed_more.wait()
+
     async def read_starts(self, ids: Sequence[str]) -> list[Start]:
         """Those that exist, in order, once each.
 
@@ -120,8 +136,8 @@ class Api:
         self.events.append(revision, starts)
 
     def _expired(self, ids: list[str]) -> None:
-        for start_id in ids:
-            self.starts.remove(start_id)
+        for id in ids:
+            self.starts.remove(id)
 
     def _rebuild(self) -> None:
         catalog = self.core.catalog
@@ -131,7 +147,7 @@ class Api:
         self.starts = StartIndex()
         self._tally = FleetTally(self.state, self.render)
         self.live_indexed.clear()
-        self.history_indexed.clear()
+        self._unindexed = Gap()
         if self._indexing:
             self._indexing.cancel()
         self._indexing = asyncio.create_task(self._index_starts())
@@ -139,18 +155,39 @@ class Api:
     async def _index_starts(self) -> None:
         await self.pacer.collect(map(self._index_live, list(self.state.starts)))
         self.live_indexed.set()
-        records = await self._scan_ended(None)
-        while records:
-            # etcd reads the next page while this one is indexed.
-            records, _ = await asyncio.gather(self._scan_ended(records[-1].name), self._index_ended(records))
-        self.history_indexed.set()
+        self._announce_indexed()
+        # A full history takes seconds. Most lists want one of its ends, so those come first.
+        gap = self._unindexed
+        for age_s in RECENT_S:
+            if sum(map(self.starts.count, ENDED_STATES)) < ENOUGH_RECENT:
+                recent = min(gap.until, start_id(self.core.now() - age_s))
+                await self._close(Gap(recent, gap.until))
+                gap.until = recent
+                self._announce_indexed()
+        await self._close(gap)
 
-    async def _scan_ended(self, after: str | None) -> list[EndedStart]:
-        while True:
+    async def _close(self, gap: Gap) -> None:
+        records = await self._scan_ended(gap.after, gap.until)
+        while records:
+            last = records[-1].name
+            # etcd reads the next page while this one is indexed.
+            records, _ = await asyncio.gather(self._scan_ended(last, gap.until), self._index_ended(records))
+            gap.after = last
+            self._announce_indexed()
+        gap.after = gap.until
+        self._announce_indexed()
+
+    def _announce_indexed(self) -> None:
+        self._indexed_more.set()
+        self._indexed_more.clear()
+
+    async def _scan_ended(self, after: str, until: str) -> list[EndedStart]:
+        while after < until:
             try:
                 return await self.core.catalog.scan(EndedStart, after, SCAN_BATCH)
             except WeightlineError:
                 await asyncio.sleep(RETRY_S)
+        return []
 
     async def _index_ended(self, records: list[EndedStart]) -> None:
         await self.pacer.collect(map(self._index_if_new, records))
@@ -160,8 +197,8 @@ class Api:
         if record.name not in self.starts:
             self.starts.put(record.start)
 
-    def _index_live(self, start_id: str) -> None:
-        if start := self.state.starts.get(start_id):
+    def _index_live(self, id: str) -> None:
+        if start := self.state.starts.get(id):
             self.starts.put(start)
 
 

@@ -2,7 +2,8 @@
 
 import heapq
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from itertools import islice
 
 from sortedcontainers import SortedList
@@ -18,6 +19,7 @@ Term = tuple[str, str | None]
 """A field and its value."""
 
 _EVERY_START: Term = ("", None)
+_BEYOND_ALL_IDS = "\U0010ffff"
 
 
 class Names:
@@ -55,6 +57,20 @@ class _Summary(Data):
         if self.deployment:
             terms.append(("deployment", self.deployment))
         return terms
+
+
+@dataclass
+class Gap:
+    """The ids above `after`, up to and including `until`."""
+
+    after: str = ""
+    until: str = _BEYOND_ALL_IDS
+
+    def could_change(self, found: Sequence[str], after: str, limit: int, reverse: bool) -> bool:
+        """Whether an id in the gap could belong in what `StartIndex.find` found."""
+        last = found[-1] if len(found) == limit else None
+        low, high = (last or "", after or _BEYOND_ALL_IDS) if reverse else (after, last or _BEYOND_ALL_IDS)
+        return max(low, self.after) < min(high, self.until)
 
 
 class StartIndex:

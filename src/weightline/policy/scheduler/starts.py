@@ -8,7 +8,7 @@ from weightline.policy.planner import Planner, Spot
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.starts import Start, StartSpec, State, start_id
 
 MAX_DECISIONS = 4
 
@@ -80,8 +80,7 @@ class Starts:
         return stopping
 
     def _new(self, spec: StartSpec, deployment: str | None) -> Start:
-        # The epoch keeps two schedulers' ids apart even if their clocks disagree.
         self._created += 1
         ledger = self._ledger
-        name = f"s-{int(ledger.now * 1000):011x}{ledger.epoch % 0x1000:03x}{self._created % 0x100000:05x}"
+        name = start_id(ledger.now, ledger.epoch, self._created)
         return Start(name, spec, State.QUEUED, ledger.now, deployment=deployment)
