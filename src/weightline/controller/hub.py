@@ -14,7 +14,7 @@ from weightline.controller.fitness import Fitness
 from weightline.controller.relay import Relay
 from weightline.policy.orders import orders_for, orphans_in
 from weightline.policy.state import Transition, machines_in
-from weightline.protocol.channel import Channel
+from weightline.protocol.channel import HEARTBEAT, Channel, frame
 from weightline.protocol.messages import (
     Answer,
     FromAgent,
@@ -158,7 +158,7 @@ class Hub:
             self._mark_heard(session.name)
         match message:
             case Heartbeat() if self._fitness.fit or self._fitness.starting:
-                session.channel.send(self._echo_for(session) if active else message)
+                session.channel.send_framed(self._echo_for(session) if active else HEARTBEAT)
             case Hello():
                 self._waiting[session] = message
                 self._greet_waiting()
@@ -172,12 +172,12 @@ class Hub:
                 session.open_questions -= 1
                 self.on_answer(session.name, message)
 
-    def _echo_for(self, session: _Session) -> Heartbeat:
+    def _echo_for(self, session: _Session) -> bytes:
         leaving = self._leaving
         if self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
             self._invitations_left -= 1
             leaving[session] = self._invite_to, self._clock.awake_s
-        return Heartbeat(leaving[session][0] if session in leaving else None)
+        return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT
 
     def _greet_waiting(self) -> None:
         """A rationed number in each tick, so that a fleet arriving at once crowds out nothing else."""

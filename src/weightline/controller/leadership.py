@@ -101,8 +101,12 @@ class Leadership:
     def start_over(self) -> None:
         self._broken = True
 
-    def hear(self, news: Report | Inventory) -> None:
-        self._tell(lambda now: self.scheduler.hear(news, now))
+    def hear(self, news: list[Report | Inventory]) -> None:
+        def hear_each(now: float) -> None:
+            for item in news:
+                self.scheduler.hear(item, now)
+
+        self._tell(hear_each)
 
     def set_presence(self, machine: str, presence: Presence) -> None:
         self._tell(lambda now: self.scheduler.set_presence(machine, presence, now))

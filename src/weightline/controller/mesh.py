@@ -11,7 +11,7 @@ from weightline.catalog.replica import Replica
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.messages import BetweenControllers, Pulse
-from weightline.protocol.channel import Channel, connect
+from weightline.protocol.channel import Channel, connect, frame
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
 
@@ -85,8 +85,9 @@ class Mesh:
             channel.send(message)
 
     def send_to_others(self, message: BetweenControllers) -> None:
+        framed = frame(message)
         for channel in list(self._outbound.values()):
-            channel.send(message)
+            channel.send_framed(framed)
 
     def accept(self, channel: Channel[BetweenControllers]) -> None:
         name = channel.peer.name

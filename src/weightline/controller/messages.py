@@ -38,6 +38,8 @@ class Submit(Data, tag="submit"):
     id: int
     key: str
     command: Command
+    backlog: int = 0
+    """The other calls that its caller has in progress. The leader lets more modest callers pass it."""
 
 
 class Decided(Data, tag="decided"):

@@ -17,7 +17,7 @@ MACHINES_A_MESSAGE = 500
 
 class Relay:
     def __init__(self, clock: Clock, mesh: Mesh, telemetry: Telemetry) -> None:
-        self.on_news: Callable[[Report | Inventory], None] = lambda _: None
+        self.on_news: Callable[[list[Report | Inventory]], None] = lambda _: None
         self.on_arrival: Callable[[str], None] = lambda _: None
         self._clock = clock
         self._mesh = mesh
@@ -65,9 +65,7 @@ class Relay:
         for machine in news.arrived:
             self.on_arrival(machine)
         items: list[Inventory | Report] = [*news.inventories, *news.reports]
-        for item in items:
-            if telemetry.hear(item, now):
-                self.on_news(item)
+        self.on_news([item for item in items if telemetry.hear(item, now)])
 
     def tick(self) -> None:
         for controller in self._senders:

@@ -28,12 +28,12 @@ class Submitter:
         self._pending: dict[int, tuple[Submit, asyncio.Future[Decided]]] = {}
         self._term = (0, 0)
 
-    async def submit(self, command: Command, key: str | None = None) -> Outcome:
+    async def submit(self, command: Command, key: str | None = None, backlog: int = 0) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
         key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
         try:
             async with asyncio.timeout(self._fitness.hold_calls_s):
-                decided = await self._ask_leader(Submit(next(self._ids), key, command))
+                decided = await self._ask_leader(Submit(next(self._ids), key, command, backlog))
                 while True:
                     with suppress(WeightlineError):
                         await self._catalog.reach(decided.revision)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 from typing import TypeVar
 
 from blake3 import blake3
@@ -33,6 +34,8 @@ COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
 BATCH_DECIDING_S = 0.04
 MAX_BATCH_COMMANDS = 500
+YIELD_S_A_CALL = 0.004
+"""A command lets later ones pass for this long, for each call in its caller's backlog."""
 
 DECIDING = Histogram("weightline_scheduler_decide_seconds", "Time to decide one batch")
 COMMITTING = Histogram("weightline_scheduler_commit_seconds", "Time to commit one batch")
@@ -48,6 +51,7 @@ class _Waiting:
     submit: Submit
     replies: dict[int, Callable[[Outcome, int], None]]
     """By the id of each copy of the call."""
+    due_at: float
 
 
 class Term:
@@ -82,7 +86,8 @@ class Term:
         elif len(self._waiting) >= MAX_WAITING:
             reply(Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full")), 0)
         else:
-            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply})
+            due_at = self._monotonic() + submit.backlog * YIELD_S_A_CALL
+            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply}, due_at)
             self._waiting.append(self._unanswered[submit.key])
             self.wake()
 
@@ -120,6 +125,7 @@ class Term:
         held: list[_Waiting] = []
         # Just after a restart, a start would be refused for want of machines that are about to report.
         settled = self._scheduler.liveness.settled
+        self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
         while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
             waiting = self._waiting.popleft()
             must_hold = not settled and isinstance(waiting.submit.command, CreateStarts)

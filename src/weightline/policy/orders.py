@@ -15,9 +15,8 @@ def orphans_in(report: Report, orders: Orders) -> tuple[Holding, ...]:
     # An agent that is ahead of these orders, from another controller, may be running a start made since.
     if (report.generation, report.revision) != (orders.generation, orders.revision):
         return ()
+    running = [held for held in report.holdings if held.phase in (Phase.STARTING, Phase.READY)]
+    if not running:
+        return ()
     known = {start.name for start in orders.starts}.union(orders.machine.lost)
-    return tuple(
-        held
-        for held in report.holdings
-        if held.start_id not in known and held.phase in (Phase.STARTING, Phase.READY)
-    )
+    return tuple(held for held in running if held.start_id not in known)

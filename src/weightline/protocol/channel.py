@@ -10,6 +10,7 @@ from msgspec import msgpack
 
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Identity, Role
+from weightline.protocol.messages import Heartbeat
 
 In = TypeVar("In")
 
@@ -25,6 +26,9 @@ def split_address(address: str) -> tuple[str, int]:
 def frame(message: object) -> bytes:
     body = _encode(message)
     return len(body).to_bytes(4) + body
+
+
+HEARTBEAT = frame(Heartbeat())
 
 
 class Channel(asyncio.Protocol, Generic[In]):
@@ -53,10 +57,12 @@ class Channel(asyncio.Protocol, Generic[In]):
         self._retry: asyncio.TimerHandle | None = None
 
     def send(self, *messages: object) -> None:
-        if self.closed:
-            return
-        self._held.append(b"".join(map(frame, messages)))
-        self._write()
+        self.send_framed(b"".join(map(frame, messages)))
+
+    def send_framed(self, frames: bytes) -> None:
+        if not self.closed:
+            self._held.append(frames)
+            self._write()
 
     def close(self) -> None:
         if not self.closed:

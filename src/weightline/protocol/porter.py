@@ -12,11 +12,10 @@ from typing import cast
 
 from msgspec import msgpack
 
-from weightline.protocol.channel import MAX_MESSAGE_BYTES, Channel, frame
+from weightline.protocol.channel import HEARTBEAT, MAX_MESSAGE_BYTES, Channel
 from weightline.protocol.doorway import Doorway
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials
-from weightline.protocol.messages import Heartbeat
 from weightline.protocol.node import run_until_stopped
 
 Subject = tuple[tuple[tuple[str, str], ...], ...]
@@ -26,7 +25,6 @@ Event = tuple[int, dict[str, Subject] | bytes | None]
 HEARTBEAT_WAIT_S = 0.02
 """Heartbeats wait for company, so that thousands a second wake the controller only a few times."""
 BATCH_BYTES = 256 * 1024
-_HEARTBEAT = frame(Heartbeat())
 _decoder = msgpack.Decoder(list[Event])
 
 
@@ -73,7 +71,7 @@ class _Caller(asyncio.Protocol):
         self._line.post(self._number, {"subject": transport.get_extra_info("peercert")["subject"]})
 
     def data_received(self, data: bytes) -> None:
-        self._line.post(self._number, data, HEARTBEAT_WAIT_S if data == _HEARTBEAT else 0.0)
+        self._line.post(self._number, data, HEARTBEAT_WAIT_S if data == HEARTBEAT else 0.0)
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._transports.pop(self._number, None):

@@ -5,7 +5,7 @@ from collections import Counter, deque
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 
-REFUSALS_A_TURN = 128
+REFUSALS_A_TURN = 256
 
 
 class Places:
@@ -23,11 +23,12 @@ class Places:
         return self._held[caller] < self._count - self.taken
 
     @contextmanager
-    def held_by(self, caller: Hashable) -> Iterator[None]:
+    def held_by(self, caller: Hashable) -> Iterator[int]:
+        """Gives the number of that caller's other calls."""
         self.taken += 1
         self._held[caller] += 1
         try:
-            yield
+            yield self._held[caller] - 1
         finally:
             self.taken -= 1
             self._held[caller] -= 1

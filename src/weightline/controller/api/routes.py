@@ -23,7 +23,10 @@ class Lane(StrEnum):
 
 @dataclass(frozen=True)
 class Route:
-    """After the Api, a handler may take its path's parameters, `query`, `body`, `key` and `request`."""
+    """After the Api, a handler may take its path's parameters, `query`, `body`, `key` and `request`.
+
+    `backlog` is the number of calls of this lane that the same caller has in progress.
+    """
 
     method: str
     pattern: str

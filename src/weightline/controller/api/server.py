@@ -150,9 +150,11 @@ class _Front:
     async def _answer(self, request: web.Request) -> web.StreamResponse:
         route = self._route_of[request.match_info.route]
         try:
-            with self._places[route.lane].held_by(_caller(request)):
+            with self._places[route.lane].held_by(_caller(request)) as backlog:
                 async with asyncio.timeout(ANSWER_WITHIN_S) as deadline:
                     arguments = await read_arguments(route, request)
+                    if "backlog" in route.takes:
+                        arguments["backlog"] = backlog
                     if route.lane in (Lane.LONG, Lane.STREAM):
                         deadline.reschedule(None)
                     reply = await route.handler(self._api, **arguments)

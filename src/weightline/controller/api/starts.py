@@ -45,7 +45,7 @@ class LogsQuery(views.Body):
 
 
 @routes("POST /v1/starts", "start", Lane.WRITE)
-async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Page[StartView]:
+async def create_starts(api: Api, body: views.StartsBody, key: str | None, backlog: int) -> Page[StartView]:
     """Start replicas of a version.
 
     All are committed together, each as `queued` or `refused`. After a 503 the outcome is unknown: retry
@@ -53,7 +53,7 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None) -> Pa
     """
     check_could_exist(body.version)
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
-    outcome = await api.core.submit(command, key)
+    outcome = await api.core.submit(command, key, backlog)
     return await _rendered(api, outcome.starts)
 
 
@@ -64,10 +64,7 @@ async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
     fields = {"version": query.version, "machine": query.machine, "deployment": query.deployment}
     terms = [(name, value) for name, value in fields.items() if value is not None]
     await api.catch_up()
-    indexed = api.history_indexed if states & ENDED_STATES else api.live_indexed
-    while not indexed.is_set():
-        await indexed.wait()
-    ids = api.starts.find(states, terms, after, query.limit + 1, query.newest_first)
+    ids = await api.find_starts(states, terms, after, query.limit + 1, query.newest_first)
     page = await _rendered(api, await api.read_starts(ids[: query.limit]))
     return Page(page.items, cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None)
 

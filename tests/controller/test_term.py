@@ -1,0 +1,20 @@
+"""The order in which a leader takes commands."""
+
+from types import SimpleNamespace
+
+from weightline.controller.messages import Submit
+from weightline.controller.term import MAX_BATCH_COMMANDS, Term
+from weightline.records.catalog import Fence
+from weightline.records.commands import CreateStarts
+from weightline.records.starts import StartSpec
+
+
+async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():
+    scheduler = SimpleNamespace(liveness=SimpleNamespace(settled=True))
+    term = Term(Fence("c0", 1, 0), None, SimpleNamespace(generation=1), scheduler, lambda _: None)
+    flood = [f"flood-{number}" for number in range(MAX_BATCH_COMMANDS + 100)]
+    for number, key in enumerate([*flood, "modest"]):
+        backlog = 10_000 if key in flood else 0
+        term.submit(Submit(number, key, CreateStarts(key, StartSpec("m:1"), 1), backlog), lambda *_: None)
+    batches = [[waiting.submit.key for waiting in term._take_commands()] for _ in range(2)]
+    assert batches[0] + batches[1] == ["modest", *flood]
