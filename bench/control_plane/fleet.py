@@ -53,7 +53,10 @@ class Fleet:
     up_s: float = 0.0
 
     def __post_init__(self) -> None:
-        self._all = list(self.sizes)
+        self.rack_size = min(MACHINES_A_RACK, self.machines // 10)
+        self.rare = list(self.sizes)[: self.rack_size]
+        """Each is on one machine of the first rack, and nowhere else."""
+        self._all = list(self.sizes)[self.rack_size :]
         self._live = self._all[-LIVE_VERSIONS:]
         self.most_popular = self._live[0]
         self._zipf = list(itertools.accumulate(1 / rank for rank in range(1, len(self._live) + 1)))
@@ -61,9 +64,10 @@ class Fleet:
     def popular_version(self, among: int = LIVE_VERSIONS) -> str:
         return self.rng.choices(self._live[:among], cum_weights=self._zipf[:among])[0]
 
-    def initial_copies(self) -> list[str]:
+    def initial_copies(self, machine: int) -> list[str]:
         """Mostly by popularity, with a few old versions left over."""
-        copies = dict.fromkeys(self.rng.sample(self._live, 2) + self.rng.sample(self._all, 3))
+        left_over = self.rare[machine : machine + 1] + self.rng.sample(self._all, 3)
+        copies = dict.fromkeys(left_over + self.rng.sample(self._live, 2))
         while len(copies) < COPIES_A_MACHINE:
             copies |= dict.fromkeys(self.rng.choices(self._live, cum_weights=self._zipf, k=20))
         return list(copies)[:COPIES_A_MACHINE]
@@ -150,10 +154,9 @@ def light_fleet(
             for worker in range(WORKERS):
                 indexes = range(machines * worker // WORKERS, machines * (worker + 1) // WORKERS)
                 fleet.gate_file(worker).write_bytes(b"\0")
-                copies = {index: fleet.initial_copies() for index in indexes}
+                copies = {index: fleet.initial_copies(index) for index in indexes}
                 gates = str(fleet.gate_file(worker)), str(fleet.gate_file(FIRST_RACK))
-                rack_size = min(MACHINES_A_RACK, machines // 10)
-                share = Share(copies, sizes, addresses, rack_size, cluster.layout.configs, *gates)
+                share = Share(copies, sizes, addresses, fleet.rack_size, cluster.layout.configs, *gates)
                 workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
             together.wait()

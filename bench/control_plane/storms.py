@@ -69,16 +69,20 @@ def reconnect(fleet: Fleet) -> Figures:
 
 
 def rack(fleet: Fleet) -> Figures:
-    """Deployments hold 80% of the GPUs, and one rack is lost. Times their return to full count."""
+    """Deployments hold 80% of the GPUs, and one rack is lost. Times their return to full count.
+
+    Each machine of that rack runs a version that it alone held, so those replacements have to fetch.
+    """
     client = fleet.client
-    wanted = Counter(fleet.popular_version(among=20) for _ in range(fleet.machines * 8 // 5))
+    wanted = Counter(fleet.rare)
+    wanted.update(fleet.popular_version(among=20) for _ in range(fleet.machines * 8 // 5 - len(fleet.rare)))
     for number, (version, replicas) in enumerate(wanted.items()):
         client.scale(f"d{number}", version, replicas, gpus=4, drain_s=0)
     fleet.wait_until(lambda status: status.starts["running"] == wanted.total())
     lost = sum(machine.starts for machine in client.machines(rack="r0"))
     began = time.time()
     fleet.cut([FIRST_RACK], True)
-    back_s = fleet.wait_until(lambda status: status.starts["running"] == wanted.total() + lost)
+    back_s = fleet.wait_until(lambda status: status.starts["running"] == wanted.total() + lost, 150)
     fetched = [
         start.version
         for start in client.starts(state=State.RUNNING)

@@ -5,6 +5,7 @@ import time
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from pathlib import Path
 
 from bench.control_plane.fleet import Fleet
@@ -19,6 +20,8 @@ LEAD_S = 1.5
 @dataclass
 class Answers:
     waits_s: list[float] = field(default_factory=list)
+    slowest: tuple[float, float] = (0.0, 0.0)
+    """The longest wait, and when that request was due."""
     ids: list[str] = field(default_factory=list)
     refused: int = 0
     errors: list[str] = field(default_factory=list)
@@ -31,6 +34,7 @@ class Answers:
                 f"{name}_ms": round(1000 * waits[round(share * (len(waits) - 1))])
                 for name, share in shares.items()
             },
+            "slowest_at": datetime.fromtimestamp(self.slowest[1], UTC).strftime("%T.%f")[:-5],
             "starts": len(self.ids),
             "refused": self.refused,
             "errors": {code: self.errors.count(code) for code in set(self.errors)},
@@ -52,6 +56,7 @@ def send(fleet: Fleet, requests_per_s: float, replicas: int, seconds: float, hol
         ]
         for share in (future.result() for future in shares):
             answers.waits_s += share.waits_s
+            answers.slowest = max(answers.slowest, share.slowest)
             answers.ids += share.ids
             answers.refused += share.refused
             answers.errors += share.errors
@@ -74,6 +79,7 @@ def _send_share(
         except WeightlineError as error:
             answers.errors.append(error.reason.code)
         answers.waits_s.append(time.time() - due)
+        answers.slowest = max(answers.slowest, (time.time() - due, due))
 
     with Client.from_file(cluster_file) as client, ThreadPoolExecutor(THREADS) as threads:
         for due, version in schedule:

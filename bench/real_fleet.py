@@ -1,0 +1,141 @@
+"""Traffic on 1,000 real agents while one leading controller after another is killed, paused and cut off.
+
+    python -m bench.real_fleet [--machines 1000] [mixed] [burst-300] [burst-all]
+
+One cluster serves all cases. Each is played and checked as `weightline bench --cluster` would.
+"""
+
+import argparse
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from random import Random
+
+from msgspec.structs import replace
+
+from weightline.client import WeightlineError
+from weightline.lab.bench.run import bench_existing_cluster
+from weightline.lab.blueprint import options_of_fleet
+from weightline.lab.cluster import LocalCluster
+from weightline.lab.scratch import scratch_folder
+from weightline.lab.workloads.mixed import MixedTraffic
+from weightline.lab.workloads.model import FaultEvent, StartEvent, Workload
+from weightline.lab.workloads.parts import make_model
+
+LINK_BYTES_PER_S = 1.25e6
+MODEL_BYTES = 50 * 10**6
+FLOOR_S = MODEL_BYTES / LINK_BYTES_PER_S
+MIXED_S = 60.0
+FAULT_S = 5.0
+KINDS = ("kill", "pause", "cut")
+
+
+def mixed(machines: int, rng: Random) -> Workload:
+    traffic = MixedTraffic(
+        "",
+        machines=machines,
+        disk_bytes=MODEL_BYTES * 5 // 4,
+        link_bytes_per_s=LINK_BYTES_PER_S,
+        origin_links=4,
+        models=40,
+        smallest_bytes=400_000,
+        day_s=2 * MIXED_S,
+        warm_up_days=0,
+        days=0.5,
+        starts_per_machine_day=6,
+        load=0.5,
+        burst_sizes=(10, max(11, machines * 3 // 10)),
+        burst_spread_s=(2, 8),
+        releases_per_day=6,
+        preloaded=False,
+    )
+    workload = traffic.generate("mixed", rng)
+    return with_faults(
+        workload, [workload.measure_from_s + MIXED_S * share for share in (0.3, 0.55, 0.8)], rng
+    )
+
+
+def burst(like: Workload, replicas: int, rng: Random) -> Workload:
+    """The faults come as the fetches begin, halfway, and as they end and the replicas are being placed."""
+    model = make_model("cold:1", MODEL_BYTES, like.fleet.gpus, rng, 0)
+    workload = Workload(f"burst-{replicas}", like.fleet, (model,), (StartEvent(0, "cold:1", replicas, 600),))
+    return with_faults(workload, [1.0, FLOOR_S / 2, FLOOR_S * 1.06], rng)
+
+
+def with_faults(workload: Workload, times_s: list[float], rng: Random) -> Workload:
+    kinds = rng.sample(KINDS, len(KINDS))
+    faults = (
+        FaultEvent(at_s, kind, "catalog:leader", FAULT_S) for at_s, kind in zip(times_s, kinds, strict=True)
+    )
+    return replace(workload, events=(*workload.events, *faults))
+
+
+@contextmanager
+def probing(cluster: LocalCluster) -> Iterator[dict[str, float]]:
+    """Keeps asking for something that the leader has to commit, and watches the machines' states."""
+    worst = dict.fromkeys(("longest_answer_s", "errors", "silent", "dead", "process_ids"), 0.0)
+    over = threading.Event()
+
+    def note(name: str, value: float) -> None:
+        worst[name] = max(worst[name], round(value, 2))
+
+    def probe() -> None:
+        with cluster.client() as client:
+            while not over.wait(0.1):
+                began = time.monotonic()
+                try:
+                    client.manage("uncordon", ["m0"])
+                except WeightlineError:
+                    worst["errors"] += 1
+                note("longest_answer_s", time.monotonic() - began)
+                note("process_ids", int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2]))
+                with suppress(WeightlineError):
+                    machines = client.status().machines
+                    for state in ("silent", "dead"):
+                        note(state, machines.get(state, 0))
+
+    thread = threading.Thread(target=probe)
+    thread.start()
+    try:
+        yield worst
+    finally:
+        over.set()
+        thread.join()
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("cases", nargs="*")
+    parser.add_argument("--machines", type=int, default=1_000)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="needs 65 MB a machine")
+    parser.add_argument("--keep", action="store_true", help="keep the cluster's folder, with its logs")
+    options = parser.parse_args()
+    rng = Random(options.seed)
+    traffic = mixed(options.machines, rng)
+    cases = {
+        "mixed": traffic,
+        "burst-300": burst(traffic, options.machines * 3 // 10, rng),
+        "burst-all": burst(traffic, options.machines, rng),
+    }
+    chosen = [cases[name] for name in options.cases or cases]
+    with scratch_folder(options.dir, options.keep) as folder:
+        cluster, began = LocalCluster(folder), time.monotonic()
+        cluster.up(**options_of_fleet(traffic.fleet))
+        print(f"seed {options.seed}: up in {time.monotonic() - began:.0f} s, in {folder}", flush=True)
+        for workload in chosen:
+            with probing(cluster) as worst:
+                report = bench_existing_cluster(
+                    workload, cluster.layout.cluster_file, options.dir, lambda _: None
+                )
+            faults = [f"{e.kind} at {e.at_s:g} s" for e in workload.events if isinstance(e, FaultEvent)]
+            print(time.strftime("%T"), ", ".join(faults), worst, report.summary, sep="\n  ")
+            print(" ", report.details.not_ready, report.details.violation_details, flush=True)
+
+
+if __name__ == "__main__":
+    main()
