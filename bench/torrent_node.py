@@ -23,8 +23,7 @@ import libtorrent as lt
 
 PIECE_BYTES = 128 * 1024
 PEERS = 12
-SEED_PEERS = 30
-"""Super-seeding starves a swarm that is no larger than this, so there the seed is an ordinary one."""
+"""Of the seed too. It does not super-seed: libtorrent would then offer nothing for the first 10 s."""
 CLOSED = {
     "enable_dht": False,
     "enable_lsd": False,
@@ -44,6 +43,20 @@ TUNED = {
     "out_enc_policy": int(lt.enc_policy.disabled),
     "alert_mask": lt.alert_category.status | lt.alert_category.error,
 }
+
+
+def swarm_settings(link_bytes_per_s: float) -> dict[str, int]:
+    """News of a piece queues behind data, so buffers hold only 20 ms of the link."""
+    buffer_bytes = round(0.02 * link_bytes_per_s)
+    return {
+        "suggest_mode": 0,
+        "initial_picker_threshold": 0,
+        "request_queue_time": 1,
+        "max_out_request_queue": max(8, round(link_bytes_per_s / 1e6)),
+        "send_buffer_watermark": buffer_bytes,
+        "send_buffer_low_watermark": buffer_bytes // 4,
+        "send_not_sent_low_watermark": buffer_bytes // 8,
+    }
 
 
 def make_torrent(folder: Path, piece_bytes: int = PIECE_BYTES) -> bytes:
@@ -78,15 +91,13 @@ def open_session(
 
 
 def add_torrent(
-    session: lt.session, torrent: bytes, folder: Path, *, seed: bool = False, super_seed: bool = False
+    session: lt.session, torrent: bytes, folder: Path, *, seed: bool = False
 ) -> lt.torrent_handle:
     params = lt.load_torrent_buffer(torrent)
     params.save_path = str(folder)
     params.flags &= ~(lt.torrent_flags.auto_managed | lt.torrent_flags.paused)
     params.flags |= lt.torrent_flags.disable_pex
     params.flags |= lt.torrent_flags.seed_mode if seed else lt.torrent_flags.no_verify_files
-    if super_seed:
-        params.flags |= lt.torrent_flags.super_seeding
     return session.add_torrent(params)
 
 
@@ -99,11 +110,10 @@ def run(options: argparse.Namespace) -> None:
     seed = options.command == "seed"
     ended = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: ended.set())
-    session = open_session(options.listen, options.bytes_per_s)
-    torrent, super_seed = options.torrent.read_bytes(), seed and len(options.swarm) > SEED_PEERS
-    handle = add_torrent(session, torrent, options.folder, seed=seed, super_seed=super_seed)
+    session = open_session(options.listen, options.bytes_per_s, **swarm_settings(options.link))
+    handle = add_torrent(session, options.torrent.read_bytes(), options.folder, seed=seed)
     others = [address for address in options.swarm if address != options.listen]
-    peers = random.sample(others, min(len(others), SEED_PEERS if seed else PEERS))
+    peers = random.sample(others, min(len(others), PEERS))
     late_s = max(time.time() - options.at, 0)
     ended.wait(options.at - time.time())
     connect(handle, peers)
@@ -137,6 +147,7 @@ def main() -> None:
         add("--listen", required=True, metavar="HOST:PORT")
         add("--swarm", nargs="+", required=True, metavar="HOST:PORT", help="every machine that fetches")
         add("--bytes-per-s", type=float, help="libtorrent's own cap each way; leave out if the link has one")
+        add("--link", type=float, default=12.5e6, help="a machine's bytes a second; it only sizes buffers")
         add("--at", type=float, default=time.time(), help="the Unix time at which the burst begins")
         add("--stay", type=float, default=120.0)
     options = parser.parse_args()

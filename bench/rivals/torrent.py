@@ -14,7 +14,7 @@ from urllib.parse import quote
 
 import fanout
 import libtorrent as lt
-from torrent_node import PEERS, SEED_PEERS, add_torrent, connect, make_torrent, open_session
+from torrent_node import PEERS, add_torrent, connect, make_torrent, open_session, swarm_settings
 
 from rivals.planners import Planner
 from weightline.protocol.config import AgentConfig
@@ -29,11 +29,6 @@ def seed_address(any_address: str) -> str:
 
 def torrent_path(folder: Path, version: str) -> Path:
     return folder / f"{quote(version, safe='')}.torrent"
-
-
-def tuning(link_bytes_per_s: float) -> dict[str, int]:
-    """A short request queue suits a slow link, but would starve a fast one."""
-    return {"max_out_request_queue": max(8, round(link_bytes_per_s / 1e6))}
 
 
 class Fleet(fanout.Fleet):
@@ -54,14 +49,16 @@ class Fleet(fanout.Fleet):
         return self._seed.recv()
 
     def _sow(self, pipe: Connection) -> None:
-        session = open_session(seed_address(self.peers["m0"].address), self._rates.origin_bytes_per_s)
+        address, settings = (
+            seed_address(self.peers["m0"].address),
+            swarm_settings(self._rates.link_bytes_per_s),
+        )
+        session = open_session(address, self._rates.origin_bytes_per_s, **settings)
         while True:
             if message := pipe.recv():
                 name, source = message
                 torrent_path(self._folder, name).write_bytes(torrent := make_torrent(source))
-                add_torrent(
-                    session, torrent, source.parent, seed=True, super_seed=len(self.peers) > SEED_PEERS
-                )
+                add_torrent(session, torrent, source.parent, seed=True)
             pipe.send(sum(handle.status().total_payload_upload for handle in session.get_torrents()))
 
 
@@ -75,7 +72,7 @@ class Tracker(Planner):
             if each.work is None and (version.name, name) not in self._sent:
                 others = [address for address in addresses if address != each.peer.address]
                 plans[name] = self.rng.sample(others, min(PEERS, len(others)))
-                plans[name] += [seed_address(each.peer.address)] * (index + len(holders) < SEED_PEERS)
+                plans[name] += [seed_address(each.peer.address)] * (index + len(holders) < PEERS)
         return plans
 
 
@@ -93,7 +90,7 @@ class Torrent:
 
     async def start(self) -> None:
         link = self._config.link_bytes_per_s
-        self._session = open_session(self._config.peer_address, link, **tuning(link))
+        self._session = open_session(self._config.peer_address, link, **swarm_settings(link))
 
     def offer(self, *_: object) -> None:
         pass
