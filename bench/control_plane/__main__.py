@@ -51,13 +51,13 @@ def main() -> None:
     parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
     parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
     options = parser.parse_args()
-    cases = {name: CASES[name] for name in options.cases or CASES}
+    cases = [(name, CASES[name]) for name in options.cases or CASES]
     with light_fleet(
         options.machines, options.versions, options.controllers, options.seed, options.logs
     ) as fleet:
         status = fleet.client.status()
         _show("up", {"all_ready_after_s": round(fleet.up_s, 1), "copies": status.copies})
-        for name, case in cases.items():
+        for name, case in cases:
             with profile(fleet, options.profile / name) if options.profile else nullcontext():
                 _show(name, case(fleet))
             fleet.stop_everything()
