@@ -1,15 +1,18 @@
-"""libtorrent in bench/fanout.py: unencrypted, held to the same caps by its own limiter, with no rack caps.
+"""libtorrent in bench/fanout.py: unencrypted, held to the same caps by its own limiter.
 
-A seed with the origin's rate stands in for the origin.
+A seed with the origin's rate stands in for the origin. libtorrent cannot share a cap between machines, so
+where a rack's uplink is capped, each machine has an equal part of it.
 """
 
 import asyncio
 import multiprocessing
 import os
 import threading
+from collections import Counter
 from collections.abc import Mapping
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
 import fanout
@@ -20,11 +23,27 @@ from rivals.planners import Planner
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.records.manifests import Manifest
+from weightline.records.plans import Peer
 from weightline.records.reports import CopyWork, Phase
+
+FAR_PEERS = 2
+"""Of a machine's peers, those in other racks, if the uplinks are narrow."""
+
+
+class Plan(NamedTuple):
+    addresses: list[str]
+    uplink_bytes_per_s: int
+    """This machine's part. 0 is no limit."""
 
 
 def seed_address(any_address: str) -> str:
     return f"{any_address.rpartition(':')[0]}:19999"
+
+
+def rack_address(address: str, rack: str) -> str:
+    """Each rack has a host address of its own, by which a cap can tell near peers from far ones."""
+    host, _, port = address.rpartition(":")
+    return f"{host.rpartition('.')[0]}.{2 + int(rack[1:])}:{port}"
 
 
 def torrent_path(folder: Path, version: str) -> Path:
@@ -63,17 +82,33 @@ class Fleet(fanout.Fleet):
 
 
 class Tracker(Planner):
-    """Introduces each machine once, to random others."""
+    """Introduces each machine once, to random others. Behind a narrow uplink, most are in its own rack."""
+
+    def __init__(self, rng, link_bytes_per_s, rack_bytes_per_s, *_) -> None:
+        super().__init__(rng, link_bytes_per_s)
+        self._uplink = rack_bytes_per_s or 0
 
     def design(self, version, receivers, holders, now):
-        addresses = [each.peer.address for each in receivers.values()] + [p.address for p in holders.values()]
+        peers = [each.peer for each in receivers.values()] + list(holders.values())
+        sizes = Counter(peer.rack for peer in peers)
         plans = {}
         for index, (name, each) in enumerate(receivers.items()):
             if each.work is None and (version.name, name) not in self._sent:
-                others = [address for address in addresses if address != each.peer.address]
-                plans[name] = self.rng.sample(others, min(PEERS, len(others)))
-                plans[name] += [seed_address(each.peer.address)] * (index + len(holders) < PEERS)
+                me, share = each.peer, self._uplink / sizes[each.peer.rack]
+                others = [peer for peer in peers if peer != me]
+                if share:
+                    chosen = self._some([p for p in others if p.rack == me.rack], PEERS - FAR_PEERS)
+                    chosen += self._some([p for p in others if p.rack != me.rack], FAR_PEERS)
+                else:
+                    chosen = self._some(others, PEERS)
+                # Machines that can each take less must be more, to keep the seed as busy.
+                seed_peers = PEERS * max(1, self.link_bytes_per_s / share if share else 1)
+                chosen += [seed_address(me.address)] * (index + len(holders) < seed_peers)
+                plans[name] = Plan(chosen, round(share))
         return plans
+
+    def _some(self, peers: list[Peer], count: int) -> list[str]:
+        return [rack_address(p.address, p.rack) for p in self.rng.sample(peers, min(count, len(peers)))]
 
 
 class Torrent:
@@ -90,7 +125,14 @@ class Torrent:
 
     async def start(self) -> None:
         link = self._config.link_bytes_per_s
-        self._session = open_session(self._config.peer_address, link, **swarm_settings(link))
+        address = rack_address(self._config.peer_address, self._config.rack)
+        self._session = open_session(address, link, **swarm_settings(link))
+        self._far = self._session.create_peer_class("other racks")
+        everyone, host = 1 << lt.session.global_peer_class_id, address.rpartition(":")[0]
+        classes = lt.ip_filter()
+        classes.add_rule("0.0.0.0", "255.255.255.255", everyone | 1 << self._far)
+        classes.add_rule(host, host, everyone)
+        self._session.set_peer_class_filter(classes)
 
     def offer(self, *_: object) -> None:
         pass
@@ -103,8 +145,10 @@ class Torrent:
         threading.Thread(target=self._watch, args=(asyncio.get_running_loop(),), daemon=True).start()
         return self
 
-    def update(self, plan: list[str], urgent: bool) -> None:
-        connect(self._handle, plan)
+    def update(self, plan: Plan, urgent: bool) -> None:
+        caps = dict.fromkeys(("upload_limit", "download_limit"), plan.uplink_bytes_per_s)
+        self._session.set_peer_class(self._far, self._session.get_peer_class(self._far) | caps)
+        connect(self._handle, plan.addresses)
 
     def work(self) -> CopyWork:
         done_bytes = self._handle.status(0).total_done
