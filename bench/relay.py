@@ -6,7 +6,6 @@ The relay has 8 cores of its own. It checks every chunk and writes it into pages
 since first touches would time the hypervisor. Each way takes its turn in every round.
 
     encrypted, plain   the agent's transfer service, with and without encryption
-    ssl-threads        the same service on the standard `ssl` module
     bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
     ssl-processes      the bare loop on the `ssl` module, in eight processes
     libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
@@ -32,7 +31,6 @@ from typing import BinaryIO
 import psutil
 import uvloop
 from blake3 import blake3
-from rivals import ssl_stream
 from torrent_node import add_torrent, connect, make_torrent, open_session
 
 from weightline.chunks import HASH_BYTES, chunk_bytes_for, digest_of
@@ -158,13 +156,13 @@ class Run:
 
 
 class AgentRun(Run):
-    def __init__(self, model: Model, encrypt: bool = True, streams: type = Streams) -> None:
+    def __init__(self, model: Model, encrypt: bool = True) -> None:
         super().__init__(model)
-        self.encrypt, self.streams = encrypt, streams
+        self.encrypt = encrypt
 
     def source(self) -> None:
         async def serve() -> None:
-            transfers = await self._start("source", Streams)
+            transfers = await self._start("source")
             for file in self.model.manifest.files:
                 chunk_list = partial(self.model.chunk_lists.get, file.path)
                 transfers.offer(file, self.model.path("source", file.path), chunk_list)
@@ -175,7 +173,7 @@ class AgentRun(Run):
 
     def relay(self) -> None:
         async def relay() -> None:
-            transfers, manifest = await self._start("relay", self.streams), self.model.manifest
+            transfers, manifest = await self._start("relay"), self.model.manifest
             targets = {file.digest: self.model.path("relay", file.path) for file in manifest.files}
             handles = {digest: path.open("r+b", buffering=0) for digest, path in targets.items()}
             no_source = FetchPlan((Route(origin_after_s=LIMIT_S),))
@@ -214,7 +212,7 @@ class AgentRun(Run):
         in_threads(drain, stripe_count(manifest.bytes))
         self.end()
 
-    async def _start(self, name: str, streams: type) -> Transfers:
+    async def _start(self, name: str) -> Transfers:
         config = AgentConfig(
             name=name,
             dir=str(self.model.folder / name),
@@ -229,7 +227,6 @@ class AgentRun(Run):
             encrypt_transfers=self.encrypt,
         )
         transfers = Transfers(config, Gate())
-        transfers.station.streams = streams(self.model.credentials, Gate())
         await transfers.start()
         return transfers
 
@@ -383,7 +380,6 @@ class TorrentRun(Run):
 WAYS = {
     "encrypted": AgentRun,
     "plain": partial(AgentRun, encrypt=False),
-    "ssl-threads": partial(AgentRun, streams=ssl_stream.Streams),
     "bare": BareRun,
     "ssl-processes": partial(BareRun, encrypt=True),
     "libtorrent": TorrentRun,

@@ -1,22 +1,23 @@
 """TLS 1.3 from the system's OpenSSL, with one call for a whole chunk.
 
 The `ssl` module returns to Python for every 16 KiB record, so its threads spend their time queueing for the
-GIL. OpenSSL's buffering filter loops over records in C. A connection is this chain of filters:
+GIL. Here pump.c loops over the records. A connection is this chain of OpenSSL's filters:
 
-    buffer (fills a whole read) - TLS - buffer (many records to a system call) - blocking socket
+    TLS - buffer (many records to a system call) - socket, which does not block
 """
 
 import ctypes
 import errno
+import math
 import os
 import weakref
 from collections.abc import Callable
 from ctypes import c_char, c_char_p, c_int, c_long, c_ulong, c_void_p
 from functools import cache
 
-from weightline.chunks import Buffer
 from weightline.protocol.identity import Credentials, Identity, Role
 from weightline.records.reasons import Code, WeightlineError
+from weightline.transfer import pump
 
 LIBRARY = "libssl.so.3"
 CIPHER = b"TLS_AES_128_GCM_SHA256"
@@ -28,7 +29,7 @@ _SSL_FILETYPE_PEM = 1
 _SSL_VERIFY_PEER, _SSL_VERIFY_FAIL_IF_NO_PEER_CERT = 1, 2
 _SSL_CTRL_MODE, _SSL_CTRL_SET_MIN_PROTO_VERSION = 33, 123
 _SSL_MODE_NO_AUTO_CHAIN = 8
-_BIO_CTRL_FLUSH, _BIO_C_DO_STATE_MACHINE, _BIO_C_GET_SSL, _BIO_C_SET_BUFF_SIZE = 11, 101, 110, 117
+_BIO_C_DO_STATE_MACHINE, _BIO_C_GET_SSL, _BIO_C_SET_BUFF_SIZE = 101, 110, 117
 _BIO_NOCLOSE = 0
 _NID_COMMON_NAME, _NID_ORGANIZATION, _NID_ORGANIZATIONAL_UNIT = 13, 17, 18
 
@@ -40,8 +41,6 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "BIO_new_socket": (c_void_p, [c_int, c_int]),
     "BIO_new_ssl": (c_void_p, [c_void_p, c_int]),
     "BIO_push": (c_void_p, [c_void_p, c_void_p]),
-    "BIO_read": (c_int, [c_void_p, c_void_p, c_int]),
-    "BIO_write": (c_int, [c_void_p, c_void_p, c_int]),
     "ERR_clear_error": (None, []),
     "ERR_get_error": (c_ulong, []),
     "ERR_reason_error_string": (c_char_p, [c_ulong]),
@@ -76,21 +75,23 @@ def _library() -> ctypes.CDLL:
     return library
 
 
-def _failure() -> OSError:
-    """Why this thread's last call failed. A socket's timeout shows as BlockingIOError."""
-    library, number = _library(), ctypes.get_errno()
+def _failure(number: int) -> OSError:
+    """Why this thread's last call failed, given the system's error number if there is one."""
+    library = _library()
     code = library.ERR_get_error()
     library.ERR_clear_error()
     if code and (reason := library.ERR_reason_error_string(code)):
         return ConnectionError(errno.EPROTO, reason.decode())
-    return (
-        OSError(number, os.strerror(number)) if number else ConnectionResetError("the connection was closed")
-    )
+    if number == errno.ETIMEDOUT:
+        return TimeoutError("timed out")
+    if number > 0:
+        return OSError(number, os.strerror(number))
+    return ConnectionResetError("the connection was closed")
 
 
 def _checked(result: int | None) -> int:
     if not result or result < 0:
-        raise _failure()
+        raise _failure(ctypes.get_errno())
     return result
 
 
@@ -104,6 +105,7 @@ class Context:
 
     def __init__(self, credentials: Credentials) -> None:
         ssl = _library()
+        pump.library()  # If it is missing, the agent says so at its start.
         self.pointer = context = _checked(ssl.SSL_CTX_new(ssl.TLS_method()))
         _free_with(self, ssl.SSL_CTX_free, context)
         _checked(ssl.SSL_CTX_ctrl(context, _SSL_CTRL_SET_MIN_PROTO_VERSION, _TLS1_3_VERSION, None))
@@ -121,17 +123,19 @@ class Context:
 
 
 class Session:
-    """TLS on a descriptor that the caller owns. Raises OSError."""
+    """TLS on a socket that does not block, and that the caller owns. Raises OSError."""
 
     def __init__(self, context: Context, descriptor: int, *, client: bool) -> None:
         self._ssl = ssl = _library()
-        self._top = _checked(ssl.BIO_new(ssl.BIO_f_buffer()))
-        _free_with(self, ssl.BIO_free_all, self._top)
+        self._native = pump.library()
+        self._tls = _checked(ssl.BIO_new_ssl(context.pointer, client))
+        _free_with(self, ssl.BIO_free_all, self._tls)
         self._socket_buffer = _checked(ssl.BIO_new(ssl.BIO_f_buffer()))
         _checked(ssl.BIO_ctrl(self._socket_buffer, _BIO_C_SET_BUFF_SIZE, SOCKET_BUFFER_BYTES, None))
         ssl.BIO_push(self._socket_buffer, _checked(ssl.BIO_new_socket(descriptor, _BIO_NOCLOSE)))
-        self._tls = _checked(ssl.BIO_new_ssl(context.pointer, client))
-        ssl.BIO_push(self._top, ssl.BIO_push(self._tls, self._socket_buffer))
+        ssl.BIO_push(self._tls, self._socket_buffer)
+        functions = (c_void_p.from_buffer(each).value for each in (ssl.BIO_read, ssl.BIO_write, ssl.BIO_ctrl))
+        self._pump = pump.Pump(*functions, self._tls, descriptor)
 
     def shake_hands(self) -> Identity:
         """Returns whom the cluster's authority vouches for. Call it again after a BlockingIOError."""
@@ -154,28 +158,28 @@ class Session:
             raise PermissionError("its certificate is not a node's") from None
 
     def stop_encrypting(self) -> None:
-        self._top = self._socket_buffer
+        self._pump.filter, self._pump.plain = self._socket_buffer, True
+
+    def set_timeout(self, timeout_s: float) -> None:
+        self._pump.timeout_ms = math.ceil(timeout_s * 1000)
 
     def read_into(self, view: memoryview) -> None:
-        self._repeat(self._ssl.BIO_read, view)
+        self._run(self._native.pump_read, _address(view), view.nbytes)
 
-    def write(self, data: Buffer) -> None:
-        view = memoryview(data)
-        self._repeat(self._ssl.BIO_write, memoryview(bytearray(view)) if view.readonly else view)
-        while self._ssl.BIO_ctrl(self._top, _BIO_CTRL_FLUSH, 0, None) <= 0:
-            self._raise_unless_interrupted()
+    def read_frame(self, head: memoryview, expected: bytes, body: memoryview) -> None:
+        heads = _address(head), head.nbytes, expected, len(expected)
+        self._run(self._native.pump_read_frame, *heads, _address(body), body.nbytes)
 
-    def _repeat(self, move: Callable[[int, object, int], int], view: memoryview) -> None:
-        ctypes.set_errno(0)
-        while view:
-            count = move(self._top, ctypes.byref(c_char.from_buffer(view)), view.nbytes)
-            if count == view.nbytes:
-                return
-            self._raise_unless_interrupted()
-            view = view[max(count, 0) :]
+    def write(self, data: bytes) -> None:
+        self._run(self._native.pump_write, data, len(data))
 
-    def _raise_unless_interrupted(self) -> None:
-        """A socket with a timeout fails on any signal, even the one that wakes a stopped process."""
-        if not isinstance(failure := _failure(), InterruptedError):
-            raise failure
-        ctypes.set_errno(0)
+    def write_file(self, head: bytes, descriptor: int, offset: int, count: int) -> None:
+        self._run(self._native.pump_write_file, head, len(head), descriptor, offset, count)
+
+    def _run(self, function: Callable[..., int], *arguments: object) -> None:
+        if number := function(self._pump, *arguments):
+            raise _failure(number)
+
+
+def _address(view: memoryview) -> object:
+    return ctypes.byref(c_char.from_buffer(view)) if view else None

@@ -1,10 +1,7 @@
 """A blocking, mutually authenticated byte stream between two agents. One thread uses it at a time."""
 
-import errno
-import os
 import select
 import socket
-import struct
 import time
 from contextlib import suppress
 
@@ -13,8 +10,6 @@ from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Credentials, Identity, Renewing, Role
 from weightline.transfer.openssl import Context, Session
-
-_TIMEVAL = struct.Struct("ll")
 
 
 class Stream:
@@ -27,7 +22,6 @@ class Stream:
         self._socket = connection
         self._gate = gate
         self._aborted = False
-        self.plain = False
         self._timeout_s = timeout_s
 
     def authenticate(self, context: Context, *, client: bool) -> None:
@@ -48,49 +42,36 @@ class Stream:
                 raise TimeoutError("the handshake timed out")
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
-        self._socket.setblocking(True)
         self.set_timeout(self._timeout_s)
 
     def stop_encrypting(self) -> None:
         """Both ends call it at the same point of the conversation."""
         self._session.stop_encrypting()
-        self.plain = True
 
     def set_timeout(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s
-        timeval = _TIMEVAL.pack(*divmod(max(round(timeout_s * 1e6), 1), 1_000_000))
-        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-            self._socket.setsockopt(socket.SOL_SOCKET, option, timeval)
+        self._session.set_timeout(timeout_s)
 
     def read_into(self, view: memoryview) -> None:
         """Fills the whole view."""
         self._check_open()
-        try:
-            self._session.read_into(view)
-        except BlockingIOError:
-            raise TimeoutError("timed out") from None
+        self._session.read_into(view)
+        self._pass_gate(sending=False)
+
+    def read_frame(self, head: memoryview, expected: bytes, body: memoryview) -> None:
+        """Fills `head`, and then `body` only if `head` begins with `expected`."""
+        self._check_open()
+        self._session.read_frame(head, expected, body)
         self._pass_gate(sending=False)
 
     def write(self, data: Buffer) -> None:
         self._pass_gate(sending=True)
-        try:
-            self._session.write(data)
-        except BlockingIOError:
-            raise TimeoutError("timed out") from None
+        self._session.write(bytes(data))
 
-    def write_file(self, descriptor: int, offset: int, count: int) -> None:
-        """Spares two copies, but only a plain stream can do it."""
-        if not self.plain:
-            raise PermissionError("this stream is encrypted")
-        end = offset + count
-        while offset < end:
-            try:
-                sent = os.sendfile(self._socket.fileno(), descriptor, offset, end - offset)
-            except BlockingIOError:
-                raise TimeoutError("timed out") from None
-            if not sent:
-                raise OSError(errno.EIO, "the file is too short")
-            offset += sent
+    def write_file(self, head: bytes, descriptor: int, offset: int, count: int) -> None:
+        """Writes `head` and then that part of the file, with no memory for the whole of it."""
+        self._pass_gate(sending=True)
+        self._session.write_file(head, descriptor, offset, count)
 
     def abort(self) -> None:
         """From any thread: makes the call in progress, and all later ones, fail."""

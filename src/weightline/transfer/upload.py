@@ -22,7 +22,6 @@ from weightline.transfer.wire import (
     NOTE_S,
     Complaint,
     Hello,
-    Kind,
     Note,
     ProtocolError,
     Terms,
@@ -33,7 +32,7 @@ from weightline.transfer.wire import (
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 96
-"""Each costs a thread and a chunk of memory. A plan gives a machine at most 8 for each version."""
+"""Each costs a thread and under 1 MiB of buffers. A plan gives a machine at most 8 for each version."""
 HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
@@ -48,6 +47,8 @@ class Uploads:
         """Called from a connection's thread."""
         self.awaited_at = 0.0
         """When a piece that some start waits for was last sent."""
+        self.checking = threading.Lock()
+        """Held while a whole chunk is in memory, which only a doubt about it needs."""
         self._slots = threading.BoundedSemaphore(MAX_CONNECTIONS)
         self._streams: set[Stream] = set()
         self._accepting: asyncio.Task[None] | None = None
@@ -141,7 +142,7 @@ class Upload:
         self._note_at = time.monotonic() + NOTE_S
         file = self._wait_for(want, index)
         if file is None:
-            return self._wire.send_body(Kind.LACK, 0, self._take_starved_s())
+            return self._wire.send_lack(self._take_starved_s())
         size = file.piece_bytes(index)
         if want.awaited:
             self._uploads.awaited_at = time.monotonic()
@@ -152,18 +153,18 @@ class Upload:
                 self._note(Note())
         if self._station.shelf.find(want.digest) is None:
             raise FileNotFoundError(f"{file.entry.path} was withdrawn")
-        if self._wire.stream.plain and index != CHUNK_LIST:
-            return self._send_uncopied(file, index)
-        self._read(file, index)
-        return self._wire.send_body(Kind.PIECE, size, self._take_starved_s())
-
-    def _send_uncopied(self, file: StoredFile, index: int) -> None:
-        self._wire.send_header(Kind.PIECE, file.piece_bytes(index), self._take_starved_s())
+        if index == CHUNK_LIST:
+            return self._wire.send_piece(self._read(file, index), self._take_starved_s())
         try:
-            file.send(index, self._wire.stream.write_file)
-        except OSError:
-            self._read(file, index)  # Shows whether the disk is to blame.
+            return file.send(index, self._send_chunk)
+        except OSError as error:
+            if not isinstance(error, ConnectionError | TimeoutError):
+                with self._uploads.checking:
+                    self._read(file, index)  # Shows whether the disk is to blame.
             raise
+
+    def _send_chunk(self, descriptor: int, offset: int, size: int) -> None:
+        self._wire.send_chunk(descriptor, offset, size, self._take_starved_s())
 
     def _wait_for(self, want: Want, index: int) -> StoredFile | None:
         shelf = self._station.shelf
@@ -198,10 +199,10 @@ class Upload:
         starved_s, self._starved_s = self._starved_s, 0.0
         return starved_s
 
-    def _read(self, file: StoredFile, index: int) -> memoryview:
-        body = self._wire.body(file.piece_bytes(index))
+    def _read(self, file: StoredFile, index: int) -> bytearray:
+        body = bytearray(file.piece_bytes(index))
         try:
-            file.read(index, body)
+            file.read(index, memoryview(body))
         except OSError as error:
             if error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
                 self._uploads.on_damage(file)
@@ -212,5 +213,6 @@ class Upload:
         file = self._find(digest, index)
         if not file or not file.holds(index):
             return
-        if not all(file.matches(piece, self._read(file, piece)) for piece in (CHUNK_LIST, index)):
-            self._uploads.on_damage(file)
+        with self._uploads.checking:
+            if not all(file.matches(piece, self._read(file, piece)) for piece in (CHUNK_LIST, index)):
+                self._uploads.on_damage(file)

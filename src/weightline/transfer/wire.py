@@ -4,6 +4,7 @@ The receiver says Hello and then asks for pieces of files, a few ahead. The send
 order, as soon as it holds it, and sends a Note whenever it has been quiet, so silence always means a fault.
 """
 
+import mmap
 import struct
 from enum import IntEnum
 
@@ -20,6 +21,7 @@ MAX_MESSAGE_BYTES = 64 * 1024
 
 HEADER = struct.Struct("!BIf")
 """Kind, length of the body, and how long the sender has had nothing to send since its last frame."""
+_KIND_AND_LENGTH = struct.Struct("!BI")
 
 
 class Kind(IntEnum):
@@ -84,39 +86,42 @@ class Wire:
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
         self._header = memoryview(bytearray(HEADER.size))
-        self._buffer = memoryview(bytearray(HEADER.size))
+        self._piece = memoryview(b"")
 
-    def body(self, size: int) -> memoryview:
-        """Room for one frame's body, valid until the next frame."""
-        if len(self._buffer) < HEADER.size + size:
-            self._buffer = memoryview(bytearray(HEADER.size + size))
-        return self._buffer[HEADER.size : HEADER.size + size]
+    def send_lack(self, starved_s: float) -> None:
+        self.stream.write(HEADER.pack(Kind.LACK, 0, starved_s))
 
-    def send_body(self, kind: Kind, size: int, starved_s: float) -> None:
-        """Sends what the caller has put in `body(size)`."""
-        HEADER.pack_into(self._buffer, 0, kind, size, starved_s)
-        self.stream.write(self._buffer[: HEADER.size + size])
+    def send_piece(self, data: bytearray, starved_s: float) -> None:
+        self.stream.write(HEADER.pack(Kind.PIECE, len(data), starved_s) + data)
 
-    def send_header(self, kind: Kind, size: int, starved_s: float) -> None:
-        """The caller writes the body to the stream."""
-        self.stream.write(HEADER.pack(kind, size, starved_s))
+    def send_chunk(self, descriptor: int, offset: int, size: int, starved_s: float) -> None:
+        self.stream.write_file(HEADER.pack(Kind.PIECE, size, starved_s), descriptor, offset, size)
 
     def send(self, *messages: Message, starved_s: float = 0.0) -> None:
         bodies = map(_encode, messages)
         self.stream.write(b"".join(HEADER.pack(Kind.MESSAGE, len(b), starved_s) + b for b in bodies))
 
     def receive(self, piece_bytes: int | None = None) -> tuple[Message | memoryview | None, float]:
-        """The next message, piece or lack of one (None), and the time for which the sender was starved."""
-        self.stream.read_into(self._header)
+        """The next message, piece or lack of one (None), and the time for which the sender was starved.
+
+        A piece is valid until the next call.
+        """
+        if piece_bytes is None:
+            self.stream.read_into(self._header)
+        else:
+            if len(self._piece) < piece_bytes:
+                self._piece = memoryview(mmap.mmap(-1, piece_bytes, mmap.MAP_PRIVATE))
+            expected = _KIND_AND_LENGTH.pack(Kind.PIECE, piece_bytes)
+            self.stream.read_frame(self._header, expected, self._piece[:piece_bytes])
         kind, size, starved_s = HEADER.unpack(self._header)
+        if kind == Kind.PIECE and size == piece_bytes:
+            return self._piece[:size], starved_s
         if kind == Kind.LACK and piece_bytes is not None:
             return None, starved_s
-        is_piece = kind == Kind.PIECE and size == piece_bytes
-        if not is_piece and (kind != Kind.MESSAGE or size > MAX_MESSAGE_BYTES):
+        if kind != Kind.MESSAGE or size > MAX_MESSAGE_BYTES:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
-        body = self.body(size)
-        self.stream.read_into(body)
+        self.stream.read_into(body := memoryview(bytearray(size)))
         try:
-            return (body if is_piece else _decode(body)), starved_s
+            return _decode(body), starved_s
         except (DecodeError, UnicodeDecodeError) as error:
             raise ProtocolError(str(error)) from None
