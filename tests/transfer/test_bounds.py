@@ -1,16 +1,24 @@
 """An agent's threads and memory, whatever it is asked for and whatever the system refuses."""
 
 import asyncio
+import sys
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
+import msgspec
+import psutil
 import pytest
 
 from tests.support.origin import noise
 from tests.support.threads import no_new_threads, thread_count
 from tests.support.transfer import Model, Rig, until, via
+from weightline import chunks
 from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.plans import FetchPlan
-from weightline.transfer import feed, read_ahead, sources, turns
+from weightline.transfer import feed, read_ahead, sources, turns, upload
+from weightline.transfer.wire import Hello, Want, Wire
 
 
 async def test_with_no_threads_to_be_had_both_ends_wait(
@@ -92,3 +100,36 @@ async def test_a_read_of_the_origin_that_is_lost_is_made_again(
 
     origin.chunk_list = never
     await machine.get(model, FetchPlan())
+
+
+async def test_forty_versions_and_every_connection_stay_within_the_memory(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(chunks, "MIN_CHUNK_BYTES", chunks.MAX_CHUNK_BYTES)
+    monkeypatch.setattr(chunks, "LARGE_FILE_BYTES", 0)
+    model = await rig.publish({"w": noise(8 * chunks.MAX_CHUNK_BYTES)})
+    holder, busy = await rig.machine(), await rig.machine(link_bytes_per_s=400_000_000)
+    holder.hold(model)
+    busy.hold(model)
+    await busy.transfers.close()
+    orders = msgspec.json.encode((busy.config, model.manifest, [FetchPlan(), FetchPlan(), via(holder)] * 14))
+    command = sys.executable, "-m", "tests.transfer.busy_machine", orders
+    child = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE)
+    with ExitStack() as cleanup:
+        cleanup.callback(lambda: child.returncode is None and child.kill())
+        assert await child.stdout.readline() == b"serving\n"
+        for _ in range(upload.MAX_CONNECTIONS):
+            stream = holder.transfers.station.streams.connect(busy.peer.address, 60)
+            cleanup.enter_context(closing(stream))
+            Wire(stream).send(Hello("r0"), Want(model.digest("w"), 0, 8, True, True))
+        finishing, threads = asyncio.create_task(child.communicate(b"\n")), []
+        with suppress(psutil.NoSuchProcess):
+            while not finishing.done():
+                threads.append(psutil.Process(child.pid).num_threads())
+                await asyncio.sleep(0.05)
+        peak_bytes = int((await finishing)[0]) * 1024
+    assert upload.MAX_CONNECTIONS < max(threads) <= 185
+    assert peak_bytes < 280e6  # The rest of an agent takes under 20 MB.
+    for copy in Path(busy.config.dir).iterdir():
+        assert copy.read_bytes() == model.content[model.digest("w")]
+        copy.unlink()

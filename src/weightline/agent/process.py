@@ -1,10 +1,8 @@
 """The agent process: it connects the state machine to the disk, the servers and the controllers."""
 
 import asyncio
-import ctypes
 import gc
 import logging
-import os
 import time
 from collections import deque
 from contextlib import AsyncExitStack
@@ -28,19 +26,15 @@ from weightline.records.guidance import Guidance
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer.read_ahead import restrain_origin_client
 from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
-_M_ARENA_MAX = -8
-
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
-    # With a heap for each thread, the origin client's threads would each keep their freed buffers.
-    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
-    # That client would start a thread for each core of the machine, and keep them for ever.
-    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+    restrain_origin_client()
     run_until_stopped(config.name, lambda: _serve(config, config_file))
 
 

@@ -1,10 +1,19 @@
 """The room that all of an agent's reads of the origin share."""
 
+import ctypes
+import os
 import threading
 
 MEMORY_BYTES = 64 * 1024 * 1024
 MAX_READS = 16
 """Each has buffers in the origin's client as well, and may keep one of its threads."""
+_M_ARENA_MAX = -8
+
+
+def restrain_origin_client() -> None:
+    """Left alone it keeps a thread for each core, and each of them keeps its freed buffers. Call it early."""
+    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 class ReadAhead:
