@@ -31,8 +31,8 @@ Reply = tuple[memoryview | Note | None, float]
 
 
 class Source(Protocol):
-    def window_bytes(self, bytes_per_s: float) -> float:
-        """How far ahead to ask, at that rate."""
+    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
+        """How far ahead to ask, at a rate that was measured over that span."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
@@ -79,7 +79,7 @@ class PeerSource:
             self.close()
             raise
 
-    def window_bytes(self, bytes_per_s: float) -> float:
+    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
         return min(bytes_per_s * 0.05, 16 * MIB)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
@@ -119,8 +119,10 @@ class OriginSource:
         self._aborted: Future[memoryview] = Future()
         station.read_ahead.readers.add(self)
 
-    def window_bytes(self, bytes_per_s: float) -> float:
-        return min(bytes_per_s * 0.4, self._station.read_ahead.share_bytes)
+    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
+        # The first ranges end together and look far faster than the link. Asking on that evidence would put
+        # seconds of ranges in flight at once, with nothing to forward until they too had ended.
+        return min(bytes_per_s * min(span_s, 0.4), self._station.read_ahead.share_bytes)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += runs(pieces, min(window_bytes / 4, 8 * MIB))
