@@ -49,6 +49,15 @@ The stand-in speaks the part of S3 that obstore uses, so every local test runs t
 straight to their offsets in one file. Running against SeaweedFS still found a difference: told to list after a folder's
 exact name, it skips that folder, and a file that had been uploaded was reported missing.
 
+## Hidden files
+
+0.1.0 published a folder's `.env` to every machine, under a name that can never take other bytes. A list of dangerous names would miss the next one, so
+dotted names are left out unless a pattern spells out the dot. Leaving out all of them would break models without a word of error, though: PyTorch's
+distributed checkpoints keep their index in `.metadata`, and Zarr's in `.zarray`. Those few are always taken.
+
+Two traps. A version that 0.1.0 saved with dotfiles would have been "other bytes" when published again, and could not have been repaired, so a saved
+version's own paths are never hidden. And `--include` means "only", so `--include .vocabulary` alone would have spent a name on that one file; it is refused.
+
 ## Speed
 
 `python -m bench.publish`, median of three, in seconds. The ratio is to the slowest of the three stages alone, run by run.

@@ -38,6 +38,16 @@ The rules, all in `catalog/rejoin.py` and `catalog/roster.py`, which do no I/O:
 The founder's disk is copied to all, so its damage would be too, and etcd checks its log but not its database. Every value therefore has a
 CRC, and a founder checks them all before it invites anyone. After two failures it counts as empty, and the next freshest founds.
 
+## Going on without the absent
+
+`accept-loss` on a controller that is merely cut off makes a second catalog, whose later generation then displaces the majority's writes. In 0.1.0
+only the command looked for that, by asking the absent itself. Moving the same probe into the controller would have made it weaker: the controller
+that is cut off is the one place from which nobody answers. (A local cluster would have hidden that, since its cut leaves the API open.)
+
+So the controller decides, from two witnesses. Its own probe has three outcomes: an answer, a refused connection, or silence. Silence proves nothing,
+and then the request must carry what the caller found. A plain HTTP call still works unchanged when the absent's hosts are up and say that nothing listens.
+A firewall that rejects instead of dropping looks like that too, which only a caller that probes can see through.
+
 ## How it was tested
 
 `tests/support/catalog_model.py` runs the real decisions on a toy Raft, with news up to 8 s late and out of order, one-way cuts,

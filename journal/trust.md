@@ -61,11 +61,42 @@ real S3 server as the origin, showed that an agent without `--host` could not st
 
 A replacement controller's folder holds no tokens. `init` could have kept copies, but they would bring back a token withdrawn since.
 
+## Shutting out a replaced controller
+
+In 0.1.0 its certificates stayed good. Any controller's certificate could submit commands or give agents orders, and etcd's could read and
+write the catalog.
+
+| Option | |
+|---|---|
+| Admit only the controllers that are listed | A node that was away must learn the new list from controllers that it has never heard of |
+| **Refuse the names of those that were replaced** | The list travels with the membership, and agents keep it on disk. A name can never be used again |
+| Short certificates | The controller signs its own, and etcd's authority is offline |
+
+etcd knows no list of names to refuse, and `peer-cert-allowed-cn` admits one name. It does read a revocation list at every connection, and
+checks only serial numbers, so each supervisor writes one. Nobody had kept the serials, and a dead controller cannot be asked. So each announces its own
+while it runs, and the catalog's header keeps them. That also covers certificates made by 0.1.0, which deriving serials from names would not.
+The client port needs no list: it trusts the controller's own certificate and nothing else.
+
+All of that stops a forgotten process and a copied certificate. It does not stop whoever has the whole folder, since every controller holds the node
+authority's key and can sign itself a new name. Only a new authority does, so that was built too: trust both, sign with the new, drop the old.
+Agents needed no code for it, because the hourly renewal already carries the authorities and goes by the key alone. The origin's client did: it
+had read its authorities once.
+
+## Join tokens that expire
+
+| Option | |
+|---|---|
+| A date in `tokens.toml` | Each new token means editing every controller's file, so people would pick dates far away |
+| Tokens in the catalog, with a count of uses | A new record and command, and a restore brings withdrawn ones back |
+| **The date and an HMAC of it under the standing token** | Nothing is stored, any controller can make or check one, and an autoscaler can have one for each launch |
+
+The standing token still enrols, since 0.1.0 handed it out and it is in fleets' images. It now stays on the controllers, next to the admin token.
+
 ## Not covered
-- Each controller holds the node authority's key, so that any of them can enrol. An authority cannot be replaced in a running cluster.
+- Each controller holds the node authority's key, so that any of them can enrol.
 - Tokens live in a file on each controller, not in the catalog. That keeps them working without a quorum and out of backups, but
   rotation means editing three to six files.
-- A join token has no expiry and no limit on uses; the operator withdraws it.
+- A join token has no limit on uses, and cannot be withdrawn alone.
 - A revoked machine keeps the origin's read token until that is rotated, and all machines may read all weights.
-- A restore from backup forgets revocations made after the backup.
+- A restore from backup forgets revocations made after the backup, and onto empty disks also which controllers were replaced.
 - The systemd units pass `systemd-analyze verify` but were never run under systemd. The tests stop nodes as the units would.

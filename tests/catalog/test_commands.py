@@ -1,5 +1,6 @@
 """`weightline catalog`, on whole clusters."""
 
+import socket
 from pathlib import Path
 
 import psutil
@@ -10,6 +11,7 @@ from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
+from weightline.protocol.identity import Credentials
 from weightline.records.reasons import WeightlineError
 
 CONTROLLERS = ("c0", "c1", "c2")
@@ -108,3 +110,35 @@ def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor(
         cluster.replace("c0", "c3")
         with cluster.client() as client:
             assert {each.name for each in client.cluster().controllers} == {"c1", "c2", "c3"}
+
+
+def test_a_replaced_controller_is_refused_by_controllers_etcd_and_agents() -> None:
+    with real_cluster() as cluster:
+        cluster.join("gpu1")
+        cluster.await_ready("gpu1")
+        cluster.stop("c0")
+        own, etcd = cluster.root / "c0/credentials", cluster.root / "c0/etcd-credentials"
+        assert cluster.admits(own, "c1", 7402) and cluster.admits(etcd, "c1", 7404)
+        assert cluster.admits(cluster.root / "c1/etcd-credentials", "c1", 7403)
+        assert not cluster.admits(etcd, "c1", 7403)
+
+        cluster.replace("c0", "c3")
+        eventually(lambda: "not c0" in (cluster.root / "gpu1/store/controllers").read_text())
+        # All restart, so that nobody goes by what it remembers.
+        for name in ("gpu1", *cluster.controllers):
+            cluster.stop(name)
+        with socket.create_server((cluster.host("c0"), 7402)) as listener:
+            listener.settimeout(PATIENCE_S)
+            cluster.start("agent", "gpu1")
+            context = Credentials(own).server_context()
+            with context.wrap_socket(listener.accept()[0], server_side=True) as from_agent:
+                assert from_agent.recv(1) == b""
+        for name in cluster.controllers:
+            cluster.start("controller", name)
+        cluster.await_voters()
+        for name in cluster.controllers:
+            assert not cluster.admits(own, name, 7402) and not cluster.admits(etcd, name, 7404)
+        again = weightline(
+            "catalog", "replace", "c1", cluster.host("x"), "--name", "c0", "--dir", cluster.setup
+        )
+        assert "was in use" in again.stderr

@@ -3,15 +3,18 @@
 import random
 import shutil
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.clusters import eventually
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 from weightline.install import joining
 from weightline.lab.addresses import is_listening
+from weightline.protocol import config
 from weightline.protocol.authority import Authority, create_key, load_key
 from weightline.protocol.enrolment import new_join_token
 from weightline.protocol.identity import Credentials, Role
@@ -72,6 +75,7 @@ def test_wrong_tokens_are_explained_and_never_shown(real, tmp_path):
     for token, said in (
         (foreign, "the token was not sent"),
         (right[:-4] + "zzzz", "wrong or was withdrawn"),
+        (right.replace("-", "9-"), "wrong or was withdrawn"),
         (admin, "not a join token"),
     ):
         (tmp_path / "token").write_text(token)
@@ -138,3 +142,26 @@ def test_the_fewest_flags_are_enough_and_are_remembered(real):
     real.start("agent", "plain", "--name", "another")
     assert f"weightline forget {socket.gethostname()}" in real.failure("plain")
     assert (real.root / "plain/config.toml").read_text() == saved
+
+
+def test_a_join_token_expires_and_is_withdrawn_with_the_standing_one(real, tmp_path):
+    url = f"https://{real.host('c1')}:7401"
+
+    def join_with(token, name):
+        return joining.join(name, Credentials(tmp_path / name), [url], token.strip())
+
+    with real.client() as client:
+        brief = client.join_token(valid_s=1)
+    lasting = real.run("join-token", "--days", 2)
+    eventually(lambda: time.time() > brief.expires_at + 1)
+    with pytest.raises(WeightlineError, match=r"expired on .* `weightline join-token`"):
+        join_with(brief.token, "late")
+    assert join_with(lasting, "punctual")
+
+    file = real.root / "c1/tokens.toml"
+    tokens = config.load(file, config.Tokens)
+    assert join_with(tokens.join[0], "standing")
+    config.save(file, replace(tokens, join=(tokens.join[0][:-4] + "else",)))
+    with pytest.raises(WeightlineError, match="withdrawn"):
+        join_with(lasting, "unwanted")
+    config.save(file, tokens)

@@ -11,6 +11,8 @@ import pytest
 from tests.support.clusters import eventually, sha256_of_files, weightline, write_model
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
+from weightline.protocol.authority import Authority
+from weightline.protocol.identity import Role
 
 MACHINES = ("gpu1", "gpu2", "gpu3")
 
@@ -122,3 +124,30 @@ def test_rotating_the_origins_read_token_and_the_certificates(real):
     accepted.write_text(new)
     cold_start(real, "renewed:v1")
     assert all(path.read_text() not in before for path in certificates)
+
+
+def test_replacing_the_authorities(real, tmp_path):
+    stolen = Authority(shutil.copytree(real.root / "c0/authority", tmp_path / "stolen"))
+    assert "`trust` first" in weightline("authorities", "sign", "--dir", real.setup).stderr
+    for step in ("trust", "sign", "drop"):
+        for folder in map(
+            Path, json.loads(real.run("authorities", step, "--dir", real.setup, "--json"))["folders"]
+        ):
+            real.stop(folder.name)
+            shutil.copytree(folder, real.root / folder.name, dirs_exist_ok=True)
+            real.start("origin" if folder.name == "origin" else "controller", folder.name)
+            real.await_voters()
+        real.await_ready(*MACHINES)
+        cold_start(real, f"before-renewing:{step}")
+        for name in MACHINES:
+            real.command("agent", "--dir", real.root / name, "--renew")
+    cold_start(real, "renewed:all")
+
+    forged = stolen.issue(tmp_path / "forged", Role.AGENT, "gpu1")
+    shutil.copy(real.setup / "ca.pem", forged.authority)
+    assert real.admits(real.root / "gpu1/credentials", "c1", 7402)
+    assert not real.admits(forged.folder, "c1", 7402)
+    assert not any(stolen.pem in path.read_bytes() for path in real.root.glob("*/**/*ca.pem"))
+    (real.setup / "join.token").write_text(real.run("join-token"))
+    real.join("newcomer", gpus=0)
+    real.await_ready("newcomer")

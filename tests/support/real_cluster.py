@@ -4,6 +4,7 @@ import json
 import os
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -17,6 +18,7 @@ import psutil
 from tests.support.clusters import PATIENCE_S, eventually
 from weightline.client import Client
 from weightline.lab.disks import remove_tree
+from weightline.protocol.identity import Credentials
 from weightline.records.reasons import WeightlineError
 
 
@@ -118,6 +120,18 @@ class RealCluster:
         with self.client() as client:
             eventually(lambda: {each.name for each in client.cluster().controllers} == set(self.controllers))
         self.await_voters()
+
+    def admits(self, credentials: Path, node: str, port: int) -> bool:
+        """Whether the node keeps a connection with these credentials open."""
+        context = Credentials(credentials).client_context()
+        try:
+            with context.wrap_socket(socket.create_connection((self.host(node), port), PATIENCE_S)) as secure:
+                secure.settimeout(3)
+                return bool(secure.recv(1))
+        except TimeoutError:
+            return True
+        except OSError:
+            return False
 
     def await_voters(self) -> None:
         def all_vote() -> bool:

@@ -65,7 +65,8 @@ class Agent:
         self._clock_offset = time.time() - time.monotonic()
         self._events: deque[events.Event] = deque()
         self._handling = False
-        self._remembered = tuple(directory.known_controllers(root))
+        known = directory.known_controllers(root)
+        self._remembered = known._replace(addresses=known.addresses or frozenset(config.controllers))
         copies_dir = str(root / layout.COPIES)
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
@@ -77,9 +78,10 @@ class Agent:
         disk = Disk(root, None if config.import_dirs else config.link_bytes_per_s)
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
-        controllers = list(dict.fromkeys((*config.controllers, *self._remembered)))
+        controllers = list(dict.fromkeys((*config.controllers, *sorted(known.addresses))))
         context = Credentials(config.credentials).client_context()
         self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
+        self._link.barred.update(known.barred)
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
@@ -164,10 +166,11 @@ class Agent:
         return messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message))
 
     def _remember(self, controllers: tuple[str, ...]) -> None:
-        if set(controllers) != set(self._remembered or self._config.controllers):
+        known = directory.Controllers(frozenset(controllers), frozenset(self._link.barred))
+        if known != self._remembered:
             try:
-                directory.remember_controllers(self._root, controllers)
-                self._remembered = controllers
+                directory.remember_controllers(self._root, known)
+                self._remembered = known
             except OSError as error:
                 log.warning("cannot save the controllers' addresses: %s", error)
 

@@ -29,6 +29,8 @@ class Header(Data):
     voters_needed: int
     """With fewer etcd voters a write could be acknowledged by a minority, so the catalog stays closed."""
     era: int = 0
+    serials: dict[str, str] = {}
+    """Of each controller's etcd certificate, for the day that it is replaced and can no longer be asked."""
 
 
 class _Format(Data):

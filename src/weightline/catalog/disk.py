@@ -34,6 +34,7 @@ class ReplicaDisk:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.revoked = folder / "revoked.crl"
         self.label: Label | None = None
         self.promised = 0
         self.lock = -1

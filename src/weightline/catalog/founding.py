@@ -16,8 +16,11 @@ from weightline.records.starts import Start, State
 async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None) -> None:
     """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
     await etcd.status()
+    serials: dict[str, str] = {}
     if stored := await etcd.get(codec.HEADER_KEY):
-        rejoin.learn(codec.decode_header(stored).membership)
+        earlier = codec.decode_header(stored)
+        rejoin.learn(earlier.membership)
+        serials = earlier.serials
     elif founding.term is not None:
         raise codec.DamagedError(codec.HEADER_KEY)
     for pairs in read_backup(backup) if backup else ():
@@ -32,7 +35,12 @@ async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None
     if founding.after_loss:
         await _forget_what_may_have_moved_on(etcd, request)
     header = codec.Header(
-        CATALOG_FORMAT, founding.generation, rejoin.own.membership, founding.voters_needed, founding.era
+        CATALOG_FORMAT,
+        founding.generation,
+        rejoin.own.membership,
+        founding.voters_needed,
+        founding.era,
+        serials,
     )
     add_put(request, codec.HEADER_KEY, codec.seal(codec.HEADER_KEY, header))
     await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from weightline.catalog import codec, roster
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError
-from weightline.catalog.news import Invitation, Lead, Membership, Phase
+from weightline.catalog.news import Invitation, Lead, Phase, ReplicaNews
 from weightline.catalog.rejoin import Rejoin
 from weightline.catalog.roster import Seat
 
@@ -85,7 +85,7 @@ class Member:
                 return False
         match change:
             case None:
-                return await self._settle_header(header)
+                return await self._settle_header(header, heard)
             case roster.Readdress(id, url):
                 await self.etcd.call(cluster.MemberUpdate, rpc.MemberUpdateRequest(ID=id, peerURLs=[url]))
             case roster.Invite(spell, url):
@@ -106,15 +106,17 @@ class Member:
     async def _list_seats(self) -> list[Seat]:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
 
-    async def _settle_header(self, header: codec.Header) -> bool:
-        """Forgets controllers that have left, and ends an exception that an operator made."""
+    async def _settle_header(self, header: codec.Header, heard: dict[str, ReplicaNews]) -> bool:
+        """Forgets controllers that have left, notes certificates, and ends an operator's exception."""
         membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
         voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
         leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)
         if leaving != membership.leaving:
-            membership = Membership(membership.version + 1, membership.members, leaving)
+            membership = replace(membership, version=membership.version + 1, leaving=leaving)
         needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
-        settled = replace(header, membership=membership, voters_needed=needed)
+        known = header.serials | {name: news.serial for name, news in heard.items() if news.serial}
+        serials = {member.name: known[member.name] for member in membership.members if member.name in known}
+        settled = replace(header, membership=membership, voters_needed=needed, serials=serials)
         if settled == header:
             return False
         stored = await self.etcd.get(codec.HEADER_KEY)

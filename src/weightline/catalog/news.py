@@ -24,10 +24,18 @@ class Membership(Data):
     members: tuple[MemberConfig, ...]
     leaving: tuple[MemberConfig, ...] = ()
     """Replaced, but still holding a vote."""
+    replaced: dict[str, str] = {}
+    """Every controller that has been, and the serial number of its etcd certificate, if that was known."""
 
     @property
     def everyone(self) -> tuple[MemberConfig, ...]:
         return self.members + self.leaving
+
+    @property
+    def barred(self) -> dict[str, str]:
+        """Those of `replaced` that have left. Their certificates are refused."""
+        leaving = {member.name for member in self.leaving}
+        return {name: serial for name, serial in self.replaced.items() if name not in leaving}
 
 
 class Position(Data, order=True):
@@ -96,3 +104,5 @@ class ReplicaNews(Data, tag="replica"):
     ballot: Ballot | None = None
     override: Override | None = None
     lead: Lead | None = None
+    serial: str = ""
+    """Of its etcd certificate."""

@@ -114,22 +114,22 @@ async def replace_controller(catalog: Catalog, old: str, new: MemberConfig) -> N
     while True:
         stored = await etcd.get(codec.HEADER_KEY, await etcd.latest_revision(2.0)) or b""
         header = codec.decode_header(stored)
-        membership = _replaced(header.membership, old, new)
+        membership = _replaced(header.membership, old, header.serials.get(old, ""), new)
         changed = codec.seal(codec.HEADER_KEY, replace(header, membership=membership))
         if membership == header.membership or await etcd.swap(codec.HEADER_KEY, stored, changed):
             return catalog.replica.rejoin.learn(membership)
 
 
-def _replaced(before: Membership, old: str, new: MemberConfig) -> Membership:
+def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> Membership:
     leaver = next((member for member in before.members if member.name == old), None)
     if leaver is None:
         if new in before.members:
             return before
         names = ", ".join(member.name for member in before.members)
         raise WeightlineError(Code.NOT_FOUND, f"no controller is called {old!r}; there are {names}")
-    if any(member.name == new.name for member in before.everyone):
+    if new.name in before.replaced or any(member.name == new.name for member in before.everyone):
         raise WeightlineError(
-            Code.CONFLICT, f"the name {new.name} is in use; give the new controller another"
+            Code.CONFLICT, f"the name {new.name} is or was in use; give the new controller another"
         )
     for member in before.everyone:
         if member != leaver and (shared := _addresses(member) & _addresses(new)):
@@ -141,7 +141,7 @@ def _replaced(before: Membership, old: str, new: MemberConfig) -> Membership:
             Code.CONFLICT, f"{before.leaving[0].name} is still being replaced; start its successor first"
         )
     members = tuple(new if member == leaver else member for member in before.members)
-    return Membership(before.version + 1, members, leaving)
+    return Membership(before.version + 1, members, leaving, before.replaced | {old: serial})
 
 
 def _addresses(member: MemberConfig) -> set[str]:

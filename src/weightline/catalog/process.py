@@ -96,8 +96,11 @@ class EtcdProcess:
         for side in ("", "peer-"):
             flags[f"{side}cert-file"] = files.certificate
             flags[f"{side}key-file"] = files.key
-            flags[f"{side}trusted-ca-file"] = files.authority
             flags[f"{side}client-cert-auth"] = True
+        # No other controller has business at the client port, so this one's certificate is all that it takes.
+        flags["trusted-ca-file"] = files.certificate
+        flags["peer-trusted-ca-file"] = files.authority
+        flags["peer-crl-file"] = disk.revoked.absolute()
         # Only controllers hold this authority's certificates, and behind NAT none calls from its address.
         trial = "experimental-" if etcd_version(binary) < (3, 7) else ""
         flags[f"{trial}peer-skip-client-san-verification"] = True

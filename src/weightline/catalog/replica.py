@@ -9,7 +9,7 @@ from pathlib import Path
 from time import monotonic, time
 from typing import Literal
 
-from weightline.catalog import codec, wal
+from weightline.catalog import codec, revocation, wal
 from weightline.catalog.binary import end_of_life_notice, find_etcd
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
@@ -21,6 +21,7 @@ from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Promise
 from weightline.catalog.upkeep import Limits, keep_up
 from weightline.protocol.config import ControllerConfig, MemberConfig
 from weightline.protocol.files import sync, write_secret
+from weightline.protocol.identity import Credentials
 from weightline.records.reasons import WeightlineError
 
 _TICK_S = 0.1
@@ -58,6 +59,7 @@ class Replica:
         self.member: Member | None = None
         self.process: EtcdProcess | None = None
         self._binary: Path | None = None
+        self._revoked: set[str] | None = None
         self._told = self.rejoin.own
         self._wake = asyncio.Event()
         self._limits = limits or Limits()
@@ -84,6 +86,10 @@ class Replica:
     @property
     def members(self) -> tuple[MemberConfig, ...]:
         return self.rejoin.own.membership.everyone
+
+    @property
+    def barred(self) -> tuple[str, ...]:
+        return tuple(self.rejoin.own.membership.barred)
 
     @property
     def state(self) -> Literal["voting", "catching_up", "waiting"]:
@@ -135,6 +141,7 @@ class Replica:
                 rejoin.learn(label.membership)
                 rejoin.update(generation=label.generation, era=label.era)
             rejoin.promised = self.disk.promised
+            rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)
             self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary)
             while True:
@@ -196,6 +203,8 @@ class Replica:
     ) -> tuple[str, bool]:
         """Returns why the member stopped, and whether its disk may be the cause."""
         copy = await asyncio.to_thread(self._prepare_copy, action)
+        self._revoked = None
+        await self._revoke_barred()
         invitation = action.invitation if isinstance(action, Join) else None
         etcd = Etcd(self.config)
         process = EtcdProcess(
@@ -252,9 +261,17 @@ class Replica:
                 return action.why
             if not changed:
                 process.rotate_log()
+                await self._revoke_barred()
                 await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
             silent_s += min(monotonic() - began, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
+
+    async def _revoke_barred(self) -> None:
+        serials = set(filter(None, self.rejoin.own.membership.barred.values()))
+        if serials != self._revoked:
+            content = revocation.revocation_list(Credentials(self.config.etcd_credentials), serials)
+            await asyncio.to_thread(write_secret, self.disk.revoked, content)
+            self._revoked = serials
 
     def _note_success(self) -> None:
         self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0

@@ -16,7 +16,11 @@ _COMMANDS = {
     "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
     "Servers": {"starts": "start stop starts explain logs", "deployments": "scale deployments"},
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
-    "Real clusters": {"nodes": "init controller agent origin", "catalog": "catalog"},
+    "Real clusters": {
+        "nodes": "init controller agent origin",
+        "trust": "join-token authorities",
+        "catalog": "catalog",
+    },
 }
 """Heading, module and commands. A command is the function, or App, of that name in the module."""
 

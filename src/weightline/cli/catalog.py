@@ -124,8 +124,7 @@ def replace(
 
     from weightline.install.addresses import CONTROLLER_PORT, Site
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import FILES_TO_COPY, add_replacement, update_cluster_file
-    from weightline.protocol.config import MemberConfig
+    from weightline.install.replacement import FILES_TO_COPY, add_replacement, members_of, update_cluster_file
     from weightline.records.names import check_name
     from weightline.records.replicas import ReplacementBody
 
@@ -136,8 +135,7 @@ def replace(
     numbers = [int(found[1]) for each in taken if (found := re.fullmatch(r"c(\d+)", each))]
     new = member_at(name or f"c{max(numbers, default=-1) + 1}", site)
     check_name("controller", new.name)
-    fields = MemberConfig.__struct_fields__
-    staying = [MemberConfig(**{f: getattr(r, f) for f in fields}) for r in replicas if not r.leaving]
+    staying = members_of(replica for replica in replicas if not replica.leaving)
     members = [new if member.name == old else member for member in staying]
     if new not in members:
         names = ", ".join(member.name for member in staying)

@@ -38,7 +38,7 @@ def init(
     origin_rate
         The most that the origin can send, such as 25GB/s.
     """
-    from weightline.install.initialise import initialise
+    from weightline.install.initialise import FIRST_TOKEN_DAYS, initialise
 
     nodes = initialise(
         dir.expanduser(),
@@ -55,7 +55,7 @@ def init(
         ["MOVE", "TO", "AND RUN THERE"],
         [(node.folder, node.host, f"weightline {node.role} --dir FOLDER") for node in nodes],
     )
-    print(f"\nMachines join with {join_token}; clients use {cluster_file}.")
+    print(f"\nMachines join with {join_token}, for {FIRST_TOKEN_DAYS} days; clients use {cluster_file}.")
     print(f"Keep {dir / 'authorities'} safe: replacing a controller needs it.")
     return None
 

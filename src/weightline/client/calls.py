@@ -14,6 +14,7 @@ from weightline.client.controllers import HEDGE_S, Call, Controllers
 from weightline.client.events import EventStream
 from weightline.client.tracker import SETTLED, OnChange, Tracker
 from weightline.records import views
+from weightline.records.joining import DAY_S, JoinToken, JoinTokenBody
 from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
@@ -269,6 +270,10 @@ class Client:
         """Returns those of the machines that still exist afterwards."""
         body = views.MachinesBody((machines,) if isinstance(machines, str) else tuple(machines))
         return self.call("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
+
+    def join_token(self, valid_s: float = DAY_S) -> JoinToken:
+        """With which any number of machines can enrol for that long."""
+        return self.call("POST", "/v1/join-tokens", JoinToken, JoinTokenBody(valid_s))
 
     def cluster(self) -> views.ClusterView:
         """Answers even without a catalog majority."""

@@ -1,6 +1,7 @@
 """Gives a machine its certificate: the first for a join token, later ones for proof of the same key."""
 
 import logging
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -8,7 +9,7 @@ from aiohttp import web
 
 from weightline.controller.core import Core
 from weightline.protocol.authority import Authority, credential_of, read_signing_request
-from weightline.protocol.enrolment import AUTHORITY_PATH, ENROLMENT_PATH, Admission, Application
+from weightline.protocol.enrolment import AUTHORITY_PATH, ENROLMENT_PATH, Admission, Application, expiry_of
 from weightline.protocol.identity import Role
 from weightline.protocol.tokens import TokenFile
 from weightline.records.commands import EnrolMachine
@@ -50,11 +51,21 @@ class _Desk:
 
     async def _enrol(self, name: str, credential: str, token: str) -> None:
         if self._tokens.role_of(token) != "join":
-            raise WeightlineError(
-                Code.UNAUTHORIZED, "the join token is wrong or was withdrawn; use one from tokens.toml"
-            )
+            self._check_unexpired(token)
         await self._core.submit(EnrolMachine(name, credential))
         log.info("enrolled a machine", extra={"machine": name, "credential": credential})
+
+    def _check_unexpired(self, token: str) -> None:
+        expires_at = expiry_of(token, self._tokens.standing_join_tokens())
+        if expires_at is None:
+            problem = "is wrong or was withdrawn"
+        elif expires_at < self._core.now():
+            problem = f"expired on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d at %H:%M} UTC"
+        else:
+            return
+        raise WeightlineError(
+            Code.UNAUTHORIZED, f"the join token {problem}; `weightline join-token` makes one"
+        )
 
     async def _check_enrolled(self, name: str, credential: str) -> None:
         # A stale mirror would hand the origin's token to a machine that was just forgotten.
@@ -75,7 +86,7 @@ class _Desk:
             )
         return Admission(
             certificate=certificate,
-            authority=self._authority.pem.decode(),
+            authority=self._authority.trusted.decode(),
             controllers=tuple(member.address for member in members),
             api=tuple(member.api for member in members),
             origin=msgspec.structs.replace(origin, token_file=None, ca_file=None),

@@ -91,6 +91,9 @@ class Mesh:
 
     def accept(self, channel: Channel[BetweenControllers]) -> None:
         name = channel.peer.name
+        if name in self._replica.barred:
+            channel.close()
+            return
         if earlier := self._inbound.get(name):
             earlier.close()
         self._inbound[name] = channel
@@ -118,6 +121,8 @@ class Mesh:
         for name, channel in list(self._outbound.items()):
             if name not in others or self.unheard_by_s(name) > REDIAL_UNHEARD_S:
                 channel.close()
+        for name in self._inbound.keys() & self._replica.barred:
+            self._inbound[name].close()
         for name, address in others.items():
             if name not in self._outbound and name not in self._diallers:
                 self._diallers[name] = asyncio.create_task(self._dial(name, address))

@@ -1,6 +1,7 @@
 """A cluster's secrets, and from them one self-contained folder for each node."""
 
 import secrets
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -20,9 +21,10 @@ from weightline.protocol.config import (
     OriginConfig,
     Tokens,
 )
-from weightline.protocol.enrolment import new_join_token
+from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Role
+from weightline.records.joining import DAY_S
 
 CLUSTER_FORMAT = 1
 
@@ -79,11 +81,8 @@ class Installation:
 
     def add_origin(self, dir: Path | str, listen: str, **settings: Any) -> Path:
         home = self._make_folder("origin")
-        url = urlsplit(self._origin.url)
-        if url.scheme == "https":
-            self._nodes.issue(
-                home / "credentials", Role.AGENT, "origin+", [url.hostname or ""], AUTHORITY_DAYS
-            )
+        if self._origin.url.startswith("https:"):
+            certify_origin(home, self._origin.url, self._nodes)
             settings["credentials"] = "credentials"
         admin = (*self.tokens.admin, self._origin_tokens["write"])
         config.save(home / "tokens.toml", msgspec.structs.replace(self.tokens, admin=admin, join=()))
@@ -109,6 +108,10 @@ class Installation:
             **settings,
         )
         return _save(home, agent)
+
+    def join_token(self, days: int) -> str:
+        expires_at = int(time.time()) + days * DAY_S
+        return expiring_join_token(self._nodes.pem.decode(), self.tokens.join[0], expires_at)
 
     def write_cluster_file(self, path: Path, **extra: Any) -> None:
         """What clients need, with the admin token."""
@@ -152,6 +155,10 @@ def certify_controller(home: Path, member: MemberConfig, nodes: Authority, etcd:
     # This authority's key stays off the controllers, so nothing there could renew it.
     hosts = sorted(etcd_hosts | {"127.0.0.1", "localhost"})
     etcd.issue(home / "etcd-credentials", Role.CONTROLLER, member.name, hosts, AUTHORITY_DAYS)
+
+
+def certify_origin(home: Path, url: str, nodes: Authority) -> None:
+    nodes.issue(home / "credentials", Role.AGENT, "origin+", [urlsplit(url).hostname or ""], AUTHORITY_DAYS)
 
 
 def api_hosts(member: MemberConfig) -> list[str]:

@@ -17,6 +17,7 @@ from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 
 CONTROLLER_TEMPLATE = "authorities/controller.toml"
+FIRST_TOKEN_DAYS = 30
 _BUCKET_SCHEMES = ("s3", "gs", "az")
 _SECRET_WORDS = ("secret", "password", "token", "access_key", "account_key", "sas_key")
 
@@ -61,7 +62,7 @@ def initialise(
         if origin_site:
             installation.add_origin("data", origin_site.listen())
         installation.write_cluster_file(draft / "cluster.json")
-        write_secret(draft / "join.token", f"{installation.tokens.join[0]}\n".encode())
+        write_secret(draft / "join.token", f"{installation.join_token(FIRST_TOKEN_DAYS)}\n".encode())
         for made in draft.rglob("*"):
             sync(made)
         for entry in list(draft.iterdir()):

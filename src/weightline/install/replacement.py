@@ -1,7 +1,7 @@
 """The folder of a controller that takes another's place."""
 
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,16 +14,32 @@ from weightline.protocol.authority import Authority
 from weightline.protocol.config import CONFIG_NAME, ControllerConfig, MemberConfig
 from weightline.protocol.files import write_secret
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.replicas import ReplicaView
 
+NEXT_AUTHORITIES = "authorities/next"
 FILES_TO_COPY = "tokens.toml and any origin-*.token"
 """From a running controller. Copies kept since `init` could bring a withdrawn token back."""
 
 
-def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, site: Site) -> Path:
-    """Makes `folder/name`, which may join the catalog but never found one, and returns it."""
-    home, template = folder / name, folder / CONTROLLER_TEMPLATE
+def members_of(replicas: Iterable[ReplicaView]) -> list[MemberConfig]:
+    return msgspec.convert(list(replicas), list[MemberConfig], from_attributes=True)
+
+
+def template_in(folder: Path) -> Path:
+    template = folder / CONTROLLER_TEMPLATE
     if not template.exists():
         raise WeightlineError(Code.BAD_CONFIG, f"{template} is missing; name the folder that `init` made")
+    return template
+
+
+def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, site: Site) -> Path:
+    """Makes `folder/name`, which may join the catalog but never found one, and returns it."""
+    home, template = folder / name, template_in(folder)
+    if (folder / NEXT_AUTHORITIES).exists():
+        raise WeightlineError(
+            Code.CONFLICT,
+            "the authorities are being replaced; finish with `weightline authorities drop` first",
+        )
     if home.exists():
         raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
     # Not `config.load`, which would tie the relative paths to this machine.

@@ -56,6 +56,7 @@ class Bucket:
         self._trouble = trouble
         self._store: ObjectStore | None = None
         self._token: str | None = None
+        self._authorities: bytes | None = None
 
     def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
         """Another bucket, with this one's other settings if it is of the same provider."""
@@ -181,7 +182,7 @@ class Bucket:
     async def _open(self) -> "ObjectStore":
         await self._pass_gate()
         if self._store is None:
-            self._token = self._read_token()
+            self._token, self._authorities = self._read_token(), self._read_authorities()
             self._store = self._connect()
         return self._store
 
@@ -189,6 +190,9 @@ class Bucket:
         if self._given_token or self.access.token_file is None:
             return self._given_token
         return Path(self.access.token_file).read_text().strip().partition("\n")[0].strip()
+
+    def _read_authorities(self) -> bytes | None:
+        return Path(self.access.ca_file).read_bytes() if self.access.ca_file else None
 
     def _connect(self) -> "ObjectStore":
         from obstore.store import S3Store, from_url
@@ -207,8 +211,8 @@ class Bucket:
             "read_timeout": timedelta(seconds=_NODE_SILENCE_S if node else _CLIENT_SILENCE_S),
             "timeout": timedelta(days=1),
         }
-        if self.access.ca_file:
-            client["root_certificate"] = Path(self.access.ca_file).read_bytes()
+        if self._authorities is not None:
+            client["root_certificate"] = self._authorities
         options: Any = dict(self.access.options)
         if self._scheme in BUCKET_SCHEMES:
             endpoint = options.get("endpoint") or os.environ.get("AWS_ENDPOINT_URL", "")
@@ -244,7 +248,7 @@ class Bucket:
             raise Gone("has changed") from None
         except (BaseError, OSError, ValueError) as error:
             with suppress(OSError):
-                if self._read_token() != self._token:
+                if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):
                     self._store = None
             raise WeightlineError(self._trouble, f"cannot use {self.access.url}: {_cause(error)}") from None
 

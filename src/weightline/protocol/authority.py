@@ -4,6 +4,7 @@ import hashlib
 import ipaddress
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -35,6 +36,14 @@ class Authority:
         self.pem = (folder / "ca.pem").read_bytes()
         self._certificate = x509.load_pem_x509_certificate(self.pem)
         self._key = load_key(folder / "ca-key.pem")
+        self.also_trusted = b""
+        """While it is being replaced: the authority before or after it."""
+        with suppress(FileNotFoundError):
+            self.also_trusted = (folder / "also-trusted.pem").read_bytes()
+
+    @property
+    def trusted(self) -> bytes:
+        return self.pem + self.also_trusted
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
@@ -54,6 +63,7 @@ class Authority:
     def copy_to(self, folder: Path) -> None:
         write_secret(folder / "ca.pem", self.pem)
         write_secret(folder / "ca-key.pem", _key_pem(self._key))
+        write_secret(folder / "also-trusted.pem", self.also_trusted)
 
     def sign(
         self,
@@ -88,7 +98,7 @@ class Authority:
         credentials = Credentials(folder)
         key = create_key(credentials.key)
         write_secret(credentials.certificate, self.sign(role, name, key.public_key(), hosts, days))
-        write_secret(credentials.authority, self.pem)
+        write_secret(credentials.authority, self.trusted)
         return credentials
 
 

@@ -1,8 +1,11 @@
 """How a machine gets, and later renews, its certificate."""
 
 import hashlib
+import hmac
+import re
 import secrets
 import ssl
+from collections.abc import Iterable
 
 from weightline.protocol.config import OriginAccess
 from weightline.records.base import Data
@@ -38,11 +41,29 @@ def new_join_token(authority_pem: str) -> str:
     return f"{_JOIN_PREFIX}.{fingerprint(authority_pem)}.{secrets.token_hex(24)}"
 
 
+def expiring_join_token(authority_pem: str, standing: str, expires_at: int) -> str:
+    """Derived from a standing token, so no controller has to store it, and it is withdrawn with that one."""
+    return f"{_JOIN_PREFIX}.{fingerprint(authority_pem)}.{expires_at}-{_seal(standing, expires_at)}"
+
+
+def expiry_of(token: str, standing_tokens: Iterable[str]) -> int | None:
+    """None unless it was derived from one of those."""
+    if found := re.search(r"\.([0-9]{1,12})-([0-9a-f]+)$", token):
+        expires_at = int(found[1])
+        if any(hmac.compare_digest(found[2], _seal(standing, expires_at)) for standing in standing_tokens):
+            return expires_at
+    return None
+
+
+def _seal(standing: str, expires_at: int) -> str:
+    return hmac.digest(standing.encode(), b"%d" % expires_at, "sha256").hex()[:48]
+
+
 def pinned_fingerprint(join_token: str) -> str:
     match join_token.split("."):
         case [prefix, pinned, _] if prefix == _JOIN_PREFIX and join_token.isascii():
             return pinned
     raise WeightlineError(
         Code.BAD_CONFIG,
-        f"that is not a join token, which begins with '{_JOIN_PREFIX}.'; use init's join.token",
+        f"that is not a join token, which begins with '{_JOIN_PREFIX}.'; `weightline join-token` makes one",
     )

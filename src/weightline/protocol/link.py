@@ -53,6 +53,8 @@ class Link:
         """`on_beat` is called about every HEARTBEAT_S, connected or not."""
         self.welcomed = False
         """Whether `send` leads anywhere. What is sent meanwhile is dropped."""
+        self.barred: set[str] = set()
+        """Controllers that have been replaced. It only grows, since another controller may be behind."""
         self._configured = self._controllers = tuple(controllers)
         self._context = context
         self._gate = gate
@@ -147,7 +149,11 @@ class Link:
                 log.warning("%s; still trying", self._complaint)
         else:
             superfluous = self._has_standby() and address != self._invited_to
-            if superfluous or (self._active and self._active.address == address):
+            if (
+                superfluous
+                or channel.peer.name in self.barred
+                or (self._active and self._active.address == address)
+            ):
                 channel.close()
             else:
                 replaced, self._standby = self._standby, _Connection(address, channel)
@@ -188,9 +194,16 @@ class Link:
                 self._generation, self._incarnation = message.generation, message.incarnation
                 self._controllers = message.controllers or self._controllers
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
+                self._bar(message.barred)
                 self._on_message(message)
             case _ if self.welcomed:
                 self._on_message(message)
+
+    def _bar(self, names: tuple[str, ...]) -> None:
+        self.barred.update(names)
+        for connection in (self._standby, self._active):
+            if connection and connection.channel.peer.name in self.barred:
+                connection.channel.close()
 
     def _move_to(self, address: str) -> None:
         """The old connection stays until the new one is made, so an unreachable controller costs nothing."""

@@ -38,6 +38,8 @@ class Welcome(Data, tag="welcome"):
     controllers: tuple[str, ...]
     revoked: tuple[str, ...] = ()
     """Credentials that may no longer read weights."""
+    barred: tuple[str, ...] = ()
+    """The names of controllers that have been replaced, and must not be obeyed."""
 
 
 class Rejection(Data, tag="rejection"):

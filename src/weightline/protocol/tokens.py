@@ -29,6 +29,10 @@ class TokenFile:
                 return role
         return None
 
+    def standing_join_tokens(self) -> tuple[str, ...]:
+        self._reload()
+        return self._tokens.join
+
     def _reload(self) -> None:
         stamp = self._read_stamp()
         if stamp != self._stamp:

@@ -13,7 +13,17 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from weightline.controller.api import catalog, deployments, events, fleet, metrics, snapshot, starts, versions
+from weightline.controller.api import (
+    catalog,
+    deployments,
+    events,
+    fleet,
+    joining,
+    metrics,
+    snapshot,
+    starts,
+    versions,
+)
 from weightline.controller.api.admission import Places, Turnstile
 from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
@@ -40,7 +50,7 @@ _RANK: dict[Role, int] = {"read": 0, "start": 1, "admin": 2}
 
 ROUTES = Routes(
     route
-    for part in (starts, versions, deployments, fleet, events, metrics, snapshot, catalog)
+    for part in (starts, versions, deployments, fleet, events, metrics, snapshot, catalog, joining)
     for route in part.routes
 )
 

@@ -1,0 +1,62 @@
+"""Replacing a running cluster's authorities, in steps between which every node trusts every other."""
+
+import shutil
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal, get_args
+
+from weightline.install.cluster import certify_controller, certify_origin
+from weightline.install.replacement import NEXT_AUTHORITIES, template_in
+from weightline.protocol.authority import Authority
+from weightline.protocol.config import MemberConfig
+from weightline.protocol.files import sync, write_secret
+from weightline.records.reasons import Code, WeightlineError
+
+Step = Literal["trust", "sign", "drop"]
+"""Trust the new ones as well; sign with them; stop trusting the old ones."""
+_KINDS = ("nodes", "etcd")
+
+
+def prepare_step(folder: Path, step: Step, members: Sequence[MemberConfig]) -> Path:
+    """Returns a folder with, for each node, the files to lay over its own. Safe to repeat."""
+    template, coming = template_in(folder), folder / NEXT_AUTHORITIES
+    steps = get_args(Step)
+    _check_order(coming, step, steps[: steps.index(step)])
+    if step == "trust" and not (coming / step).exists():
+        for kind in _KINDS:
+            Authority.create(coming / kind)
+    nodes, etcd = (_authority_at(step, template.parent / kind, coming / kind) for kind in _KINDS)
+
+    update = folder / "update"
+    shutil.rmtree(update, ignore_errors=True)
+    update.mkdir(mode=0o700)
+    for member in members:
+        certify_controller(update / member.name, member, nodes, etcd)
+    if (origin := tomllib.loads(template.read_text())["origin"]["url"]).startswith("https:"):
+        certify_origin(update / "origin", origin, nodes)
+    write_secret(folder / "ca.pem", nodes.trusted)
+
+    if step == "drop":
+        nodes.copy_to(template.parent / "nodes")
+        etcd.copy_to(template.parent / "etcd")
+    for made in (folder / "ca.pem", template.parent, *template.parent.rglob("*")):
+        sync(made)
+    if step == "drop":
+        shutil.rmtree(coming.rename(update / "spent"))
+    else:
+        write_secret(coming / step, b"", durable=True)
+    return update
+
+
+def _check_order(coming: Path, step: Step, earlier: Sequence[str]) -> None:
+    if skipped := [each for each in earlier if not (coming / each).exists()]:
+        raise WeightlineError(
+            Code.CONFLICT, f"`{step}` would cut nodes off; take the step `{skipped[0]}` first"
+        )
+
+
+def _authority_at(step: Step, old_folder: Path, new_folder: Path) -> Authority:
+    old, new = Authority(old_folder), Authority(new_folder)
+    old.also_trusted, new.also_trusted = new.pem, old.pem if step == "sign" else b""
+    return old if step == "trust" else new
