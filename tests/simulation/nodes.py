@@ -43,6 +43,7 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
     news = ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
     replica = {
         "members": MEMBERS,
+        "barred": (),
         "run": asyncio.Event().wait,
         "describe": lambda: news,
         "hear": lambda *_: None,
