@@ -9,10 +9,13 @@ since first touches would time the hypervisor. Each way takes its turn in every 
     bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
     ssl-processes      the bare loop on the `ssl` module, in eight processes
     libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
+    reread             no relaying: the agent hashes the files as it does before a pin
+    read               eight processes only read them, which is memory's rate
 """
 
 import argparse
 import asyncio
+import mmap
 import multiprocessing
 import os
 import resource
@@ -33,6 +36,7 @@ import uvloop
 from blake3 import blake3
 from torrent_node import add_torrent, connect, make_torrent, open_session
 
+from weightline.agent.rereading import Pass
 from weightline.chunks import HASH_BYTES, chunk_bytes_for, digest_of
 from weightline.lab.scratch import scratch_folder
 from weightline.protocol.authority import Authority
@@ -40,6 +44,7 @@ from weightline.protocol.channel import split_address
 from weightline.protocol.config import AgentConfig, OriginAccess
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
+from weightline.protocol.limiter import Limiter
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
 from weightline.transfer.service import Transfers
@@ -58,6 +63,14 @@ forking = multiprocessing.get_context("fork")
 def in_threads(work: Callable[[int], object], count: int) -> list:
     with ThreadPoolExecutor(count) as pool:
         return list(pool.map(work, range(count)))
+
+
+def in_processes(work: Callable[[int], object], count: int) -> None:
+    workers = [forking.Process(target=work, args=(lane,)) for lane in range(count)]
+    for worker in workers:
+        worker.start()
+    for worker in workers:
+        worker.join()
 
 
 class Model:
@@ -127,7 +140,11 @@ class Run:
             machine.join()
         if self._figures.empty():
             raise SystemExit("a machine failed")
+        self.check()
         return self._figures.get()
+
+    def check(self) -> None:
+        self.model.check_relay()
 
     def begin(self) -> None:
         self._barrier.wait()
@@ -150,6 +167,13 @@ class Run:
         os.sched_setaffinity(0, cores)
         getattr(self, role)()
         os._exit(0)
+
+    async def _tick(self) -> None:
+        """A heartbeat would be late by as much."""
+        while True:
+            due = time.monotonic() + TICK_S
+            await asyncio.sleep(TICK_S)
+            self.stall_s = max(self.stall_s, time.monotonic() - due)
 
     def _cpu_s(self) -> float:
         return sum(psutil.Process().cpu_times()[:4])
@@ -230,13 +254,6 @@ class AgentRun(Run):
         await transfers.start()
         return transfers
 
-    async def _tick(self) -> None:
-        """A heartbeat would be late by as much."""
-        while True:
-            due = time.monotonic() + TICK_S
-            await asyncio.sleep(TICK_S)
-            self.stall_s = max(self.stall_s, time.monotonic() - due)
-
 
 class BareRun(Run):
     """Every lane is a connection in and a connection out, and carries its share of one file."""
@@ -286,14 +303,7 @@ class BareRun(Run):
 
     def _in_lanes(self, work: Callable[[int], None], report: bool = False) -> None:
         self.begin()
-        if self.encrypt:
-            workers = [forking.Process(target=work, args=(lane,)) for lane in range(CORES)]
-            for worker in workers:
-                worker.start()
-            for worker in workers:
-                worker.join()
-        else:
-            in_threads(work, CORES)
+        (in_processes if self.encrypt else in_threads)(work, CORES)
         self.end(report)
 
     def _share(self, lane: int) -> tuple[str, range]:
@@ -377,6 +387,40 @@ class TorrentRun(Run):
         self.end(report=machine == "relay")
 
 
+class ReadRun(Run):
+    def __init__(self, model: Model, hashing: bool = True) -> None:
+        super().__init__(model)
+        self.hashing = hashing
+        self.files = [(str(model.path("source", file.path)), file) for file in model.manifest.files]
+
+    def source(self) -> None:
+        self.begin()
+        self.end()
+
+    sink = source
+
+    def relay(self) -> None:
+        async def reread() -> None:
+            ticking = asyncio.create_task(self._tick())
+            if len(await asyncio.to_thread(Pass(Limiter(None)).chunk_lists, self.files)) != FILES:
+                raise SystemExit("a sound file failed its re-read")
+            ticking.cancel()
+
+        self.begin()
+        uvloop.run(reread()) if self.hashing else in_processes(self._read, CORES)
+        self.end(report=True)
+
+    def check(self) -> None:
+        """Nothing was stored."""
+
+    def _read(self, lane: int) -> None:
+        part, index = divmod(lane, FILES)
+        (path, file), buffer = self.files[index], mmap.mmap(-1, MIB, mmap.MAP_PRIVATE)
+        each, descriptor = file.bytes * FILES // CORES, os.open(path, os.O_RDONLY)
+        for offset in range(part * each, (part + 1) * each, MIB):
+            os.preadv(descriptor, [buffer], offset)
+
+
 WAYS = {
     "encrypted": AgentRun,
     "plain": partial(AgentRun, encrypt=False),
@@ -384,6 +428,8 @@ WAYS = {
     "ssl-processes": partial(BareRun, encrypt=True),
     "libtorrent": TorrentRun,
     "libtorrent-pread": partial(TorrentRun, storage="pread"),
+    "reread": ReadRun,
+    "read": partial(ReadRun, hashing=False),
 }
 
 
@@ -405,7 +451,6 @@ def main() -> None:
             model = cut_into(int(mib) * MIB if mib else chunk_bytes_for(file_bytes))
             write_files(folder / "relay/model", file_bytes, lambda: bytes(MIB))
             runs[way].append(WAYS[name](model).measure())
-            model.check_relay()
     for way, figures in runs.items():
         columns = {name: [each[name] for each in figures] for name in figures[0]}
         print(

@@ -128,7 +128,8 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
                 threads.append(psutil.Process(child.pid).num_threads())
                 await asyncio.sleep(0.05)
         peak_bytes = int((await finishing)[0]) * 1024
-    assert upload.MAX_CONNECTIONS < max(threads) <= 185
+    origin_client_threads = 2 + 2 * (read_ahead.MAX_READS + turns.MAX_THREADS)
+    assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + turns.MAX_THREADS + origin_client_threads
     assert peak_bytes < 280e6  # The rest of an agent takes under 20 MB.
     for copy in Path(busy.config.dir).iterdir():
         assert copy.read_bytes() == model.content[model.digest("w")]

@@ -3,10 +3,9 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
@@ -18,6 +17,8 @@ WRITEBACK_BYTES = 8 * 1024 * 1024
 _SYNC_FILE_RANGE_WRITE = 2
 _sync_file_range = ctypes.CDLL(None).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
+
+T = TypeVar("T")
 
 
 class Handle(Protocol):
@@ -56,29 +57,27 @@ class StoredFile:
             if count == len(into):
                 into[:] = chunk_list
         else:
-            with self._opened(os.O_RDONLY) as descriptor:
-                count = os.preadv(descriptor, (into,), index * self.entry.chunk_bytes)
+            count = self._with_descriptor(os.O_RDONLY, os.preadv, (into,), index * self.entry.chunk_bytes)
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._path)
 
     def send(self, index: int, write_file: Callable[[int, int, int], None]) -> None:
         """Calls it with the chunk's descriptor, offset and length."""
-        with self._opened(os.O_RDONLY) as descriptor:
-            write_file(descriptor, index * self.entry.chunk_bytes, self.piece_bytes(index))
+        self._with_descriptor(
+            os.O_RDONLY, write_file, index * self.entry.chunk_bytes, self.piece_bytes(index)
+        )
 
     def matches(self, index: int, data: Buffer) -> bool:
         if index == CHUNK_LIST:
             return digest_of(data) == self.entry.digest
         return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
 
-    @contextmanager
-    def _opened(self, flags: int) -> Iterator[int]:
+    def _with_descriptor(self, flags: int, use: Callable[..., T], *arguments: Any) -> T:
         if handle := self.handle:
-            yield handle.fileno()
-            return
+            return use(handle.fileno(), *arguments)
         descriptor = os.open(self._path, flags, 0o644)
         try:
-            yield descriptor
+            return use(descriptor, *arguments)
         finally:
             os.close(descriptor)
 
@@ -102,22 +101,7 @@ class ArrivingFile(StoredFile):
 
     def prepare(self) -> list[int]:
         """Gives the file its size, and returns the chunks in which it has data already."""
-        written: list[int] = []
-        size, step = self.entry.bytes, self.entry.chunk_bytes
-        with self._opened(os.O_RDWR | os.O_CREAT) as descriptor:
-            if os.fstat(descriptor).st_size != size:
-                os.ftruncate(descriptor, size)
-            offset = 0
-            while offset < size:
-                try:
-                    start = os.lseek(descriptor, offset, os.SEEK_DATA)
-                except OSError as error:
-                    if error.errno == errno.ENXIO:
-                        break
-                    raise
-                end = -(-os.lseek(descriptor, start, os.SEEK_HOLE) // step)
-                written += range(start // step, end)
-                offset = end * step
+        written = self._with_descriptor(os.O_RDWR | os.O_CREAT, _size_and_survey, self.entry)
         if written:
             self.leftovers = bytearray(self.piece_bytes(CHUNK_LIST))
         return written
@@ -137,15 +121,33 @@ class ArrivingFile(StoredFile):
         return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
 
     def write(self, index: int, data: Buffer) -> None:
-        offset = index * self.entry.chunk_bytes
-        rest = memoryview(data)
-        with self._opened(os.O_WRONLY) as descriptor:
-            while rest:
-                count = os.pwrite(descriptor, rest, offset)
-                offset += count
-                rest = rest[count:]
-            # Keeps dirty pages few and the store's final fsync short, without dropping the cache.
-            if offset % WRITEBACK_BYTES == 0:
-                _sync_file_range(
-                    descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE
-                )
+        self._with_descriptor(os.O_WRONLY, _write, memoryview(data), index * self.entry.chunk_bytes)
+
+
+def _size_and_survey(descriptor: int, entry: FileEntry) -> list[int]:
+    written: list[int] = []
+    size, step = entry.bytes, entry.chunk_bytes
+    if os.fstat(descriptor).st_size != size:
+        os.ftruncate(descriptor, size)
+    offset = 0
+    while offset < size:
+        try:
+            start = os.lseek(descriptor, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno == errno.ENXIO:
+                break
+            raise
+        end = -(-os.lseek(descriptor, start, os.SEEK_HOLE) // step)
+        written += range(start // step, end)
+        offset = end * step
+    return written
+
+
+def _write(descriptor: int, rest: memoryview, offset: int) -> None:
+    while rest:
+        count = os.pwrite(descriptor, rest, offset)
+        offset += count
+        rest = rest[count:]
+    # Keeps dirty pages few and the store's final fsync short, without dropping the cache.
+    if offset % WRITEBACK_BYTES == 0:
+        _sync_file_range(descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE)
