@@ -5,6 +5,8 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +17,7 @@ from weightline.lab.processes import NodeProcesses
 from weightline.records.reasons import Code, WeightlineError
 
 _POLL_S = 0.02
+_SPAWNERS = 4
 _PATIENCE_S = 90.0
 """How long a wait may go without any progress."""
 _LOG_TAIL_BYTES = 8192
@@ -39,15 +42,14 @@ class Launch:
 
     def start(self, nodes: Iterable[Node]) -> None:
         """Boots only a few for each core at a time, since a thousand at once would starve the catalog."""
-        most = 2 * len(os.sched_getaffinity(0))
-        for node in nodes:
-            if len(self._booting) >= most:
-                self.wait_for("to listen", lambda: self._still_booting()[most - 1 :])
-            if node.role is not Kind.SWITCH:
-                self._layout.disk(node.name).mkdir(parents=True, exist_ok=True)
-            address = node.addresses.get("http", self._switch_address)
-            self._started[node.name] = _Started(address, self._processes.spawn(node))
-            self._booting.append(node.name)
+        cores, left = len(os.sched_getaffinity(0)), iter(nodes)
+        # Most of a spawn is waiting for the child's exec.
+        with ThreadPoolExecutor(_SPAWNERS) as pool:
+            while batch := list(islice(left, cores)):
+                self.wait_for("to listen", lambda: self._still_booting()[cores:])
+                for node, started in zip(batch, pool.map(self._spawn, batch), strict=True):
+                    self._started[node.name] = started
+                    self._booting.append(node.name)
 
     def wait_until_listening(self) -> None:
         self.wait_for("to listen", self._still_booting)
@@ -66,6 +68,11 @@ class Launch:
                     f"waited {_PATIENCE_S:.0f} s for {names[0]}{others} {what}: {self._last_words(names[0])}",
                 )
             time.sleep(poll_s)
+
+    def _spawn(self, node: Node) -> _Started:
+        if node.role is not Kind.SWITCH:
+            self._layout.disk(node.name).mkdir(parents=True, exist_ok=True)
+        return _Started(node.addresses.get("http", self._switch_address), self._processes.spawn(node))
 
     def _has_bowed_out(self, name: str) -> bool:
         return name in self.dispensable and name in self._started and bool(self._started[name].child.poll())
