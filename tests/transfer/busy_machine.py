@@ -10,7 +10,7 @@ from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
-from weightline.transfer.read_ahead import restrain_origin_client
+from weightline.transfer.read_ahead import start_origin_client
 from weightline.transfer.service import Transfers
 
 
@@ -29,5 +29,5 @@ async def main(config: AgentConfig, manifest: Manifest, plans: list[FetchPlan]) 
 
 
 if __name__ == "__main__":
-    restrain_origin_client()
+    start_origin_client()
     asyncio.run(main(*msgspec.json.decode(sys.argv[1], type=tuple[AgentConfig, Manifest, list[FetchPlan]])))

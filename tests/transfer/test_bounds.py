@@ -4,7 +4,7 @@ import asyncio
 import sys
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from subprocess import PIPE
+from subprocess import PIPE, check_output
 from typing import Any
 
 import msgspec
@@ -134,3 +134,11 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
     for copy in Path(busy.config.dir).iterdir():
         assert copy.read_bytes() == model.content[model.digest("w")]
         copy.unlink()
+
+
+def test_the_origins_client_has_its_two_threads_from_the_start() -> None:
+    script = (
+        "import os, weightline.transfer.read_ahead as it; it.start_origin_client();"
+        "print(len(os.listdir('/proc/self/task')))"
+    )
+    assert check_output([sys.executable, "-c", script]) == b"3\n"

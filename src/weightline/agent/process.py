@@ -26,7 +26,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.transfer.read_ahead import restrain_origin_client
+from weightline.transfer.read_ahead import start_origin_client
 from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
-    restrain_origin_client()
+    start_origin_client()
     run_until_stopped(config.name, lambda: _serve(config, config_file))
 
 

@@ -4,16 +4,20 @@ import ctypes
 import os
 import threading
 
+from obstore.store import MemoryStore
+
 MEMORY_BYTES = 64 * 1024 * 1024
 MAX_READS = 16
 """Each has buffers in the origin's client as well, and may keep one of its threads."""
 _M_ARENA_MAX = -8
 
 
-def restrain_origin_client() -> None:
-    """Left alone it keeps a thread for each core, and each of them keeps its freed buffers. Call it early."""
+def start_origin_client() -> None:
+    """Call it as the process starts: if the client's first thread is refused, it never works again."""
+    # Left alone it keeps a thread for each core, and each of them keeps its freed buffers.
     os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+    MemoryStore().put("first", b"")
 
 
 class ReadAhead:

@@ -187,8 +187,3 @@ class OriginSource:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
             ) from None
-        except BaseException as error:
-            # How the origin's client says that it has no thread. The class cannot be imported.
-            if type(error).__name__ == "PanicException":
-                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"cannot read the origin: {error}") from None
-            raise
