@@ -16,10 +16,11 @@ from weightline.protocol.authority import Authority
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Role
 from weightline.protocol.link import Link
-from weightline.protocol.messages import Manifests, ToAgent, Welcome
+from weightline.protocol.messages import HEARTBEAT_S, Manifests, ToAgent, Welcome
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.orders import Orders
+from weightline.records.plans import FetchDetail, FetchPlan, StripeState, stripe_count
 from weightline.records.reports import CopyWork, Holding, Phase, Report
 from weightline.records.starts import Start, State
 
@@ -48,6 +49,7 @@ class LightAgent:
         self._used_bytes = sum(map(self._sizes.__getitem__, self._copies))
         self._fetching: dict[str, float] = {}
         self._wants = Wants()
+        self._plans: dict[str, FetchPlan] = {}
         self._orders: Orders | None = None
         self._incarnation = 0
         self._sequence = itertools.count(1)
@@ -65,7 +67,7 @@ class LightAgent:
             case Manifests():
                 pass
             case Guidance():
-                self._wants = message.wants
+                self._wants, self._plans = message.wants, message.plans
                 wanted = (version for version in message.wants.fetch if version not in self._copies)
                 self._fetching = {version: self._fetching.get(version, 0.0) for version in wanted}
             case Orders():
@@ -103,16 +105,25 @@ class LightAgent:
     def _report(self) -> None:
         if orders := self._orders:
             rate = LINK_BYTES_PER_S / max(len(self._fetching), 1)
-            work = tuple(
-                CopyWork(version, Phase.FETCHING, int(done), self._sizes[version], rate)
-                for version, done in self._fetching.items()
-            )
+            work = tuple(self._work(version, int(done), rate) for version, done in self._fetching.items())
             holdings = tuple(
                 Holding(start.name, start.attempt, start.spec, start.gpus, self._phase(start))
                 for start in orders.starts
             )
             position = self._incarnation, next(self._sequence), orders.generation, orders.revision
             self.link.send(Report(self._name, *position, holdings, work, used_bytes=self._used_bytes))
+
+    def _work(self, version: str, done_bytes: int, rate: float) -> CopyWork:
+        """As detailed as a real agent's: every stripe flows evenly from its planned source."""
+        size, routes = self._sizes[version], self._plans.get(version, FetchPlan()).routes
+        count = stripe_count(size)
+        sources = [route.peers[0].name if route.peers else None for route in (routes * count)[:count]]
+        stripes = tuple(
+            StripeState((size - done_bytes) // count, source, int(rate / count), 0.0, HEARTBEAT_S)
+            for source in sources
+        )
+        detail = FetchDetail(tuple(dict.fromkeys(source or "origin" for source in sources)), stripes)
+        return CopyWork(version, Phase.FETCHING, done_bytes, size, rate, detail=detail)
 
     def _phase(self, start: Start) -> Phase:
         if start.state is State.QUEUED:
