@@ -28,7 +28,7 @@ class Network:
     async def serve(self, node: str, address: str, credentials: object, make: Callable[[], asyncio.Protocol]):
         self.listeners[node] = PROCESS.get(), make
 
-    async def create_connection(self, make, host: str, port: int, ssl: object) -> None:
+    async def create_connection(self, make, host: str, port: int) -> tuple["_End", asyncio.Protocol]:
         caller = PROCESS.get()
         while True:
             await asyncio.sleep(self.delay_s())
@@ -42,7 +42,11 @@ class Network:
         near.other, far.other = far, near
         self._ends = [end for end in self._ends if not end.closing] + [near, far]
         server.call_soon(far.protocol.connection_made, far)
-        near.protocol.connection_made(near)
+        return near, near.protocol
+
+    async def start_tls(self, end: "_End", protocol: asyncio.Protocol, context: object, **_) -> "_End":
+        end.protocol = protocol
+        return end
 
     def kill(self, process: Process, with_goodbye: bool) -> None:
         """The kernel closes a dead process's connections; a machine that loses power says nothing."""

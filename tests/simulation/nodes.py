@@ -40,6 +40,7 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
     """Replaces everything through which a controller touches the world."""
     loop = asyncio.get_running_loop()
     loop.create_connection = consensus.network.create_connection
+    loop.start_tls = consensus.network.start_tls
     news = ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
     replica = {
         "members": MEMBERS,

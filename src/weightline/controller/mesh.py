@@ -131,11 +131,10 @@ class Mesh:
     async def _dial(self, name: str, address: str) -> None:
         try:
             with suppress(OSError):
-                async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    context = self._credentials.client_context()
-                    channel = await connect(
-                        address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER)
-                    )
+                context = self._credentials.client_context()
+                channel = await connect(
+                    address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER), DIAL_TIMEOUT_S
+                )
                 if channel.peer.name == name:
                     self._outbound[name] = channel
                     self._heard_by_s[name] = self._clock.awake_s

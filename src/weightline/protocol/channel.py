@@ -130,13 +130,27 @@ class Channel(asyncio.Protocol, Generic[In]):
         self._read()
 
 
-async def connect(address: str, context: ssl.SSLContext, make: Callable[[], Channel[In]]) -> Channel[In]:
-    """Raises OSError. The caller sets the time limit."""
-    channel = make()
-    while not (channel._gate.can_send and channel._gate.can_receive):
-        await asyncio.sleep(POLL_S)
+async def connect(
+    address: str, context: ssl.SSLContext, make: Callable[[], Channel[In]], timeout_s: float = 5.0
+) -> Channel[In]:
+    """Raises OSError. Reaching the address and the handshake have `timeout_s` each.
+
+    Cancelling a handshake would waste the other side's work, and can make uvloop write to a closed socket.
+    """
+    loop, channel = asyncio.get_running_loop(), make()
     host, port = split_address(address)
-    await asyncio.get_running_loop().create_connection(lambda: channel, host, port, ssl=context)
+    async with asyncio.timeout(timeout_s):
+        while not (channel._gate.can_send and channel._gate.can_receive):
+            await asyncio.sleep(POLL_S)
+        plain, _ = await loop.create_connection(asyncio.Protocol, host, port)
+    secure = None
+    if not plain.is_closing():
+        secure = await loop.start_tls(
+            plain, channel, context, server_hostname=host, ssl_handshake_timeout=timeout_s
+        )
+    if secure is None or secure.is_closing():
+        raise ConnectionError(f"{address} closed the connection")
+    channel.connection_made(secure)
     if channel.closed:
-        raise ConnectionError(f"{address} closed the connection, or has the wrong role")
+        raise ConnectionError(f"{address} has the wrong role")
     return channel

@@ -139,10 +139,12 @@ class Link:
     async def _dial(self, address: str) -> None:
         """Never called off, since the controller has paid for the handshake: the runner-up stands by."""
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                channel = await connect(
-                    address, self._context, lambda: Channel(_decoder, self._gate, Role.CONTROLLER)
-                )
+            channel = await connect(
+                address,
+                self._context,
+                lambda: Channel(_decoder, self._gate, Role.CONTROLLER),
+                CONNECT_TIMEOUT_S,
+            )
         except OSError as error:
             if self._active is None and not self._complaint:
                 self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
