@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from weightline.catalog.binary import end_of_life_notice, find_etcd
+from weightline.catalog.binary import age_notice, find_etcd
 from weightline.records.reasons import WeightlineError
 
 
@@ -24,11 +24,14 @@ def test_a_missing_program_is_named(tmp_path: Path) -> None:
         find_etcd(str(tmp_path / "absent"))
 
 
-@pytest.mark.parametrize(("version", "aged"), [("3.4.23", True), ("3.6.1", False)])
+@pytest.mark.parametrize(
+    ("version", "aged"),
+    [("3.4.23", True), ("3.5.16", True), ("3.5.28", False), ("3.6.1", True), ("3.7.0", False)],
+)
 def test_etcd_on_the_path_is_used_and_its_age_noticed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str, aged: bool
 ) -> None:
     path = program(tmp_path, f"etcd Version: {version}")
     monkeypatch.setenv("PATH", str(tmp_path))
     assert find_etcd(None) == path
-    assert (end_of_life_notice(path) is not None) == aged
+    assert (age_notice(path) is not None) == aged

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -53,7 +54,8 @@ class RealCluster:
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            env=os.environ | ({"PYTHONPATH": str(self.release)} if self.release else {}),
+            # With no PATH the other release installs its own etcd, so one on ours is an upgrade too.
+            env=os.environ | ({"PYTHONPATH": str(self.release), "PATH": os.devnull} if self.release else {}),
         )
 
     def start_control_plane(self) -> None:
@@ -123,7 +125,11 @@ class RealCluster:
 
     def admits(self, credentials: Path, node: str, port: int) -> bool:
         """Whether the node keeps a connection with these credentials open."""
-        context = Credentials(credentials).client_context()
+        # Not the nodes' own context, since some releases of etcd speak only TLS 1.2.
+        files = Credentials(credentials)
+        context = ssl.create_default_context(cafile=files.authority)
+        context.check_hostname = False
+        context.load_cert_chain(files.certificate, files.key)
         try:
             with context.wrap_socket(socket.create_connection((self.host(node), port), PATIENCE_S)) as secure:
                 secure.settimeout(3)

@@ -15,8 +15,10 @@ from weightline.records.reasons import Code, WeightlineError
 # Earlier releases cannot found a cluster from a log that mentions a learner.
 OLDEST_USABLE = (3, 4, 14)
 OLDEST_MAINTAINED = (3, 5, 0)
+# Earlier ones of each series can answer a linearizable read with old data after a pause (etcd issue 20418).
+OLDEST_SOUND = ((3, 5, 28), (3, 6, 9))
 _INSTALL_TIMEOUT_S = 300
-_BY_HAND = "install etcd 3.5 or later on PATH, or set `etcd_binary` in the controller's configuration"
+_BY_HAND = "install a current etcd on PATH, or set `etcd_binary` in the controller's configuration"
 
 
 def find_etcd(configured: str | None) -> Path:
@@ -28,11 +30,14 @@ def find_etcd(configured: str | None) -> Path:
     return binary
 
 
-def end_of_life_notice(binary: Path) -> str | None:
+def age_notice(binary: Path) -> str | None:
     version = etcd_version(binary)
-    if version >= OLDEST_MAINTAINED:
-        return None
-    return f"etcd {_dotted(version)} is past its end of life and gets no security fixes; {_BY_HAND}"
+    if version < OLDEST_MAINTAINED:
+        return f"etcd {_dotted(version)} is past its end of life and gets no security fixes; {_BY_HAND}"
+    for sound in OLDEST_SOUND:
+        if sound[:2] == version[:2] and version < sound:
+            return f"etcd {_dotted(version)} can give stale reads; upgrade to {_dotted(sound)} or later"
+    return None
 
 
 @cache

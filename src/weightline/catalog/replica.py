@@ -10,7 +10,7 @@ from time import monotonic, time
 from typing import Literal
 
 from weightline.catalog import codec, revocation, wal
-from weightline.catalog.binary import end_of_life_notice, find_etcd
+from weightline.catalog.binary import age_notice, find_etcd
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
 from weightline.catalog.founding import found
@@ -130,7 +130,7 @@ class Replica:
         return None
 
     def notices(self) -> list[str]:
-        aged = self._binary and not self.config.local and end_of_life_notice(self._binary)
+        aged = self._binary and not self.config.local and age_notice(self._binary)
         return [notice for notice in (self.trouble(), aged) if notice]
 
     async def run(self) -> None:
