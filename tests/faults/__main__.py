@@ -11,11 +11,12 @@ from pathlib import Path
 from cyclopts import App
 
 from tests.faults.checks import judge
+from tests.faults.host import Host, start_witness
 from tests.faults.hosts import Hosts
 from tests.faults.local import Local
 from tests.faults.models import runtimes_toml
 from tests.faults.nemesis import disturb
-from tests.faults.record import read_record
+from tests.faults.record import read_record, steady_clock
 from tests.faults.scenario import play
 
 app = App(name="python -m tests.faults", help=__doc__)
@@ -49,6 +50,7 @@ def run(
         os.execvpe("unshare", ["unshare", *private, *command], os.environ | {PRIVATE: "1"})
     folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix="weightline-faults-"))
     (folder / "record").mkdir(parents=True)
+    steady_clock(folder / "record")
     print(f"seed {seed}, in {folder}", flush=True)
     local = (Hosts if hosts else Local)(folder, machines, controllers, link)
 
@@ -72,6 +74,35 @@ def load(*, cluster: Path, dir: Path, seed: int = 1, seconds: float = 1200) -> N
     """Load a cluster whose faults come from outside and end within SECONDS. Records to DIR/record."""
     (dir / "record").mkdir(parents=True)
     asyncio.run(play(cluster, dir, seed, lambda _: asyncio.sleep(seconds)))
+
+
+@app.command
+def host(
+    *command: str,
+    name: str,
+    data: Path,
+    record: Path,
+    cluster: Path,
+    hosts: str,
+    faults_from: float,
+    faults_until: float,
+    port: int = 7399,
+    seed: int = 1,
+) -> None:
+    """Run a node under `load` as COMMAND, break it from inside, and note what is done to it from outside.
+
+    Args:
+        name: c0, c1... in the order of the cluster file, origin, or a machine's name, which begins with m.
+        data: The node's data folder or store, on a file system that may be filled.
+        record: A folder on a disk that the faults spare.
+        hosts: Every node's host, with commas between.
+        faults_from: A Unix time, after `load` has published its versions.
+        faults_until: A Unix time, a minute before `load` expects calm.
+        port: For UDP between the hosts.
+    """
+    node = Host(name, list(command), data, record, seed)
+    start_witness(record, port, name, hosts.split(","))
+    node.run(faults_from, faults_until, cluster)
 
 
 @app.command

@@ -245,7 +245,7 @@ class Lane:
             await self.local.act("resume", node)
 
     async def _a_while(self) -> None:
-        await asyncio.sleep(self.rng.choices([0.1, 1.2, 3, DEAD_AFTER_S + 6], [3, 3, 3, 1.5])[0])
+        await asyncio.sleep(a_while_s(self.rng))
 
     async def _leader(self) -> str:
         return (await self.load.caller.insist("GET", "/v1/cluster"))["reply"]["leader"] or self.nodes[0]
@@ -268,6 +268,10 @@ class Lane:
             yield
         finally:
             self.load.caller.recorder.note("fault", action=kind, nodes=nodes, began=began, **details)
+
+
+def a_while_s(rng: Random) -> float:
+    return rng.choices([0.1, 1.2, 3, DEAD_AFTER_S + 6], [3, 3, 3, 1.5])[0]
 
 
 def set_clock(file: Path, offset_s: int) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -9,11 +10,21 @@ Entry = dict[str, Any]
 
 
 class Recorder:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, now: Callable[[], float] = time.time) -> None:
+        self._now = now
         self._file = path.open("a", buffering=1)
 
     def note(self, kind: str, **facts: Any) -> None:
-        self._file.write(json.dumps({"kind": kind, "at": time.time(), **facts}) + "\n")
+        self._file.write(json.dumps({"kind": kind, "at": self._now(), **facts}) + "\n")
+
+
+def steady_clock(folder: Path) -> Callable[[], float]:
+    """Unix time that ignores jumps after this boot's first call. server.py reads the same file."""
+    anchor = folder / f"booted-{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}"
+    if not anchor.exists():
+        anchor.write_text(str(time.time() - time.monotonic()))
+    booted_at = float(anchor.read_text())
+    return lambda: booted_at + time.monotonic()
 
 
 def read_record(folder: Path) -> list[Entry]:

@@ -18,10 +18,20 @@ MODEL = os.environ["WEIGHTLINE_MODEL_DIR"]
 MACHINE = os.environ["WEIGHTLINE_MACHINE"]
 START = os.environ["WEIGHTLINE_START_ID"]
 LOG = os.open(f"{FOLDER}/servers-{MACHINE}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+with (
+    open("/proc/sys/kernel/random/boot_id") as boot,
+    open(f"{FOLDER}/booted-{boot.read().strip()}") as anchor,
+):
+    BOOTED_AT = float(anchor.read())
+
+
+def now() -> float:
+    """The host's wall clock may be made to jump."""
+    return BOOTED_AT + time.monotonic()
 
 
 def note(kind: str, **facts: object) -> None:
-    entry = {"kind": kind, "at": time.time(), "start": START, "machine": MACHINE, **facts}
+    entry = {"kind": kind, "at": now(), "start": START, "machine": MACHINE, **facts}
     os.write(LOG, json.dumps(entry).encode() + b"\n")
 
 
@@ -43,7 +53,7 @@ def paths() -> list[str]:
 
 
 def read() -> None:
-    began, files = time.time(), {}
+    began, files = now(), {}
     for path in paths():
         try:
             with open(path, "rb") as file:

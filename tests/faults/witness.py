@@ -1,6 +1,6 @@
 """Notes when a host was off, frozen or cut off, for runs whose faults come from outside.
 
-Usage: witness.py RECORD_FOLDER PORT OWN_NAME HOST... Start it wherever a node starts, so that both
+Usage: witness.py RECORD_FOLDER PORT OWN_NAME HOST... host.py starts it beside its node, so that both
 suffer the same faults. Witnesses greet each other over UDP.
 """
 
@@ -10,13 +10,13 @@ import sys
 import time
 from pathlib import Path
 
-from tests.faults.record import Recorder
+from tests.faults.record import Recorder, steady_clock
 
 PERIOD_S = 0.25
 
 
 def main(folder: str, port: str, name: str, *hosts: str) -> None:
-    recorder = Recorder(Path(folder) / f"witness-{name}.jsonl")
+    recorder = Recorder(Path(folder) / f"witness-{name}.jsonl", steady_clock(Path(folder)))
     line = socket.socket(type=socket.SOCK_DGRAM)
     line.bind(("", int(port)))
     line.setblocking(False)

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from tests.faults.checks.witnessed import witnessed_faults
+from tests.faults.checks.witnessed import interrupted_faults, witnessed_faults
 from tests.faults.record import Entry
 
 STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
@@ -73,6 +73,7 @@ class History:
     def __init__(self, entries: list[Entry]) -> None:
         self.of = by(entries, "kind")
         self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])
+        self.faults += interrupted_faults(self.of["fault_began"], self.of["fault"], self.of["boot"])
         self.launches = by(self.of["launch"], "start")
         self.reads = by(self.of["read"], "start")
         self.sightings: dict[str, list[Sighting]] = defaultdict(list)

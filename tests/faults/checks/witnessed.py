@@ -39,5 +39,16 @@ def witnessed_faults(boots: list[Entry], pulses: list[Entry]) -> list[Entry]:
     return faults
 
 
+def interrupted_faults(begun: list[Entry], finished: list[Entry], boots: list[Entry]) -> list[Entry]:
+    """A fault of host.py whose end was never noted lasted until its host started again."""
+    ended = {(fault["nodes"][0], fault["action"], fault["began"]) for fault in finished}
+    faults = []
+    for one in begun:
+        later = [boot["at"] for boot in boots if boot["node"] == one["node"] and boot["at"] > one["at"]]
+        if later and (one["node"], one["action"], one["began"]) not in ended:
+            faults.append(_fault(one["action"], one["node"], one["began"], min(later)))
+    return faults
+
+
 def _fault(action: str, node: str, began: float, ended: float) -> Entry:
     return {"kind": "fault", "action": action, "nodes": [node], "began": began, "at": ended}
