@@ -33,6 +33,8 @@ def run(
     link: str = "15MB/s",
     only: list[str] = [],  # noqa: B006
     hosts: bool = False,
+    disasters: bool = False,
+    upgrade_from: Path | None = None,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, load it under random faults, and judge the record.
@@ -41,8 +43,11 @@ def run(
         link: Each machine's rate. At 500kB/s a fetch takes seconds, so most faults land inside one.
         only: Draw only this kind of fault, as nemesis.py names it. Repeats.
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
+        disasters: Also restore backups and accept losses.
+        upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
+    hosts = hosts or bool(upgrade_from)
     if PRIVATE not in os.environ:
         # With process ids of its own, no node outlives the run. The shell is there to reap orphans.
         private = ["--net" if hosts else "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
@@ -53,11 +58,15 @@ def run(
     steady_clock(folder / "record")
     print(f"seed {seed}, in {folder}", flush=True)
     local = (Hosts if hosts else Local)(folder, machines, controllers, link)
+    if upgrade_from:
+        local.begin_with(upgrade_from)
 
     async def live() -> None:
         try:
             await local.up()
-            faults = functools.partial(disturb, local, seed=seed, seconds=seconds, only=only)
+            faults = functools.partial(
+                disturb, local, seed=seed, seconds=seconds, only=only, disasters=disasters
+            )
             await play(local.cluster_file, folder, seed, faults, local.inspect)
         finally:
             await local.down()

@@ -43,6 +43,8 @@ class Caller:
         self.cluster_file = cluster_file
         self.recorder = recorder
         self.urls = {f"c{index}": url for index, url in enumerate(cluster["api"])}
+        self.controllers = list(self.urls)
+        """Those that clients ask now; `urls` also has the replaced ones."""
         self._rng = rng
         self._background: set[asyncio.Task[Any]] = set()
         authority = cluster_file.parent / cluster["ca_file"] if "ca_file" in cluster else None
@@ -53,7 +55,7 @@ class Caller:
         )
 
     def anyone(self) -> str:
-        return self._rng.choice(list(self.urls))
+        return self._rng.choice(self.controllers)
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         task = asyncio.create_task(work)

@@ -9,7 +9,6 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 
@@ -49,7 +48,7 @@ class Host:
             self._watch(self.rng.uniform(0, 2 * REST_S))
             if faults_from < self.now() < faults_until:
                 kind = self.rng.choices(list(kinds), list(kinds.values()))[0]
-                with self._noted(kind), contextlib.suppress(psutil.NoSuchProcess):
+                with self.recorder.fault(kind, self.name), contextlib.suppress(psutil.NoSuchProcess):
                     getattr(self, kind)()
 
     def crash(self) -> None:
@@ -74,7 +73,7 @@ class Host:
         """Every process on the host sees the jump. Half the time the node starts again under it."""
         self._shift_clock(self.rng.choice(CLOCK_JUMPS_S))
         if self.rng.random() < 0.5:
-            with self._noted("crash"):
+            with self.recorder.fault("crash", self.name):
                 self.crash()
         time.sleep(a_while_s(self.rng))
         self._shift_clock(0)
@@ -104,7 +103,7 @@ class Host:
             shutil.rmtree(self._old_disk, ignore_errors=True)
             subprocess.run(["cp", "-a", "--sparse=always", self.data, self._old_disk], check=False)
         elif self.name[0] == "m" or _all_others_vote(cluster):
-            with self._noted(kind):
+            with self.recorder.fault(kind, self.name):
                 shutil.rmtree(self.data, ignore_errors=True)
                 if kind == "old_disk":
                     self._old_disk.rename(self.data)
@@ -130,14 +129,6 @@ class Host:
     def _a_child(self) -> list[psutil.Process]:
         children = self._node.children()
         return self.rng.sample(children, min(1, len(children)))
-
-    @contextlib.contextmanager
-    def _noted(self, kind: str) -> Iterator[None]:
-        """The beginning is noted too, because a power loss may come before the end."""
-        began = self.now()
-        self.recorder.note("fault_began", action=kind, node=self.name, began=began)
-        yield
-        self.recorder.note("fault", action=kind, nodes=[self.name], began=began)
 
 
 def _all_others_vote(cluster: Path) -> bool:

@@ -24,6 +24,8 @@ from tests.faults.record import Recorder
 from tests.faults.scenario import RECOVERY_S, until
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+# Slow, and with so short a queue that any burst loses packets.
+BAD_LINK = "tbf rate 8mbit burst 8k limit 16k"
 NOBODY = "02:00:00:00:00:00"
 # Loopback addresses are routed between the hosts, so nothing here names a real network.
 NETWORK = """
@@ -34,7 +36,7 @@ ip address add $0/24 dev wire scope link; ip link set wire up
 
 
 class Hosts(Local):
-    CANNOT = ("full_disk", "clock_jump", "lie")
+    CANNOT = ("full_disk", "lie")
 
     def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
         super().__init__(folder, machines, controllers, link)
@@ -42,11 +44,38 @@ class Hosts(Local):
         self._addresses = {node: f"127.9.0.{index + 2}" for index, node in enumerate(nodes)}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._dropped: dict[str, set[tuple[str, str]]] = {}
+        self._upgraded_env: dict[str, str] = {}
+        self._stalled: set[str] = set()
         self._acting = asyncio.Lock()
         self._images = folder / "images"
         self._roots = {node: folder / "hosts" / node for node in nodes}
 
+    def begin_with(self, release: Path) -> None:
+        """Clients run this earlier source tree throughout, and nodes until they are upgraded."""
+        os.environ["PYTHONPATH"] = str(release.resolve())
+        self.not_upgraded = [*self.controllers, "origin", *self.machines]
+        self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
+
+    def next_controller(self) -> tuple[str, str]:
+        """Its name and address."""
+        return f"c{len(self._addresses) - len(self.machines) - 1}", f"127.9.0.{len(self._addresses) + 2}"
+
+    async def start_successor(self, old: str) -> None:
+        new, address = self.next_controller()
+        self.controllers.remove(old)
+        self.controllers.append(new)
+        if old in self.not_upgraded:
+            self.not_upgraded.remove(old)
+        running = self._roots[self.controllers[0]] / "node"
+        for secret in [running / "tokens.toml", *running.glob("origin-*.token")]:
+            shutil.copy(secret, self.home / new)
+        async with self._acting:
+            self._addresses[new], self._roots[new] = address, self.folder / "hosts" / new
+            await self._install(new)
+        await self.act("restart", new)
+
     async def up(self) -> None:
+        await self._build_clock_library()
         for scratch in (self._images, self._copies):
             scratch.mkdir()
             await must("mount", "-t", "tmpfs", "none", scratch)
@@ -69,6 +98,7 @@ class Hosts(Local):
             await until(lambda: self._shows("machines", "ready", len(self.machines)))
 
     async def down(self) -> None:
+        await self.act("wake-disk", *self._stalled)
         for node in self._processes:
             await self._end_all(node)
 
@@ -81,9 +111,9 @@ class Hosts(Local):
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         # One at a time, or a host's power loss could kill the `ip` command that another fault runs there.
         async with self._acting:
-            await self._act(action, nodes)
+            await self._act(action, nodes, env or dict(os.environ))
 
-    async def _act(self, action: str, nodes: tuple[str, ...]) -> None:
+    async def _act(self, action: str, nodes: tuple[str, ...], env: dict[str, str]) -> None:
         if action == "kill":
             for node in nodes:
                 self._signal_all(node, signal.SIGSTOP)
@@ -91,11 +121,21 @@ class Hosts(Local):
             match action:
                 case "kill":
                     await self._reboot(node)
-                case "crash":
-                    self._processes[node].kill()
-                    await asyncio.to_thread(self._processes[node].wait)
+                case "crash" | "stop":
+                    await self._end(node, signal.SIGKILL if action == "crash" else signal.SIGTERM)
                 case "restart":
-                    self._start(node)
+                    await self._end(node, signal.SIGKILL)
+                    self._start(node, env if node in self.not_upgraded else env | self._upgraded_env)
+                case "stall-disk":
+                    self._stalled.add(node)
+                    await must("fsfreeze", "--freeze", self._roots[node])
+                case "wake-disk":
+                    await must("fsfreeze", "--unfreeze", self._roots[node])
+                    self._stalled.remove(node)
+                case "spoil-link":
+                    await must(*self._on(node), *f"tc qdisc add dev wire root {BAD_LINK}".split())
+                case "mend-link":
+                    await must(*self._on(node), "tc", "qdisc", "del", "dev", "wire", "root")
                 case "pause" | "resume":
                     self._signal_all(node, signal.SIGSTOP if action == "pause" else signal.SIGCONT)
                 case _:
@@ -129,7 +169,7 @@ class Hosts(Local):
     def _on(self, node: str) -> list[str]:
         return ["nsenter", f"--net={self._images / node}.net"]
 
-    def _start(self, node: str) -> None:
+    def _start(self, node: str, env: dict[str, str]) -> None:
         role = "agent" if node in self.machines else "origin" if node == "origin" else "controller"
         command = [*self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
         if role == "agent":
@@ -137,7 +177,12 @@ class Hosts(Local):
             command += f"--gpus 8 --disk {DISK_BYTES} --link {self.link} --default-runtime plain".split()
             command += ["--runtimes", self.folder / "runtimes.toml"]
         with (self.folder / f"{node}.log").open("a") as log:
-            self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+            self._processes[node] = subprocess.Popen(command, env=env, stdout=log, stderr=log)
+
+    async def _end(self, node: str, number: int) -> None:
+        if process := self._processes.get(node):
+            process.send_signal(number)
+            await asyncio.to_thread(process.wait)
 
     def _signal_all(self, node: str, number: int) -> bool:
         """Signals the processes in this host's network namespace, and says whether there were any."""

@@ -23,6 +23,9 @@ class Load:
         self.models: dict[str, Model] = {}
         self.states: dict[str, str] = {}
         self.running = True
+        self.held: set[str] = set()
+        """The starts that some client means to stop."""
+        self.may_have_strays = False
         self._folder = folder
         self._seed = seed
         self._serial = itertools.count()
@@ -67,6 +70,18 @@ class Load:
             if version["origin_broken"] and name in self.models:
                 await self.publish(name, self.models[name], "--repair")
 
+    async def stop_strays(self) -> None:
+        """Only once the catalog has given up writes can a start be live that no client will stop."""
+        before: set[str] = set()
+        while True:
+            await asyncio.sleep(4)
+            if self.may_have_strays:
+                live = await self.caller.list_all("/v1/starts?state=live&")
+                strays = {start["id"] for start in live if not start["deployment"]} - self.held
+                if strays & before:
+                    await self.caller.insist("POST", "/v1/stops", {"ids": sorted(strays & before)})
+                before = strays
+
     def new_key(self) -> str:
         return f"k{self._seed}-{next(self._serial)}"
 
@@ -102,6 +117,7 @@ class Load:
             if not ids:
                 await asyncio.sleep(0.3)
                 continue
+            self.held.update(ids)
             caller.spawn(caller.call(caller.anyone(), "GET", f"/v1/starts/{ids[0]}"))
             await self.wait_until_served(ids, patience_s=rng.choices([0.05, 2, 25], [8, 72, 20])[0])
             await asyncio.sleep(rng.choices([0.02, 0.3, 1, 12], [45, 40, 13, 2])[0])
@@ -109,6 +125,7 @@ class Load:
                 await caller.insist("DELETE", f"/v1/starts/{ids[0]}")
             else:
                 await caller.insist("POST", "/v1/stops", {"ids": ids})
+            self.held.difference_update(ids)
             caller.spawn(caller.call(caller.anyone(), "POST", "/v1/lookups", {"ids": ids}))
 
     async def wait_until_served(self, ids: list[str], patience_s: float) -> None:

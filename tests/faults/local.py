@@ -29,7 +29,7 @@ async def must(*command: object, env: dict[str, str] | None = None) -> None:
 
 
 class Local:
-    CANNOT: tuple[str, ...] = ("sever",)
+    CANNOT: tuple[str, ...] = ("sever", "stall_disk", "bad_link", "replace")
     """Kinds of fault that this sort of cluster does not have."""
 
     def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
@@ -40,11 +40,12 @@ class Local:
         self.machines = [f"m{index}" for index in range(machines)]
         self.controllers = [f"c{index}" for index in range(controllers)]
         self.disks: dict[str, Path] = {}
+        self.not_upgraded: list[str] = []
         self.clock_library = folder / "clock.so"
         self._copies = folder / "old-disks"
 
     async def up(self) -> None:
-        await must("cc", "-shared", "-fPIC", "-o", self.clock_library, Path(__file__).with_name("clock.c"))
+        await self._build_clock_library()
         runtimes = self.folder / "runtimes.toml"
         runtimes.write_text(runtimes_toml(self.folder / "record"))
         options = (
@@ -63,6 +64,9 @@ class Local:
             await must("mount", "-t", "tmpfs", "-o", f"size={ROOMY}", "none", disk)
             await self.roll_back(node)
         await must(*WEIGHTLINE, "up", "--dir", self.home)
+
+    async def _build_clock_library(self) -> None:
+        await must("cc", "-shared", "-fPIC", "-o", self.clock_library, Path(__file__).with_name("clock.c"))
 
     async def down(self) -> None:
         await must(*WEIGHTLINE, "down", "--dir", self.home)

@@ -13,6 +13,7 @@ from random import Random
 
 import psutil
 
+from tests.faults import procedures
 from tests.faults.load import Load
 from tests.faults.local import DEAD_AFTER_S, ROOMY, Local, must
 from tests.faults.scenario import all_controllers_vote
@@ -20,13 +21,17 @@ from tests.faults.scenario import all_controllers_vote
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
 # Kinds of fault, and how often each is drawn.
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
+ANY_NODE |= {"stall_disk": 1, "bad_link": 1}
 NOT_ORIGIN = {"wipe": 1, "old_disk": 1, "clock_jump": 1, "kill_child": 1, "pause_child": 1}
 AGENT = ANY_NODE | NOT_ORIGIN | {"flip": 2, "lie": 2, "flip_arriving": 2}
 CONTROLLER = (
     ANY_NODE
     | NOT_ORIGIN
     | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2, "depose": 2}
+    | {"replace": 2}
 )
+# These give up some writes, so they are drawn only on request.
+DISASTERS = {"restore": 8, "accept_loss": 8}
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
 
 
@@ -41,10 +46,12 @@ class Lane:
         self.nodes = nodes
         self.kinds = kinds
         self.rng = rng
+        self._noted = load.caller.recorder.fault
 
     async def run(self, deadline: float, rest_s: float) -> None:
         while time.monotonic() < deadline:
             await asyncio.sleep(self.rng.uniform(0, 2 * rest_s))
+            await self._upgrade_one()
             kind = self.rng.choices(list(self.kinds), list(self.kinds.values()))[0]
             fault: Callable[[str], Awaitable[None]] = getattr(self, kind)
             node = self.rng.choice(self.nodes)
@@ -72,6 +79,21 @@ class Lane:
     async def cut_out(self, node: str) -> None:
         await self._break("cut-out", "heal", node)
 
+    async def bad_link(self, node: str) -> None:
+        await self._break("spoil-link", "mend-link", node)
+
+    async def stall_disk(self, node: str) -> None:
+        await self._break("stall-disk", "wake-disk", node)
+
+    async def replace(self, _: str) -> None:
+        await procedures.replace(self.local, self.load, self.rng)
+
+    async def restore(self, _: str) -> None:
+        await procedures.restore(self.local, self.load, self.rng)
+
+    async def accept_loss(self, _: str) -> None:
+        await procedures.accept_loss(self.local, self.load, self.rng)
+
     async def sever(self, node: str) -> None:
         """Two controllers lose each other, and both still reach the rest."""
         await self._break("sever", "heal", *self._majority_with(node)[:2])
@@ -80,7 +102,7 @@ class Lane:
         """The leader freezes until it is replaced. Its etcd runs on, so that it can commit as it wakes."""
         leader = await self._leader()
         process = self.local.process(leader)
-        async with self._noted("pause", leader):
+        with self._noted("pause", leader):
             process.suspend()
             await asyncio.sleep(0.5)
             with contextlib.suppress(TimeoutError):
@@ -97,7 +119,7 @@ class Lane:
         await self._break("kill", "restart", *self.nodes)
 
     async def stutter(self, node: str) -> None:
-        async with self._noted("pause", node):
+        with self._noted("pause", node):
             for _ in range(4):
                 await self.local.act("pause", node)
                 await asyncio.sleep(1)
@@ -105,18 +127,16 @@ class Lane:
 
     async def kill_child(self, node: str) -> None:
         """Only one of the processes that the node started, such as etcd or a server's keeper."""
-        async with self._noted("kill_child", node):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                for child in self._a_child(node):
-                    child.kill()
+        with self._noted("kill_child", node), contextlib.suppress(psutil.NoSuchProcess):
+            for child in self._a_child(node):
+                child.kill()
 
     async def pause_child(self, node: str) -> None:
-        async with self._noted("pause_child", node):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                for child in self._a_child(node):
-                    child.suspend()
-                    await self._a_while()
-                    child.resume()
+        with self._noted("pause_child", node), contextlib.suppress(psutil.NoSuchProcess):
+            for child in self._a_child(node):
+                child.suspend()
+                await self._a_while()
+                child.resume()
 
     async def wipe(self, node: str) -> None:
         async with self._killed("wipe", node):
@@ -143,7 +163,7 @@ class Lane:
         wiped = self.rng.random() < 0.5
         await self._photograph(forgetful)
         await all_controllers_vote(self.load.caller)
-        async with self._noted("lose_a_write", *self.nodes):
+        with self._noted("lose_a_write", *self.nodes):
             await self.local.act("kill", *absent)
             await asyncio.sleep(4)
             await self.local.act("kill", *majority)
@@ -153,7 +173,7 @@ class Lane:
             await self.local.act("restart", *majority[1:])
 
     async def full_disk(self, node: str) -> None:
-        async with self._noted("full_disk", node):
+        with self._noted("full_disk", node):
             while not await self.local.resize(node, self.local.used_bytes(node) + 4096):
                 pass
             await self._a_while()
@@ -164,7 +184,7 @@ class Lane:
         clock = self.local.folder / f"{node}.clock"
         jump, from_start = self.rng.choice(CLOCK_JUMPS_S), self.rng.random() < 0.5
         env = os.environ | {"LD_PRELOAD": str(self.local.clock_library), "FAULT_CLOCK_FILE": str(clock)}
-        async with self._noted("clock_jump", node, jump_s=jump, from_start=from_start):
+        with self._noted("clock_jump", node, jump_s=jump, from_start=from_start):
             set_clock(clock, jump if from_start else 0)
             await self.local.act("restart", node, env=env)
             await asyncio.sleep(2)
@@ -179,7 +199,7 @@ class Lane:
     async def flip_arriving(self, node: str) -> None:
         """The same, for three seconds, to each file while it is being fetched."""
         choices, blobs = Random(self.rng.random()), self.local.disks[node] / "blobs"
-        async with self._noted("flip", node):
+        with self._noted("flip", node):
             known = set(blobs.glob("*"))
             for _ in range(100):
                 await asyncio.sleep(0.03)
@@ -197,7 +217,7 @@ class Lane:
         large = sorted(path for path in self.local.disks[node].rglob("*data*") if path.is_file())
         victims = Random(self.rng.random()).sample(large[:40], 8)
         saved = {path: path.read_bytes() for path in victims}
-        async with self._noted("change_origin", node, how=how):
+        with self._noted("change_origin", node, how=how):
             for path, data in saved.items():
                 if how == "alter":
                     flip_byte(path, len(data) // 2, quietly=False)
@@ -210,10 +230,21 @@ class Lane:
             await must("sync", "--file-system", self.local.disks[node])
         await self.load.repair_origin()
 
+    async def _upgrade_one(self) -> None:
+        """In the manual's order, and slowly, so that faults fall on a cluster of two releases."""
+        old = self.local.not_upgraded
+        if old and old[0] in self.nodes and self.rng.random() < 0.5:
+            node = old.pop(0)
+            with self._noted("upgrade", node):
+                await self.local.act("stop", node)
+                await self.local.act("restart", node)
+                await (all_controllers_vote(self.load.caller) if node[0] == "c" else asyncio.sleep(1))
+            self.load.caller.recorder.note("procedure", name="upgrade")
+
     async def _damage(self, kind: str, node: str) -> None:
         choices = Random(self.rng.random())
         copies = await self.load.caller.list_all(f"/v1/copies?machine={node}&")
-        async with self._noted(kind, node):
+        with self._noted(kind, node):
             for copy in choices.sample(copies, min(3, len(copies))):
                 path = Path(copy["path"], choices.choice(["shard-0.bin", "more/shard-1.bin", "config.json"]))
                 await self._plant(kind, node, path, choices.random())
@@ -225,7 +256,7 @@ class Lane:
             self.load.caller.recorder.note("damage", how=how, machine=node, digest=digest[:16])
 
     async def _break(self, action: str, undo: str, *nodes: str) -> None:
-        async with self._noted(action, *nodes):
+        with self._noted(action, *nodes):
             await self.local.act(action, *nodes)
             await self._a_while()
             await self.local.act(undo, *nodes)
@@ -239,7 +270,7 @@ class Lane:
             async with self._killed("kill", node):
                 await self.local.copy_disk(node)
             return
-        async with self._noted("pause", node):
+        with self._noted("pause", node):
             await self.local.act("pause", node)
             await self.local.copy_disk(node)
             await self.local.act("resume", node)
@@ -256,18 +287,10 @@ class Lane:
 
     @contextlib.asynccontextmanager
     async def _killed(self, kind: str, node: str) -> AsyncIterator[None]:
-        async with self._noted(kind, node):
+        with self._noted(kind, node):
             await self.local.act("kill", node)
             yield
             await self.local.act("restart", node)
-
-    @contextlib.asynccontextmanager
-    async def _noted(self, kind: str, *nodes: str, **details: object) -> AsyncIterator[None]:
-        began = time.time()
-        try:
-            yield
-        finally:
-            self.load.caller.recorder.note("fault", action=kind, nodes=nodes, began=began, **details)
 
 
 def a_while_s(rng: Random) -> float:
@@ -291,10 +314,12 @@ def flip_byte(path: Path, offset: int, quietly: bool) -> str:
         return hashlib.sha256(file.read()).hexdigest()
 
 
-async def disturb(local: Local, load: Load, seed: int, seconds: float, only: list[str]) -> None:
+async def disturb(
+    local: Local, load: Load, seed: int, seconds: float, only: list[str], disasters: bool
+) -> None:
     deadline = time.monotonic() + seconds
     lanes = [
-        (local.controllers, CONTROLLER, 3.0),
+        (local.controllers, CONTROLLER | (DISASTERS if disasters else {}), 3.0),
         (local.machines[0::2], AGENT, 1.5),
         (local.machines[1::2], AGENT, 1.5),
         (["origin"], ORIGIN, 8.0),

@@ -13,11 +13,12 @@ from tests.faults.caller import Caller
 POLLED = ["/v1/machines", "/v1/copies", "/v1/cluster", "/v1/deployments"]
 
 
-async def poll(caller: Caller, controller: str) -> None:
+async def poll(caller: Caller, place: int) -> None:
     for path in itertools.cycle(POLLED):
+        controller = caller.controllers[place]
         await caller.call(controller, "GET", "/v1/starts?state=live")
         await caller.call(controller, "GET", path)
-        await asyncio.sleep(0.3 * len(caller.urls))
+        await asyncio.sleep(0.3 * len(caller.controllers))
 
 
 async def note_stalls(caller: Caller) -> None:

@@ -2,7 +2,8 @@
 
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,16 @@ class Recorder:
 
     def note(self, kind: str, **facts: Any) -> None:
         self._file.write(json.dumps({"kind": kind, "at": self._now(), **facts}) + "\n")
+
+    @contextmanager
+    def fault(self, action: str, *nodes: str, **details: object) -> Iterator[None]:
+        """The beginning is noted too, because a power loss may end the writer first."""
+        facts = {"action": action, "nodes": nodes, "began": self._now(), **details}
+        self.note("fault_began", **facts)
+        try:
+            yield
+        finally:
+            self.note("fault", **facts)
 
 
 def steady_clock(folder: Path) -> Callable[[], float]:

@@ -40,7 +40,9 @@ async def until(condition: Callable[[], Awaitable[bool]]) -> None:
 
 async def all_controllers_vote(caller: Caller) -> None:
     async def voting() -> bool:
-        calls = await asyncio.gather(*(caller.call(name, "GET", "/v1/cluster") for name in caller.urls))
+        calls = await asyncio.gather(
+            *(caller.call(name, "GET", "/v1/cluster") for name in caller.controllers)
+        )
         return all(
             call["status"] == 200 and all(one["state"] == "voting" for one in call["reply"]["controllers"])
             for call in calls
@@ -80,9 +82,11 @@ async def converge(load: Load) -> None:
         if call["status"] != 200:
             return False
         start = call["reply"]["items"][0]["id"]
+        load.held.add(start)
         await load.wait_until_served([start], RECOVERY_S)
         served = (await caller.insist("GET", f"/v1/starts/{start}"))["reply"].get("state") == "running"
         await caller.insist("DELETE", f"/v1/starts/{start}")
+        load.held.remove(start)
         return served
 
     async def serve_each(versions: Iterator[str]) -> None:
@@ -122,9 +126,10 @@ async def play(
     try:
         await load.prepare()
         async with asyncio.TaskGroup() as tasks:
-            observers = [tasks.create_task(poll(caller, name)) for name in caller.urls]
+            observers = [tasks.create_task(poll(caller, place)) for place in range(len(caller.urls))]
             observers.append(tasks.create_task(follow_events(caller, load.states)))
             observers.append(tasks.create_task(note_stalls(caller)))
+            observers.append(tasks.create_task(load.stop_strays()))
             playing = tasks.create_task(load.play())
             await disturb(load)
             load.running = False

@@ -5,11 +5,11 @@ import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from tests.faults.checks import answers, pins, placements, versions
+from tests.faults.checks import answers, operations, pins, placements, versions
 from tests.faults.checks.history import History, Violation
 from tests.faults.record import Entry
 
-CHECKS = pins.CHECKS + versions.CHECKS + placements.CHECKS + answers.CHECKS
+CHECKS = pins.CHECKS + versions.CHECKS + placements.CHECKS + answers.CHECKS + operations.CHECKS
 EXAMPLES = 3
 
 
@@ -50,7 +50,9 @@ def _coverage(history: History) -> Entry:
     return {
         "faults": len(history.faults),
         "faults by kind": Counter(f"{fault['nodes'][0][0]}:{fault['action']}" for fault in history.faults),
+        "procedures": Counter(one["name"] for one in history.of["procedure"]),
         "starts": len(last),
+        "starts in doubt after a loss": len(history.doubtful),
         "servers": len(history.launches),
         "reads": len(history.of["read"]),
         "starts by end": dict(ends.most_common()),

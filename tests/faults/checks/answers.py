@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tests.faults.checks.history import History, Sighting, Violation, route
 
 LIMIT_S = 10
-STOPPED = {"kill", "crash", "pause", "wipe", "old_disk", "torn_log", "lose_a_write", "clock_jump"}
+STOPPED = {"kill", "crash", "pause", "wipe", "old_disk", "torn_log", "lose_a_write", "clock_jump", "upgrade"}
 
 
 def slow_answer(history: History) -> Iterator[Violation]:

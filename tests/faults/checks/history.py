@@ -14,6 +14,23 @@ HOLDING = ("placed", "running", "stopping")
 CLOCK_ERROR_S = 0.2
 # Hashing within this time counts as verified; a launch may trail its last check a little.
 TRUSTED_FOR_S = 60 + 2
+UNHEARD = {
+    "kill",
+    "crash",
+    "pause",
+    "cut",
+    "cut-in",
+    "cut-out",
+    "wipe",
+    "old_disk",
+    "clock_jump",
+    "full_disk",
+}
+UNHEARD |= {"upgrade", "stall-disk"}
+# A restarted agent, or a healed link, may take this long to be heard again.
+SETTLING_S = 5
+# A start whose answer was lost with the catalog comes to light within this time, once its agent is heard.
+UNTOLD_FOR_S = 60
 
 
 @dataclass(frozen=True)
@@ -57,6 +74,10 @@ def starts_in(call: Entry) -> list[Entry]:
     return call["reply"].get("items", [call["reply"]])
 
 
+def ids_named(call: Entry) -> list[str]:
+    return call["body"]["ids"] if call["body"] else [call["path"].split("/")[-1]]
+
+
 def contents(files: list[Entry]) -> dict[str, str]:
     """A manifest in the form in which servers note what they read."""
     return {file["path"]: file["sha256"][:16] for file in files}
@@ -90,6 +111,35 @@ class History:
         for sightings in self.sightings.values():
             sightings.sort(key=lambda sighting: sighting.at)
         self.sightings = dict(self.sightings)
+        posts = sorted(self.calls("POST /v1/starts"), key=lambda call: call["sent"])
+        self.requests = by([call | {"key": call["body"]["key"]} for call in posts], "key")
+        self.asked_at = {
+            start["id"]: tries[0]["sent"]
+            for tries in self.requests.values()
+            for call in tries
+            for start in starts_in(call)
+        }
+        self.stop_sent: dict[str, float] = {}
+        for call in self.calls("DELETE /v1/starts/") + self.calls("POST /v1/stops"):
+            for start in ids_named(call):
+                self.stop_sent[start] = min(call["sent"], self.stop_sent.get(start, math.inf))
+        self.doubtful = set(filter(self._outlived_a_lost_write, self.sightings))
+        """The starts for which `restore` or `accept-loss` gave up promise 3."""
+        self.certain = {start: seen for start, seen in self.sightings.items() if start not in self.doubtful}
+
+    def _outlived_a_lost_write(self, start: str) -> bool:
+        sightings = self.sightings[start]
+        born = self.asked_at.get(
+            start, sightings[0].at - (0 if sightings[0].start["deployment"] else UNTOLD_FOR_S)
+        )
+        ended = next((one.at for one in sightings if one.stage == ENDED), math.inf)
+        return any(born < loss["reopened"] and loss["began"] < ended for loss in self.of["loss"])
+
+    def may_be_undone(self, acknowledged: float, read: float) -> bool:
+        return any(
+            loss["began"] < acknowledged < loss["reopened"] and loss["closed"] < read
+            for loss in self.of["loss"]
+        )
 
     def calls(self, prefix: str, status: int | None = None) -> list[Entry]:
         return [

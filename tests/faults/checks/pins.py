@@ -67,7 +67,7 @@ def running_unpinned(history: History) -> Iterator[Violation]:
     pins = [
         {(copy["machine"], pin) for copy in one["reply"]["items"] for pin in copy["pins"]} for one in lists
     ]
-    for start, sightings in history.sightings.items():
+    for start, sightings in history.certain.items():
         running = [one for one in sightings if one.state == "running"]
         if len(running) < 2:
             continue

@@ -8,31 +8,22 @@ from collections.abc import Iterator
 from tests.faults.checks.history import (
     ENDED,
     HOLDING,
+    SETTLING_S,
     TRUSTED_FOR_S,
+    UNHEARD,
     History,
     Sighting,
     Violation,
     by,
+    ids_named,
     starts_in,
 )
 from tests.faults.record import Entry
 
 LIVE = "GET /v1/starts?state=live"
-UNHEARD = {
-    "kill",
-    "crash",
-    "pause",
-    "cut",
-    "cut-in",
-    "cut-out",
-    "wipe",
-    "old_disk",
-    "clock_jump",
-    "full_disk",
-}
-RESTARTED = {"kill", "crash", "wipe", "old_disk", "clock_jump", "full_disk"}
-# A restarted agent, or a healed link, may take this long to be heard again.
-SETTLING_S = 5
+RESTARTED = {"kill", "wipe", "old_disk", "kill_child"}
+# These may fail a launch, but a server that already runs outlasts them.
+SPARE_SERVERS = {"crash", "clock_jump", "upgrade", "full_disk"}
 
 
 def _may_follow(earlier: Sighting, later: Sighting) -> bool:
@@ -51,7 +42,7 @@ def _may_follow(earlier: Sighting, later: Sighting) -> bool:
 
 def went_backwards(history: History) -> Iterator[Violation]:
     """Any read that was sent after an answer arrived agrees with it, on whichever controller."""
-    for sightings in history.sightings.values():
+    for sightings in history.certain.values():
         firsts: dict[object, Sighting] = {}
         for one in sightings:
             firsts.setdefault(
@@ -65,12 +56,13 @@ def went_backwards(history: History) -> Iterator[Violation]:
 
 def start_lost(history: History) -> Iterator[Violation]:
     """A start that a client was shown is in every later answer that should have it."""
-    known_at = {start: sightings[0].at for start, sightings in history.sightings.items()}
+    known_at = {start: sightings[0].at for start, sightings in history.certain.items()}
     for call in history.of["call"]:
         if call["status"] == 404 and call["reply"]["reason"]["code"] == "unknown_start":
-            yield Violation("start_lost", str(call))
+            if not history.doubtful.intersection(ids_named(call)):
+                yield Violation("start_lost", str(call))
         elif call["status"] == 200 and call["path"] == "/v1/lookups":
-            for start in set(call["body"]["ids"]) - {one["id"] for one in starts_in(call)}:
+            for start in set(call["body"]["ids"]) - {one["id"] for one in starts_in(call)} - history.doubtful:
                 yield Violation("start_lost", f"{start} is left out of a lookup at {call['sent']:.2f}")
     for census in history.of["census"]:
         for start in known_at.keys() - set(census["ids"]):
@@ -78,7 +70,7 @@ def start_lost(history: History) -> Iterator[Violation]:
     lists = sorted(history.answers(LIVE), key=lambda call: call["sent"])
     sent = [call["sent"] for call in lists]
     listed = [{one["id"] for one in starts_in(call)} for call in lists]
-    for start, sightings in history.sightings.items():
+    for start, sightings in history.certain.items():
         live_until = max((one.sent for one in sightings if one.stage < ENDED), default=0)
         for index in range(bisect.bisect(sent, known_at[start]), bisect.bisect(sent, live_until)):
             if lists[index]["at"] < live_until and start not in listed[index]:
@@ -88,16 +80,15 @@ def start_lost(history: History) -> Iterator[Violation]:
 
 def key_broken(history: History) -> Iterator[Violation]:
     """A key makes its starts once, whole, and for one body. Only keys and deployments make starts."""
-    calls = [call | {"key": call["body"]["key"]} for call in history.calls("POST /v1/starts")]
-    made: set[str] = set()
-    for key, tries in by(calls, "key").items():
-        body = min(tries, key=lambda call: call["sent"])["body"]
+    for key, tries in history.requests.items():
+        if any(one["id"] in history.doubtful for call in tries for one in starts_in(call)):
+            continue
+        body = tries[0]["body"]
         answers = set()
         for call in tries:
             ids = tuple(sorted(one["id"] for one in starts_in(call)))
             if call["status"] == 200:
                 answers.add(ids)
-                made.update(ids)
             same = call["body"] == body
             whole = same and len(set(ids)) == body["replicas"]
             if (call["status"] == 200 and not whole) or (call["status"] in (409, 410) and same):
@@ -105,8 +96,8 @@ def key_broken(history: History) -> Iterator[Violation]:
         if len(answers) > 1:
             yield Violation("key_broken", f"{key} gave {sorted(answers)}")
     for _ in history.of["census"]:
-        for start, (first, *_) in history.sightings.items():
-            if start not in made and first.start["deployment"] is None:
+        for start, (first, *_) in history.certain.items():
+            if start not in history.asked_at and first.start["deployment"] is None:
                 yield Violation("key_broken", f"no request was ever told of {first}")
 
 
@@ -154,13 +145,14 @@ def stream_broken(history: History) -> Iterator[Violation]:
     for event in history.of["event"]:
         now = Sighting(0, event["at"], f"{event['controller']} event {event['id']}", event["start"])
         before = latest.get(now.start["id"])
-        if event["id"] in ids or (before and not _may_follow(before, now)):
+        backwards = before and now.start["id"] in history.certain and not _may_follow(before, now)
+        if event["id"] in ids or backwards:
             yield Violation("stream_broken", f"{before}, and then {now}")
         ids.add(event["id"])
         latest[now.start["id"]] = now
     if history.of["census"]:
         unbroken_from = history.of["stream_began"][-1]["at"]
-        for start, sightings in history.sightings.items():
+        for start, sightings in history.certain.items():
             streamed = {one.state for one in sightings if one.sent < 0}
             missed = [one for one in sightings if one.state not in streamed]
             if missed and _asked_at(history.sightings[start]) > unbroken_from + SETTLING_S:
@@ -192,7 +184,11 @@ def deployment_reverted(history: History) -> Iterator[Violation]:
         deleted_at = min((call["sent"] for call in history.calls(f"DELETE {path}")), default=float("inf"))
         for read in history.answers("GET /v1/deployments"):
             settled = [index for index, (_, acked, _) in enumerate(settings) if acked < read["sent"]]
-            if settled and read["at"] < deleted_at:
+            if (
+                settled
+                and read["at"] < deleted_at
+                and not history.may_be_undone(settings[settled[-1]][1], read["at"])
+            ):
                 allowed = [setting for sent, _, setting in settings[settled[-1] :] if sent < read["at"]]
                 shown = {f"/v1/deployments/{one['name']}": one for one in read["reply"]["items"]}.get(
                     path, {}
@@ -203,10 +199,7 @@ def deployment_reverted(history: History) -> Iterator[Violation]:
 
 def ended_without_cause(history: History) -> Iterator[Violation]:
     """A placed start ends only by a request, its server's own doing, or trouble on its own machine."""
-    stop_sent: dict[str, float] = {}
-    for call in history.calls("DELETE /v1/starts/") + history.calls("POST /v1/stops"):
-        for start in call["body"]["ids"] if call["body"] else [call["path"].split("/")[-1]]:
-            stop_sent[start] = min(call["sent"], stop_sent.get(start, call["sent"]))
+    stop_sent = history.stop_sent
     sigterms = {one["start"]: one["at"] for one in history.of["sigterm"]}
     for name, sightings in history.sightings.items():
         end = next((one for one in sightings if one.stage == ENDED), None)
@@ -216,9 +209,13 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         if end.state == "lost":
             causes = UNHEARD | {"declare-dead"}
         elif end.state == "failed":
-            causes = RESTARTED | {"kill_child"}
+            if name in history.doubtful and (end.start["deployment"] or name in stop_sent):
+                continue  # Its stop may have been carried out, and then forgotten.
+            causes = RESTARTED
+            if not any(one.state == "running" for one in sightings):
+                causes = causes | SPARE_SERVERS
             if (end.start["reason"] or {}).get("code") == "disk_error":
-                causes.add("flip")
+                causes = causes | {"flip"}
                 # Rot lies hidden while the copy counts as verified, and may come to light before the launch.
                 if history.suffered(machine, asked_at - TRUSTED_FOR_S, end.at, {"lie"}):
                     continue

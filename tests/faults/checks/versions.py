@@ -37,6 +37,7 @@ def version_lost(history: History) -> Iterator[Violation]:
         if (
             call["reply"]["reason"]["code"] == "unknown_version"
             and saved_at.get(name, call["at"]) < call["sent"]
+            and not _being_recovered(history, saved_at[name], call)
         ):
             yield Violation("version_lost", f"saved at {saved_at[name]:.2f}, and then {call}")
     for census in history.of["census"]:
@@ -44,6 +45,16 @@ def version_lost(history: History) -> Iterator[Violation]:
             yield Violation(
                 "version_lost", f"{name}, saved at {saved_at[name]:.2f}, is not listed at the end"
             )
+
+
+def _being_recovered(history: History, saved_at: float, call: Entry) -> bool:
+    """After a loss, later versions come back from the origin's records, as soon as that can be read."""
+    return any(
+        loss["began"] < saved_at < loss["reopened"]
+        and loss["closed"] < call["at"]
+        and call["sent"] < loss["at"]
+        for loss in history.of["loss"]
+    )
 
 
 def same_bytes_refused(history: History) -> Iterator[Violation]:

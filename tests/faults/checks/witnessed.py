@@ -44,9 +44,10 @@ def interrupted_faults(begun: list[Entry], finished: list[Entry], boots: list[En
     ended = {(fault["nodes"][0], fault["action"], fault["began"]) for fault in finished}
     faults = []
     for one in begun:
-        later = [boot["at"] for boot in boots if boot["node"] == one["node"] and boot["at"] > one["at"]]
-        if later and (one["node"], one["action"], one["began"]) not in ended:
-            faults.append(_fault(one["action"], one["node"], one["began"], min(later)))
+        node = one["nodes"][0]
+        later = [boot["at"] for boot in boots if boot["node"] == node and boot["at"] > one["at"]]
+        if later and (node, one["action"], one["began"]) not in ended:
+            faults.append(_fault(one["action"], node, one["began"], min(later)))
     return faults
 
 

@@ -1,0 +1,72 @@
+"""What the manual promises of an operator's commands."""
+
+from collections.abc import Iterator
+
+from tests.faults.checks.history import SETTLING_S, UNHEARD, History, Violation, by, starts_in
+from tests.faults.record import Entry
+
+
+def server_dropped(history: History) -> Iterator[Violation]:
+    """After `restore` or `accept-loss`, running servers are adopted, and none is stopped unasked."""
+    causes = UNHEARD | {"declare-dead", "drain", "kill_child"}
+    for adoption in history.of["adoption"]:
+        for start in set(adoption["wanted"]) - set(adoption["adopted"]):
+            launch = history.launches[start][0]
+            if not history.suffered(launch["machine"], launch["at"] - SETTLING_S, adoption["at"], causes):
+                yield Violation("server_dropped", f"{launch} was not adopted by {adoption['at']:.2f}")
+    for sigterm in history.of["sigterm"]:
+        start = sigterm["start"]
+        if start in history.doubtful and history.stop_sent.get(start, sigterm["at"]) >= sigterm["at"]:
+            launch, first = history.launches[start][0], history.sightings[start][0]
+            if (
+                not first.start["deployment"]
+                and launch["behaviour"] != "mute"
+                and not history.suffered(launch["machine"], first.at - SETTLING_S, sigterm["at"], causes)
+            ):
+                yield Violation("server_dropped", f"{launch} got SIGTERM at {sigterm['at']:.2f}")
+
+
+def retirement_ignored(history: History) -> Iterator[Violation]:
+    retired_at: dict[str, float] = {}
+    for call in history.calls("POST /v1/versions/", 200):
+        if call["path"].endswith("/retire"):
+            retired_at.setdefault(call["reply"]["version"], call["at"])
+    for tries in history.requests.values():
+        since = retired_at.get(tries[0]["body"]["version"])
+        for call in tries if since and since < tries[0]["sent"] else []:
+            accepted = any(start["state"] != "refused" for start in starts_in(call))
+            if accepted and not history.may_be_undone(since, call["at"]):
+                yield Violation("retirement_ignored", f"retired at {since:.2f}, and then {call}")
+
+
+def cordon_ignored(history: History) -> Iterator[Violation]:
+    """A start that was asked for after a cordon or drain is not given that machine before the uncordon."""
+    closed = by(_closures(history), "machine")
+    for start, asked_at in history.asked_at.items():
+        for one in history.sightings[start]:
+            if any(
+                span["from"] < asked_at and one.at < span["to"]
+                for span in closed.get(one.start["machine"], [])
+                if not history.may_be_undone(span["from"], one.at)
+            ):
+                yield Violation("cordon_ignored", str(one))
+                break
+
+
+def _closures(history: History) -> list[Entry]:
+    openings = history.calls("POST /v1/fleet/uncordon")
+    first_tries = [min(tries, key=lambda call: call["sent"]) for tries in by(openings, "key").values()]
+    spans = []
+    for action in ("cordon", "drain"):
+        for tries in by(history.calls(f"POST /v1/fleet/{action}", 200), "key").values():
+            (machine,), since = tries[0]["body"]["machines"], tries[0]["at"]
+            ends = [
+                call["sent"]
+                for call in first_tries
+                if machine in call["body"]["machines"] and call["at"] > tries[0]["sent"]
+            ]
+            spans.append({"machine": machine, "from": since, "to": min(ends, default=float("inf"))})
+    return spans
+
+
+CHECKS = [server_dropped, retirement_ignored, cordon_ignored]

@@ -1,0 +1,158 @@
+"""What the manual tells an operator to do to the catalog, done under load while machines go on failing."""
+
+import asyncio
+import contextlib
+import json
+import math
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from random import Random
+
+from tests.faults.hosts import Hosts
+from tests.faults.load import Load
+from tests.faults.local import Local
+from tests.faults.record import Entry
+from tests.faults.scenario import all_controllers_vote, expecting, until
+
+ADOPTION_S = 20
+
+
+async def replace(hosts: Hosts, load: Load, rng: Random) -> None:
+    """The controller that has served longest, running or dead, gives its place to one on a new host."""
+    caller, old = load.caller, hosts.controllers[0]
+    dead = rng.random() < 0.5
+    with caller.recorder.fault("kill" if dead else "replace", old):
+        if dead:
+            await hosts.act("kill", old)
+        new, address = hosts.next_controller()
+        async with expecting(caller.recorder, f"{new} takes the place of {old}"):
+            status, output = await caller.command(
+                "catalog", "replace", old, address, "--dir", hosts.home, "--name", new
+            )
+            if status and "catalog_unavailable" not in output:
+                raise RuntimeError(output)
+            await hosts.start_successor(old)
+            caller.urls[new] = f"https://{address}:7401"
+            caller.controllers.append(new)
+
+            async def is_unlisted() -> bool:
+                view = await _catalog(load, new)
+                return view.get("open", False) and old not in {one["name"] for one in view["replicas"]}
+
+            await until(is_unlisted)
+        await asyncio.sleep(2)  # Clients still ask the old one, which must give no stale answer.
+        with caller.recorder.fault("kill", old):
+            caller.controllers.remove(old)
+            await hosts.act("kill", old)
+            await asyncio.sleep(1)
+    caller.recorder.note("procedure", name="replace")
+
+
+async def restore(local: Local, load: Load, rng: Random) -> None:
+    """A backup, more work, and then every disk is lost, or else they are all discarded."""
+    caller, backup = load.caller, local.folder / "backup"
+    async with _losing_writes(load, "restore") as loss:
+        await _insist(load, "backup", backup)
+        await loss.add_servers()
+        await asyncio.sleep(rng.uniform(0, 5))
+        wiped = rng.random() < 0.7
+        with caller.recorder.fault("wipe", *local.controllers):
+            await local.act("kill", *local.controllers)
+            for node in local.controllers if wiped else ():
+                local.wipe(node)
+            await local.act("restart", *local.controllers)
+            await until(lambda: _all_answer(load, local.controllers))
+        discard = []
+        if not wiped:
+            await all_controllers_vote(caller)
+            discard = ["--discard", (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]]
+        loss.closed = time.time()
+        await _insist(load, "restore", backup, *discard)
+
+
+async def accept_loss(local: Local, load: Load, rng: Random) -> None:
+    """A bare majority takes writes. The catalog then goes on without it, and it returns later."""
+    caller = load.caller
+    nodes = rng.sample(local.controllers, len(local.controllers))
+    behind, ahead = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
+    with caller.recorder.fault("kill", *nodes):
+        async with _losing_writes(load, "accept_loss") as loss:
+            await asyncio.sleep(2)  # A replica may lag, but not by this much.
+            await local.act("kill", *behind)
+            await loss.add_servers()
+            await local.act("kill", *ahead)
+            await local.act("restart", *behind)
+            await until(lambda: _all_answer(load, behind))
+            loss.closed = time.time()
+            await _insist(load, "accept-loss", *sorted(ahead))
+        await local.act("restart", *ahead)
+        await until(lambda: _all_answer(load, ahead))
+
+
+@dataclass
+class _Loss:
+    load: Load
+    servers: list[str]
+    closed: float = 0
+    """When the command that begins the new generation was first given."""
+
+    async def add_servers(self) -> None:
+        """Starts that no client stops, so that their adoption can be seen."""
+        load = self.load
+        body = {"version": next(iter(load.models)), "replicas": 3, "runtime": "plain", "key": load.new_key()}
+        reply = (await load.caller.insist("POST", "/v1/starts", body))["reply"]
+        ids = [start["id"] for start in reply["items"]]
+        load.held.update(ids)
+        await load.wait_until_served(ids, patience_s=5)
+        self.servers += [start for start in ids if load.states.get(start) == "running"]
+        load.held.difference_update(set(ids) - set(self.servers))
+
+
+@contextlib.asynccontextmanager
+async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
+    caller, loss = load.caller, _Loss(load, [])
+    load.may_have_strays = True
+    await loss.add_servers()
+    began, reopened = time.time(), math.inf
+    try:
+        async with expecting(caller.recorder, f"{name} opens the catalog"):
+            yield loss
+            reopened = time.time()
+            await _insist(load, "recover-versions")
+    finally:
+        caller.recorder.note("loss", began=began, closed=loss.closed, reopened=reopened)
+    machines = [machine["name"] for machine in await caller.list_all("/v1/machines?")]
+    await caller.insist("POST", "/v1/fleet/uncordon", {"machines": machines}, key=load.new_key())
+
+    async def running() -> set[str]:
+        reply = (await caller.insist("POST", "/v1/lookups", {"ids": loss.servers}))["reply"]
+        return {start["id"] for start in reply["items"] if start["state"] == "running"}
+
+    adopted, deadline = set(), time.monotonic() + ADOPTION_S
+    while adopted < set(loss.servers) and time.monotonic() < deadline:
+        adopted |= await running()
+        await asyncio.sleep(0.5)
+    caller.recorder.note("adoption", wanted=loss.servers, adopted=sorted(adopted))
+    caller.recorder.note("procedure", name=name)
+    load.held.difference_update(loss.servers)
+
+
+async def _insist(load: Load, *arguments: object) -> None:
+    """Gives a `weightline catalog` command until it succeeds."""
+
+    async def succeeds() -> bool:
+        status, output = await load.caller.command("catalog", *arguments)
+        load.caller.recorder.note("command", arguments=list(map(str, arguments)), output=output)
+        return status == 0 and not (arguments[0] == "recover-versions" and json.loads(output)["notices"])
+
+    await until(succeeds)
+
+
+async def _catalog(load: Load, controller: str) -> Entry:
+    call = await load.caller.call(controller, "GET", "/v1/catalog")
+    return call["reply"] if call["status"] == 200 else {}
+
+
+async def _all_answer(load: Load, controllers: list[str]) -> bool:
+    return all([await _catalog(load, controller) for controller in controllers])
