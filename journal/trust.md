@@ -46,6 +46,10 @@ matter. It was not: a fetch opens several connections at once, and each of their
 lost an agent to it, and 16 threads of handshakes then crashed the interpreter on the first try. A context is now never changed, only
 replaced whole, and that stress is a test.
 
+A fault run found that a controller which started with its clock eight days ahead signed itself a certificate that was not yet valid, and was out
+until its next renewal, an hour later. Certificates had been dated two days back. Giving them the authority's own dates would take the clock out of it, but
+Apple's clients refuse a server's certificate that spans over 825 days. They now run from a year ago to a year ahead, and a node renews at once when its clock is set.
+
 etcd's certificates do last ten years: renewing them would put that authority's key on the controllers.
 
 ## Two authorities, and a trap

@@ -18,6 +18,8 @@ log = logging.getLogger(__name__)
 
 RENEW_EVERY_S = 3600.0
 _FIRST_RETRY_S = 2.0
+_GLANCE_S = 3.0
+_JUMP_S = 86_400.0
 
 
 def keep_renewing(renew: Callable[[], None]) -> None:
@@ -26,15 +28,23 @@ def keep_renewing(renew: Callable[[], None]) -> None:
     def loop() -> None:
         retry_s = _FIRST_RETRY_S
         while True:
+            offset_s = _clock_offset_s()
             try:
                 renew()
                 pause_s, retry_s = RENEW_EVERY_S, _FIRST_RETRY_S
             except (WeightlineError, OSError, ValueError) as error:
                 log.warning("could not renew the certificate: %s", error)
                 pause_s, retry_s = retry_s, min(2 * retry_s, RENEW_EVERY_S / 4)
-            time.sleep(random.uniform(0.75, 1.0) * pause_s)
+            due_at = time.monotonic() + random.uniform(0.75, 1.0) * pause_s
+            # A certificate that was dated by a wrong clock is replaced as soon as the clock is set.
+            while time.monotonic() < due_at and abs(_clock_offset_s() - offset_s) < _JUMP_S:
+                time.sleep(min(pause_s, _GLANCE_S))
 
     threading.Thread(target=loop, name="renewal", daemon=True).start()
+
+
+def _clock_offset_s() -> float:
+    return time.time() - time.monotonic()
 
 
 def renew_controller(config: ControllerConfig) -> None:

@@ -20,6 +20,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 AUTHORITY_DAYS = 3650
 RENEWED_DAYS = 365
+# The signer's clock may be ahead as well as behind. Apple's clients refuse a span of over 825 days.
+_BACKDATED = timedelta(days=365)
 # Without any host in a certificate, TLS clients take its common name for one. A machine could then
 # enrol under a controller's host name and pose as the API.
 _NO_HOST = "node.weightline.invalid"
@@ -148,7 +150,7 @@ def _draft(
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return x509.CertificateBuilder(
-        issuer, subject, key, x509.random_serial_number(), now - timedelta(days=2), now + timedelta(days=days)
+        issuer, subject, key, x509.random_serial_number(), now - _BACKDATED, now + timedelta(days=days)
     )
 
 
