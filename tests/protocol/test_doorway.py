@@ -3,8 +3,14 @@
 import asyncio
 import socket
 
+import pytest
+import uvloop
+from msgspec import msgpack
+
 from weightline.protocol import doorway
 from weightline.protocol.authority import Authority
+from weightline.protocol.channel import Channel, connect
+from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Role
 from weightline.protocol.listening import listening_socket
 
@@ -33,3 +39,23 @@ async def test_callers_that_never_finish_fill_the_door_only_for_a_while(tmp_path
     door.close()
     for caller in callers:
         caller.close()
+
+
+@pytest.mark.parametrize("hangs_up", [True, False])
+def test_a_handshake_that_is_dropped_or_ignored_fails_without_a_logged_error(tmp_path, hangs_up):
+    context = Authority.create(tmp_path / "a").issue(tmp_path / "m", Role.AGENT, "m").client_context()
+    logged = []
+
+    async def knock() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(lambda _, details: logged.append(details))
+        with listening_socket("127.0.0.1", 0) as door:
+            if hangs_up:
+                loop.call_later(0.05, door.close)
+            with pytest.raises(OSError):
+                address = f"127.0.0.1:{door.getsockname()[1]}"
+                await connect(address, context, lambda: Channel(msgpack.Decoder(str), Gate(), None), 0.3)
+        await asyncio.sleep(0.05)
+
+    uvloop.run(knock())
+    assert not logged

@@ -45,7 +45,6 @@ class Network:
         return near, near.protocol
 
     async def start_tls(self, end: "_End", protocol: asyncio.Protocol, context: object, **_) -> "_End":
-        end.protocol = protocol
         return end
 
     def kill(self, process: Process, with_goodbye: bool) -> None:
@@ -78,6 +77,9 @@ class _End:
         role = Role.CONTROLLER if node.startswith("c") else Role.AGENT
         subject = {"organizationName": role, "commonName": node, "organizationalUnitName": node}
         return {"subject": [(pair,) for pair in subject.items()]}
+
+    def set_protocol(self, protocol: asyncio.Protocol) -> None:
+        self.protocol = protocol
 
     def get_write_buffer_size(self) -> int:
         return 0

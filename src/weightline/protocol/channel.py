@@ -142,14 +142,15 @@ async def connect(
     async with asyncio.timeout(timeout_s):
         while not (channel._gate.can_send and channel._gate.can_receive):
             await asyncio.sleep(POLL_S)
-        plain, _ = await loop.create_connection(asyncio.Protocol, host, port)
+        plain, idle = await loop.create_connection(asyncio.Protocol, host, port)
     secure = None
     if not plain.is_closing():
         secure = await loop.start_tls(
-            plain, channel, context, server_hostname=host, ssl_handshake_timeout=timeout_s
+            plain, idle, context, server_hostname=host, ssl_handshake_timeout=timeout_s
         )
     if secure is None or secure.is_closing():
         raise ConnectionError(f"{address} closed the connection")
+    secure.set_protocol(channel)
     channel.connection_made(secure)
     if channel.closed:
         raise ConnectionError(f"{address} has the wrong role")
