@@ -73,7 +73,7 @@ write the catalog.
 | Option | |
 |---|---|
 | Admit only the controllers that are listed | A node that was away must learn the new list from controllers that it has never heard of |
-| **Refuse the names of those that were replaced** | The list travels with the membership, and agents keep it on disk. A name can never be used again |
+| **Refuse the names of those that were replaced** | The list travels with the membership, and agents keep it with their credentials (at first with the weights, where it would have followed them into a new cluster and barred its `c0`). A name can never be used again |
 | Short certificates | The controller signs its own, and etcd's authority is offline |
 
 etcd knows no list of names to refuse, and `peer-cert-allowed-cn` admits one name. It does read a revocation list at every connection, and

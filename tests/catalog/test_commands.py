@@ -123,7 +123,7 @@ def test_a_replaced_controller_is_refused_by_controllers_etcd_and_agents() -> No
         assert not cluster.admits(etcd, "c1", 7403)
 
         cluster.replace("c0", "c3")
-        eventually(lambda: "not c0" in (cluster.root / "gpu1/store/controllers").read_text())
+        eventually(lambda: Credentials(cluster.root / "gpu1/credentials").barred_controllers() == {"c0"})
         # All restart, so that nobody goes by what it remembers.
         for name in ("gpu1", *cluster.controllers):
             cluster.stop(name)

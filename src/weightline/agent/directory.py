@@ -5,7 +5,6 @@ import os
 import re
 import time
 from pathlib import Path
-from typing import NamedTuple
 
 from weightline.policy.agent import layout
 from weightline.protocol.files import sync, write_secret
@@ -17,11 +16,6 @@ CONTROLLERS_FILE = "controllers"
 _FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS, layout.SCRATCH)
 _LOCK_WAIT_S = 1.0
 """A process that was only just killed may not have closed its files yet."""
-
-
-class Controllers(NamedTuple):
-    addresses: frozenset[str]
-    barred: frozenset[str]
 
 
 def claim(path: str) -> Path:
@@ -50,19 +44,16 @@ def make_folders(root: Path) -> None:
         sync(root)
 
 
-def known_controllers(root: Path) -> Controllers:
+def known_controllers(root: Path) -> list[str]:
     """As the cluster last named them, which matters once those in the configuration have been replaced."""
     try:
-        text = (root / CONTROLLERS_FILE).read_text("ascii")
+        return re.findall(r"(?m)^[\w.:\[\]-]+:\d{1,5}$", (root / CONTROLLERS_FILE).read_text("ascii"))
     except (OSError, ValueError):
-        text = ""
-    addresses = re.findall(r"(?m)^[\w.:\[\]-]+:\d{1,5}$", text)
-    return Controllers(frozenset(addresses), frozenset(re.findall(r"(?m)^not (\S+)$", text)))
+        return []
 
 
-def remember_controllers(root: Path, known: Controllers) -> None:
-    lines = [*sorted(known.addresses), *(f"not {name}" for name in sorted(known.barred))]
-    write_secret(root / CONTROLLERS_FILE, "\n".join(lines).encode())
+def remember_controllers(root: Path, addresses: tuple[str, ...]) -> None:
+    write_secret(root / CONTROLLERS_FILE, "\n".join(addresses).encode())
 
 
 def _lock(root: Path) -> None:

@@ -65,8 +65,7 @@ class Agent:
         self._clock_offset = time.time() - time.monotonic()
         self._events: deque[events.Event] = deque()
         self._handling = False
-        known = directory.known_controllers(root)
-        self._remembered = known._replace(addresses=known.addresses or frozenset(config.controllers))
+        self._remembered = tuple(directory.known_controllers(root))
         copies_dir = str(root / layout.COPIES)
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
@@ -78,10 +77,12 @@ class Agent:
         disk = Disk(root, None if config.import_dirs else config.link_bytes_per_s)
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
-        controllers = list(dict.fromkeys((*config.controllers, *sorted(known.addresses))))
-        context = Credentials(config.credentials).client_context()
+        controllers = list(dict.fromkeys((*config.controllers, *self._remembered)))
+        self._credentials = Credentials(config.credentials)
+        context = self._credentials.client_context()
         self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
-        self._link.barred.update(known.barred)
+        self._barred = self._credentials.barred_controllers()
+        self._link.barred.update(self._barred)
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
@@ -166,13 +167,15 @@ class Agent:
         return messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message))
 
     def _remember(self, controllers: tuple[str, ...]) -> None:
-        known = directory.Controllers(frozenset(controllers), frozenset(self._link.barred))
-        if known != self._remembered:
-            try:
-                directory.remember_controllers(self._root, known)
-                self._remembered = known
-            except OSError as error:
-                log.warning("cannot save the controllers' addresses: %s", error)
+        try:
+            if set(controllers) != set(self._remembered or self._config.controllers):
+                directory.remember_controllers(self._root, controllers)
+                self._remembered = controllers
+            if self._link.barred != self._barred:
+                self._credentials.bar_controllers(self._link.barred)
+                self._barred = set(self._link.barred)
+        except OSError as error:
+            log.warning("cannot save who the controllers are: %s", error)
 
     def _tick(self) -> None:
         if self._watcher.refresh():

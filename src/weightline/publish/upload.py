@@ -52,9 +52,8 @@ async def upload(
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
         if in_place:
-            await opened.link(
-                max(files, key=lambda file: file.bytes)
-            )  # Fails early on a source that has no links.
+            # Fails early on a source that has no links.
+            await opened.link(max(files, key=lambda file: file.bytes))
         visible = {file.path for file in listed if not selection.hidden_at(file.path)}
         await inspect(opened, files, visible - {file.path for file in files})
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
