@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 import tracemalloc
+from collections.abc import AsyncIterator
 from random import Random
 
 import pytest
@@ -11,12 +12,13 @@ from msgspec import msgpack
 
 from tests.support.origin import noise
 from tests.support.transfer import Machine, Model, Rig, until, via
-from weightline.chunks import MAX_CHUNK_BYTES, digest_of, hash_chunks
+from weightline.chunks import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Buffer, digest_of, hash_chunks
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import FetchPlan, Route
+from weightline.records.plans import FetchPlan, Route, stripe_count
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
+from weightline.transfer.feed import MIN_WINDOW_CHUNKS
 
 ORIGIN = FetchPlan()
 
@@ -26,6 +28,26 @@ async def test_from_the_origin(rig: Rig, model: Model) -> None:
     fetch = machine.fetch(model, ORIGIN)
     await machine.finish(fetch, model)
     assert fetch.work().done_bytes == fetch.work().total_bytes == model.manifest.bytes
+
+
+async def test_reads_of_the_origin_run_no_further_ahead_than_what_has_arrived(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    machine = await rig.machine()
+    origin = machine.transfers.station.origin
+    read, asked, arrived, excess = origin.read, 0, 0, 0
+
+    async def counted(file: FileEntry, offset: int, length: int) -> AsyncIterator[Buffer]:
+        nonlocal asked, arrived, excess
+        asked += length
+        excess = max(excess, asked - 2 * arrived)
+        async for part in read(file, offset, length):
+            arrived += len(part)
+            yield part
+
+    monkeypatch.setattr(origin, "read", counted)
+    await machine.get(model, ORIGIN)
+    assert 0 < excess <= stripe_count(model.manifest.bytes) * (MIN_WINDOW_CHUNKS + 1) * MIN_CHUNK_BYTES
 
 
 @pytest.mark.parametrize("encrypting", [(True, True), (True, False), (False, True), (False, False)])

@@ -204,8 +204,7 @@ class Feed:
 
     def _ask(self, source: Source, helping: bool) -> None:
         now = time.monotonic()
-        bytes_per_s, _, span_s = self._meter.read(now)
-        window = max(source.window_bytes(bytes_per_s, span_s), MIN_WINDOW_CHUNKS * self._chunk_bytes, 1)
+        window = max(source.window_bytes(self._meter.read(now)[0]), MIN_WINDOW_CHUNKS * self._chunk_bytes, 1)
         # Asking in batches saves messages and makes long ranges.
         if self._asked_bytes > 0.7 * window:
             return

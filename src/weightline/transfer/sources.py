@@ -1,6 +1,7 @@
 """The two things that a feed can read from, a peer and the origin, behind one blocking interface."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -23,6 +24,8 @@ from weightline.transfer.wire import (
 )
 
 MIB = 1024 * 1024
+AHEAD_S = 0.8
+"""How far ahead to read the origin: longer than a request takes through full queues."""
 LOST_S = 30.0
 """The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives."""
 _ANSWERS = (memoryview, Note)
@@ -31,8 +34,8 @@ Reply = tuple[memoryview | Note | None, float]
 
 
 class Source(Protocol):
-    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
-        """How far ahead to ask, at a rate that was measured over that span."""
+    def window_bytes(self, bytes_per_s: float) -> float:
+        """How far ahead to ask, at that rate."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
@@ -79,7 +82,7 @@ class PeerSource:
             self.close()
             raise
 
-    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
+    def window_bytes(self, bytes_per_s: float) -> float:
         return min(bytes_per_s * 0.05, 16 * MIB)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
@@ -115,14 +118,16 @@ class OriginSource:
         self._reads: deque[tuple[Future[memoryview], int]] = deque()
         """Each with the bytes that it has booked, oldest first."""
         self._unread = memoryview(b"")
-        self._unread_booked = 0
+        self._unread_booked = self._received_bytes = 0
+        self._opened_at = time.monotonic()
         self._aborted: Future[memoryview] = Future()
         station.read_ahead.readers.add(self)
 
-    def window_bytes(self, bytes_per_s: float, span_s: float) -> float:
-        # The first ranges end together and look far faster than the link. Asking on that evidence would put
-        # seconds of ranges in flight at once, with nothing to forward until they too had ended.
-        return min(bytes_per_s * min(span_s, 0.4), self._station.read_ahead.share_bytes)
+    def window_bytes(self, bytes_per_s: float) -> float:
+        # Ranges in flight tend to end together, which looks far faster than the link. Asking on that evidence
+        # would leave nothing to forward for seconds, so the rate since the start decides.
+        steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)
+        return min(steady, 2 * AHEAD_S * bytes_per_s, self._station.read_ahead.share_bytes)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += runs(pieces, min(window_bytes / 4, 8 * MIB))
@@ -138,6 +143,7 @@ class OriginSource:
             read, self._unread_booked = self._reads.popleft()
             self._unread = read.result()
         data, self._unread = self._unread[: piece.size], self._unread[piece.size :]
+        self._received_bytes += len(data)
         return data, 0.0
 
     def abort(self) -> None:
