@@ -47,6 +47,7 @@ class Core:
         self._credentials.server_context()
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
+        self._newly_silent: list[str] = []
         self._generation: int | None = None
         self._loaded_s = 0.0
         self.replica = Replica(config)
@@ -141,6 +142,10 @@ class Core:
         while True:
             for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay, self._balancer):
                 part.tick()
+            if self._newly_silent:
+                # A line for each would hold up the loop for most of a second when a whole fleet is cut off.
+                log.info("machines are silent", extra={"machines": self._newly_silent})
+                self._newly_silent = []
             if self._clock.agree(at_once=not self.catalog.loaded) and self.catalog.loaded:
                 log.warning("the controllers' clocks have jumped, so the scheduler starts over")
                 self._leadership.start_over()
@@ -174,7 +179,7 @@ class Core:
 
     def _presence_changed(self, machine: str, presence: Presence) -> None:
         if presence is Presence.SILENT:
-            log.info("machine is silent", extra={"machine": machine})
+            self._newly_silent.append(machine)
         self._leadership.set_presence(machine, presence)
 
     def _begin_generation(self) -> None:

@@ -8,7 +8,7 @@ from weightline.policy.scheduler import guidance
 
 
 def test_swarms_get_their_first_plan_at_once_and_then_take_turns_within_a_budget(monkeypatch):
-    monkeypatch.setattr(guidance, "REPLAN_S_A_RECEIVER", 0.05)
+    monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
     planned, plan = Counter(), Fanout.plan
 
     def counting(self, version, *arguments):
@@ -26,3 +26,17 @@ def test_swarms_get_their_first_plan_at_once_and_then_take_turns_within_a_budget
     fleet.run(9)
     # Ten receivers earn half a second of rest.
     assert all(6 <= planned[version] <= 7 for version in ("a:1", "b:1", "c:1")), planned
+
+
+def test_a_new_leader_plans_one_large_swarm_a_step_and_sends_nobody_to_fetch_without_a_plan(monkeypatch):
+    monkeypatch.setattr(guidance, "FEEDS_A_STEP", 20)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1", "c:1")
+    for version in ("a:1", "b:1", "c:1"):
+        fleet.start(version, 10)
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    steps = [fleet.scheduler.step(fleet.now).guidance for _ in range(5)]
+    assert [len(step) for step in steps] == [0, 10, 10, 10, 0]
+    assert all(tuple(each.plans) == each.wants.fetch != () for step in steps for each in step.values())

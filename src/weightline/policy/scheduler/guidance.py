@@ -9,13 +9,16 @@ from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
-from weightline.records.plans import FetchPlan, Peer
+from weightline.records.plans import FetchPlan, Peer, stripe_count
 from weightline.records.reports import Phase
 from weightline.records.starts import State
 
 REPLAN_S = 0.25
-REPLAN_S_A_RECEIVER = 0.000_25
-"""Looking one over takes about 15 us, so however many there are, this takes under a tenth of the time."""
+REST_S_A_FEED = 0.000_06
+"""A feed is one stripe of one receiver. Looking it over takes about 10 us, so routine replanning keeps to a
+sixth of the time."""
+FEEDS_A_STEP = 2_000
+"""Beyond this many, other swarms wait for the next step, so that commits go on in between."""
 REST_SAVED_S = 0.1
 """So several small swarms can share a step, and large ones take turns."""
 MIN_HOLDERS_OFFERED = 32
@@ -27,6 +30,8 @@ class _Swarm:
     receivers: dict[str, None] = field(default_factory=dict)
     sources: dict[str, None] = field(default_factory=dict)
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
+    plans: dict[str, FetchPlan] = field(default_factory=dict)
+    """Kept until the fan-out has seen the machine leave, since it repeats none for one that comes back."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
 
@@ -43,7 +48,6 @@ class Guide:
         self._fanout = fanout
         self._rng = rng
         self._wants: dict[str, Wants] = {}
-        self._plans: dict[str, dict[str, FetchPlan]] = {}
         self._fetching: dict[str, tuple[str, ...]] = {}
         self._swarms: dict[str, _Swarm] = {}
         self._unsent: dict[str, None] = {}
@@ -78,7 +82,6 @@ class Guide:
                 swarm = self._swarms[version]
                 del swarm.receivers[name]
                 swarm.sources[name] = None
-                self._plans.get(name, {}).pop(version, None)
                 if not self._is_reachable(name):
                     swarm.replan_at = 0.0
 
@@ -88,30 +91,40 @@ class Guide:
             self._wants[machine] = wants
             self._unsent[machine] = None
             self.review(machine)
+        # A new leader first answers the calls that have waited for it.
+        feeds_left = FEEDS_A_STEP if self._sequence else 0
         for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].replan_at):
             if not swarm.receivers:
                 del self._swarms[version]
                 self._fanout.end(version)
                 self._planner.set_slow(version, set())
-            elif not swarm.replan_at or max(swarm.replan_at, self._rested_at) <= ledger.now:
+            elif feeds_left > 0 and (
+                not swarm.replan_at or max(swarm.replan_at, self._rested_at) <= ledger.now
+            ):
+                feeds = len(swarm.receivers) * stripe_count(ledger.state.versions[version].manifest.bytes)
+                feeds_left -= feeds
+                if swarm.replan_at:
+                    self._rested_at = max(self._rested_at, ledger.now - REST_SAVED_S) + feeds * REST_S_A_FEED
                 self._replan(version, swarm)
         self._sequence += 1
-        unsent, self._unsent = self._unsent, {}
-        return {
-            name: Guidance(
-                ledger.epoch,
-                self._sequence,
-                self._wants.get(name, _NO_WANTS),
-                dict(self._plans.get(name, {})),
-            )
-            for name in unsent
-        }
+        return self._take_unsent()
+
+    def _take_unsent(self) -> dict[str, Guidance]:
+        """A machine that still lacks a plan waits for it, or it would turn to the origin."""
+        guidance = {}
+        for name in list(self._unsent):
+            swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
+            if all(name in swarm.plans or swarm.replan_at for swarm in swarms.values()):
+                del self._unsent[name]
+                plans = {
+                    version: swarm.plans[name] for version, swarm in swarms.items() if name in swarm.plans
+                }
+                wants = self._wants.get(name, _NO_WANTS)
+                guidance[name] = Guidance(self._ledger.epoch, self._sequence, wants, plans)
+        return guidance
 
     def _replan(self, version: str, swarm: _Swarm) -> None:
         ledger = self._ledger
-        if swarm.replan_at:
-            rested_at = max(self._rested_at, ledger.now - REST_SAVED_S)
-            self._rested_at = rested_at + len(swarm.receivers) * REPLAN_S_A_RECEIVER
         swarm.replan_at = ledger.now + REPLAN_S
         receivers = {
             name: Receiver(
@@ -120,11 +133,9 @@ class Guide:
             for name in swarm.receivers
         }
         holders = {name: self._peer(name) for name in self._sources(version, swarm)}
-        for name, plan in self._fanout.plan(
-            ledger.state.versions[version], receivers, holders, ledger.now
-        ).items():
-            self._plans.setdefault(name, {})[version] = plan
-            self._unsent[name] = None
+        changed = self._fanout.plan(ledger.state.versions[version], receivers, holders, ledger.now)
+        swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
+        self._unsent |= dict.fromkeys(changed)
         self._planner.set_slow(version, self._fanout.slow(version))
 
     def _sources(self, version: str, swarm: _Swarm) -> list[str]:
