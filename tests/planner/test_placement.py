@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner import Spot, explain
+from weightline.policy.planner import Lever, Spot, explain
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
@@ -31,6 +31,38 @@ def test_replicas_spread_over_racks():
     bench.publish("a:1")
     racks = Counter(bench.state.machines[start.machine].spec.rack for start in bench.start("a:1", 12))
     assert set(racks.values()) == {3}
+
+
+def stocked_fleet(racks=4, stocked=range(32), without=()):
+    """All 64 machines hold steady:1. Only some hold bursty:1, which has been wanted 40 at a time."""
+    bench = Bench(64, racks=racks, without=frozenset({Lever.STANDING, *without}))
+    bench.publish("bursty:1")
+    bench.publish("steady:1", gpus=4)
+    for index in range(64):
+        bench.hold(f"m{index}", "steady:1", *(["bursty:1"] if index in stocked else []))
+    for _ in range(40):
+        bench.make_popular("bursty:1", 2, replicas=40)
+        bench.step()
+    return bench
+
+
+@pytest.mark.parametrize(("without", "warm"), [((), 32), ((Lever.RESERVE,), 2)])
+def test_steady_starts_leave_the_machines_that_are_stocked_for_a_burst(without, warm):
+    bench = stocked_fleet(without=without)
+    bench.start("steady:1", 60)
+    assert sum("bursty:1" in bench.held(start.machine) for start in bench.start("bursty:1", 32)) == warm
+
+
+def test_a_part_used_machine_is_filled_even_in_the_reserve():
+    bench = stocked_fleet()
+    bench.occupy("m5", "steady:1", 4)
+    assert bench.start("steady:1")[0].machine == "m5"
+
+
+def test_sparing_the_reserve_does_not_put_all_replicas_in_one_rack():
+    bench = stocked_fleet(racks=2, stocked=range(0, 64, 2))
+    placed = bench.start("steady:1", 12, gpus=8)
+    assert max(Counter(bench.state.machines[start.machine].spec.rack for start in placed).values()) <= 7
 
 
 def test_a_start_joins_the_fetch_that_began_first():

@@ -125,6 +125,17 @@ def test_an_operators_request_is_met_once_across_racks():
     assert not bench.fetching("a:1")
 
 
+def test_a_large_request_is_begun_over_several_calls_and_in_full():
+    bench = Bench(1500)
+    bench.publish("a:1", warm=1200)
+    begun = []
+    for _ in range(30):
+        bench.step()
+        begun.append(len(bench.fetching("a:1")))
+    assert 0 < begun[0] < 400
+    assert begun[-1] == 1200
+
+
 def test_kept_copies_are_protected_replaced_and_released():
     bench = Bench(3, disk=15 * GB)
     bench.publish("a:1", keep=2)

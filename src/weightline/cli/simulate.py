@@ -64,7 +64,7 @@ def simulate(
     plot: Path | None = None,
     disk: str | None = None,
     warming_writes: Annotated[float | None, Parameter(validator=validators.Number(gte=0))] = None,
-    without: list[Literal["seconds", "value", "spares", "ahead", "release", "standing", "reread"]]
+    without: list[Literal["seconds", "value", "reserve", "spares", "ahead", "release", "standing", "reread"]]
     | None = None,
     seed: int = 0,
     json: JsonOption = False,

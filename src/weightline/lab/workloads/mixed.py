@@ -1,6 +1,7 @@
 """Mixed traffic: drifting Zipf popularity, bursts and releases."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -46,6 +47,10 @@ class MixedTraffic:
     burst_spread_s: tuple[float, float] = (30.0, 120.0)
     burst_skew: float = 0.6
     """Bursts go to models in proportion to this power of their popularity."""
+    burst_habit: float = 0.0
+    """The standard deviation of the logarithm of a model's own tendency to burst."""
+    burst_step_s: float = 0.0
+    """If set, a burst comes as one request this often, as from an autoscaler."""
     false_bursts_per_day: float = 0.0
     """A few starts of any model in quick succession, and then none."""
     releases_per_day: float = 10.0
@@ -73,6 +78,7 @@ class _Family:
     home: float
     """The logarithm of its long-run popularity."""
     current: Model
+    habit: float
     offset: float = 0.0
     previous: Model | None = None
     handover: tuple[float, float] = (0.0, 0.0)
@@ -122,9 +128,9 @@ class _Generator:
         size = int(self.traffic.smallest_bytes * _SIZE_RANGE**size_class)
         gpus = 1 if size_class < 0.35 else 2 if size_class < 0.6 else 4 if size_class < 0.8 else 8
         name = f"model-{rank}"
-        return _Family(
-            name, -self.traffic.skew * math.log(rank + 1), make_model(f"{name}:1", size, gpus, self.rng)
-        )
+        model = make_model(f"{name}:1", size, gpus, self.rng)
+        habit = self.rng.gauss(0, self.traffic.burst_habit) if self.traffic.burst_habit else 0.0
+        return _Family(name, -self.traffic.skew * math.log(rank + 1), model, habit)
 
     def _with_history(self, families: list[_Family]) -> list[Model]:
         """Disks as weeks of fetching on demand leave them: a third is superseded versions."""
@@ -156,7 +162,9 @@ class _Generator:
                 0, traffic.drift / _DRIFT_STEPS**0.5
             )
         steady = list(accumulate(math.exp(f.home + f.offset) for f in families))
-        bursty = list(accumulate(math.exp((f.home + f.offset) * traffic.burst_skew) for f in families))
+        bursty = list(
+            accumulate(math.exp((f.home + f.offset) * traffic.burst_skew + f.habit) for f in families)
+        )
         starts_per_day = traffic.starts_per_machine_day * traffic.machines
         least, most = traffic.burst_sizes
         mean_size = (most - least) / math.log(most / least)
@@ -181,6 +189,10 @@ class _Generator:
 
     def _burst(self, model: Model, at_s: float, replicas: int, spread_s: float) -> None:
         hold = self._hold() / 2
+        if step_s := self.traffic.burst_step_s:
+            steps = Counter(self.rng.uniform(0, spread_s) // step_s for _ in range(replicas))
+            self.requests += [(at_s + step * step_s, model, count, hold) for step, count in steps.items()]
+            return
         for _ in range(replicas):
             self.requests.append(
                 (at_s + self.rng.uniform(0, spread_s), model, 1, hold * self.rng.uniform(0.7, 1.3))

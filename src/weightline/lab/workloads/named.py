@@ -61,6 +61,11 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
     "flat": MixedTraffic("mixed-65 with all models about equally popular", skew=0.2),
     "steep": MixedTraffic("mixed-65 with a few models taking nearly all starts", skew=1.6),
     "fast-drift": MixedTraffic("mixed-65 where yesterday's popularity says little", drift=3.0),
+    "habits": MixedTraffic(
+        "mixed-65 where some models burst far more often than their like", burst_habit=1.5
+    ),
+    "stepped-bursts": MixedTraffic("mixed-65 with bursts that come in steps, 15 s apart", burst_step_s=15.0),
+    "quick-bursts": MixedTraffic("mixed-65 with bursts that arrive within 30 s", burst_spread_s=(0.0, 30.0)),
     "no-bursts": MixedTraffic("mixed-65 with single starts only", burst_share=0.0),
     "false-bursts": MixedTraffic(
         "mixed-65 where most bursts stop after a few starts", false_bursts_per_day=1_000

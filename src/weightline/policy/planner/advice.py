@@ -4,16 +4,13 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from weightline.policy.planner.effort import MACHINE
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.value import Values
 from weightline.records.guidance import Wants
 
-_URGENT_WORK_PER_CALL = 40_000
-_OTHER_WORK_PER_CALL = 4_000
-"""In units of sorting one copy, which takes about half a microsecond."""
-_MACHINE_WORK = 30
-_VALUATION_WORK = 30
+_LEISURELY_EFFORT = 4_000
 _NOTHING = Wants()
 
 
@@ -30,25 +27,21 @@ class Advisor:
             busy = host.fetches or host.rereads or host.protected
             (self._ledger.redirected if busy else self._ledger.outdated)[host] = None
 
-    def changes(self, now: float) -> dict[str, Wants]:
-        """A bounded amount of work; the rest waits for the next call."""
-        ledger = self._ledger
+    def changes(self, allowance: int, now: float) -> dict[str, Wants]:
+        """What does not fit in the allowance of effort waits for the next call."""
+        ledger, effort = self._ledger, self._ledger.effort
+        limit = effort.spent + allowance
         changes = {}
-        for queue, allowance in (
-            (ledger.redirected, _URGENT_WORK_PER_CALL),
-            (ledger.outdated, _OTHER_WORK_PER_CALL),
-        ):
-            for host in list(islice(queue, allowance // _MACHINE_WORK)):
-                if allowance <= 0:
+        for queue, most in (ledger.redirected, allowance), (ledger.outdated, _LEISURELY_EFFORT):
+            effort.allow(min(most, limit - effort.spent))
+            for host in list(islice(queue, most // MACHINE)):
+                if not effort.left:
                     break
+                effort.spent += MACHINE
                 ledger.redirected.pop(host, None)
                 outdated = host in ledger.outdated
                 ledger.outdated.pop(host, None)
-                valuations = self._values.valuations
                 wants = self._wants(host, outdated, now)
-                allowance -= (
-                    _MACHINE_WORK + len(host.held) + _VALUATION_WORK * (self._values.valuations - valuations)
-                )
                 if wants != self._sent.get(host, _NOTHING):
                     changes[host.name] = self._sent[host] = wants
         return changes

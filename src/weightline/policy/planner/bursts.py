@@ -2,12 +2,14 @@
 
 from collections import deque
 
-_GROWTH = 3.0
+_GROWTH = 15.0
 """A burst is trusted to bring at most this many times the starts that it has brought so far."""
 _LEAST_STARTS = 2
 _QUIET_GAPS = 3.0
 _CLUMP_S = 1.2
 """Requests that were sent together arrive within about this long."""
+_CLUMP_SHARE = 0.05
+"""Of a fetch time. A longer clump would hide the rate until it was too late to act on it."""
 
 
 class Arrivals:
@@ -21,7 +23,7 @@ class Arrivals:
 
     def add(self, count: int, fetch_s: float, now: float) -> None:
         self.last_at = now
-        if self._clumps and now - self._clumps[-1][0] < min(_CLUMP_S, fetch_s / 2):
+        if self._clumps and now - self._clumps[-1][0] < min(_CLUMP_S, _CLUMP_SHARE * fetch_s):
             began_at, earlier = self._clumps.pop()
             self._clumps.append((began_at, earlier + count))
         else:

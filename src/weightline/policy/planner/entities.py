@@ -124,6 +124,9 @@ class RackSpread:
             self._counts[rack] = count
             self._layers[count] = without(self._layers[count], machines)
 
+    def with_more_than(self, starts: int) -> Mask:
+        return self._layers[starts] if starts < len(self._layers) else 0
+
     def emptiest(self, candidates: Mask) -> Mask:
         layers = self._layers
         first = bisect_left(layers, True, key=lambda layer: candidates & layer != candidates)

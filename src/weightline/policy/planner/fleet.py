@@ -1,10 +1,10 @@
 """Machines, indexed by what a start can ask of them."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from weightline.policy.planner.entities import Host, Stock
-from weightline.policy.planner.masks import Mask, members, without
+from weightline.policy.planner.masks import Mask, first_overlap, members, without
 from weightline.records.machines import Duty, Machine, MachineSpec
 from weightline.records.starts import StartSpec
 
@@ -35,13 +35,24 @@ class Fleet:
         """Found slow in a fan-out that is still under way."""
         self.by_free_gpus: list[Mask] = [0]
         """Usable machines only."""
+        self.idle: Mask = 0
+        """Usable, with every GPU free."""
         self.size = 0
+        self.racks: Counter[str] = Counter()
         self.gpus = 0
         self.free_gpus = 0
         self.disk_bytes = 0
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
         self._cramped: dict[Stock, Mask] = {}
         self._large_enough: dict[int, Mask] = {}
+
+    @property
+    def free_share(self) -> float:
+        return self.free_gpus / max(1, self.gpus)
+
+    @property
+    def gpus_each(self) -> float:
+        return self.gpus / max(1, self.size)
 
     def host(self, name: str) -> Host:
         """Records arrive in any order, so a machine exists from its first mention."""
@@ -62,6 +73,9 @@ class Fleet:
             if described:
                 self.registered ^= host.bit
                 self.size += sign
+                self.racks[described.rack] += sign
+                if not self.racks[described.rack]:
+                    del self.racks[described.rack]
                 self.gpus += sign * described.gpus
                 self.disk_bytes += sign * described.disk_bytes
                 self.by_free_gpus += [0] * (described.gpus + 1 - len(self.by_free_gpus))
@@ -77,6 +91,8 @@ class Fleet:
         level = None
         if host.usable and host.spec:
             level = host.spec.gpus - (host.busy_gpus & ((1 << host.spec.gpus) - 1)).bit_count()
+        if (level is not None and not host.busy_gpus) != bool(self.idle & host.bit):
+            self.idle ^= host.bit
         if level == host.level:
             return
         if (level is None) != (host.level is None):
@@ -115,15 +131,19 @@ class Fleet:
 
     def tightest(self, candidates: Mask, gpus: int) -> Mask:
         """Best fit: those with the fewest free GPUs that are enough."""
-        return next((found for level in self.by_free_gpus[gpus:] if (found := level & candidates)), 0)
+        return first_overlap(self.by_free_gpus[gpus:], candidates)
 
     def emptiest(self, candidates: Mask) -> Mask:
-        return next((found for level in reversed(self.by_free_gpus) if (found := level & candidates)), 0)
+        return first_overlap(reversed(self.by_free_gpus), candidates)
 
     def slots(self, machines: Mask, gpus: int) -> int:
         """How many starts of this many GPUs they have room for."""
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
+
+    def slots_when_idle(self, stock: Stock) -> float:
+        """On an average machine."""
+        return max(1.0, self.gpus_each // stock.gpus)
 
     def large_enough(self, size: int) -> Mask:
         if size not in self._large_enough:

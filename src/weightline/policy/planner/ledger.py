@@ -4,6 +4,7 @@ import math
 from bisect import insort
 
 from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.effort import FETCH, Effort
 from weightline.policy.planner.entities import Fetch, Host, Purpose, RackSpread, Stock
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.kinship import Kinship
@@ -30,6 +31,7 @@ class Ledger:
         self.fleet = fleet
         self._budget = budget
         self.kinship = Kinship()
+        self.effort = Effort()
         self.stocks: dict[str, Stock] = {}
         self.leading = False
         self.fetching: Mask = 0
@@ -147,8 +149,9 @@ class Ledger:
         else:
             insort(stock.cohorts, (ready_at, host.bit))
         self.in_flight[stock] = None
+        self.effort.spent += FETCH
         if purpose not in _ASKED_FOR:
-            self._budget.spend(stock.bytes)
+            self._budget.spend(stock.bytes - shared)
         self._reindex_fetches(host)
         return fetch
 
@@ -159,6 +162,7 @@ class Ledger:
         host, stock = fetch.host, fetch.stock
         del host.fetches[stock], stock.fetches[host]
         stock.incoming ^= host.bit
+        stock.value_until = 0.0
         stock.cohorts = [(at, left) for at, mask in stock.cohorts if (left := mask & stock.incoming)]
         if not stock.fetches:
             del self.in_flight[stock]

@@ -1,6 +1,6 @@
 """Sets of machines as the bits of an int. Intersecting two sets of 10,000 takes under a microsecond."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from random import Random
 
 Mask = int
@@ -26,6 +26,14 @@ def members(mask: Mask) -> Iterator[int]:
 def without(mask: Mask, excluded: Mask) -> Mask:
     # Several times faster than `& ~`, for which CPython converts to two's complement and back.
     return mask ^ (mask & excluded)
+
+
+def first_overlap(groups: Iterable[Mask], mask: Mask) -> Mask:
+    """Its members in the first group that has any."""
+    for group in groups:
+        if found := group & mask:
+            return found
+    return 0
 
 
 def prefer(mask: Mask, liked: Mask) -> Mask:

@@ -1,4 +1,4 @@
-"""Chooses the machine for a start: soonest ready, then best fit, then the emptiest rack."""
+"""Chooses the machine for a start: soonest ready, out of the reserve's way, best fit, the emptiest rack."""
 
 from collections.abc import Iterator
 from random import Random
@@ -7,6 +7,7 @@ from typing import NamedTuple
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, any_member, lowest, prefer, shun, without
+from weightline.policy.planner.reserve import Reserve
 from weightline.records.base import Data
 
 NEGLIGIBLE_SHARE = 0.05
@@ -28,20 +29,21 @@ class Choice(NamedTuple):
 
 
 class SoonestReady:
-    def __init__(self, ledger: Ledger, rng: Random) -> None:
+    def __init__(self, ledger: Ledger, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
+        self._reserve = reserve
         self._rng = rng
 
     def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice:
         """Every candidate has enough free GPUs, and there is at least one."""
         ledger = self._ledger
         seconds, machines, why = min(self._options(stock, candidates, now), key=lambda option: option[0])
-        machines = self._fleet.tightest(machines, gpus)
+        machines = self._fleet.tightest(self._sparing_reserve(stock, machines), gpus)
         machines = shun(machines, without(ledger.fetching, stock.incoming))
         if stock.spread:
             machines = stock.spread.emptiest(machines)
-        # Always from the same end of the fleet, so that the other end stays idle and its warm copies usable.
+        # Always from the same end, so that the other end of each tier stays idle and its warm copies usable.
         host = self._fleet.hosts[lowest(prefer(machines, stock.fresh))]
         if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.bytes:
             others = [self._fleet.hosts[any_member(machines, self._rng)] for _ in range(_SAMPLED_DISKS - 1)]
@@ -49,6 +51,16 @@ class SoonestReady:
         if fetch := host.fetches.get(stock):
             seconds = fetch.remaining_s(now)
         return Choice(host, seconds, why)
+
+    def _sparing_reserve(self, stock: Stock, machines: Mask) -> Mask:
+        """Not at the cost of breaking up an idle machine, or of crowding the version into a few racks."""
+        machines = shun(machines, self._fleet.idle)
+        poorest = self._reserve.poorest(machines)
+        if stock.spread and poorest != machines:
+            twice_its_share = 2 * stock.live // max(1, len(self._fleet.racks))
+            crowded = stock.spread.with_more_than(min(stock.live // 2, twice_its_share + 1))
+            return without(poorest, crowded) or self._reserve.poorest(shun(machines, crowded))
+        return poorest
 
     def _options(self, stock: Stock, candidates: Mask, now: float) -> Iterator[tuple[float, Mask, str]]:
         """Groups of machines, each with its seconds to ready. The first wins a tie."""

@@ -3,11 +3,13 @@
 import heapq
 import math
 from collections.abc import Callable, Collection, Iterator
+from itertools import islice
 from random import Random
 
 from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.baseline import KubernetesScores
 from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.effort import REVIEW
 from weightline.policy.planner.entities import Purpose, Stock
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.ledger import Ledger
@@ -17,10 +19,12 @@ from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rates import Rates
 from weightline.policy.planner.refusals import refusal
 from weightline.policy.planner.requests import Requests
+from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.settings import Lever, PlannerSettings
 from weightline.policy.planner.shadow import Shadow
 from weightline.policy.planner.standing import Standing
 from weightline.policy.planner.surges import Surges
+from weightline.policy.planner.sweeps import Sweeps
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 from weightline.policy.state import CatalogState
@@ -39,11 +43,10 @@ _NEWS_S = 10.0
 """An older record is being loaded, and is not an event."""
 _REVIEW_SHARE = 0.1
 _LEAST_REVIEW_S = 0.1
-_REVIEWS_PER_CALL = 200
-_VALUATIONS_PER_CALL = 600
-_LEAST_SWEEP_S = 0.5
-_FRESH_SHARE = 0.03
-"""The share of machines that keep a busy version's copy verified between bursts."""
+_EFFORT_PER_CALL = 48_000
+_REVIEW_EFFORT = 16_000
+_SWEEP_EFFORT = 8_000
+"""These two come out of the call's. The rest goes on telling machines."""
 
 
 class Planner:
@@ -56,19 +59,20 @@ class Planner:
         self._budget = budget = Budget(settings, fleet, popularity)
         self._ledger = ledger = Ledger(state, fleet, Rates(settings), budget)
         self._shadow = Shadow(fleet)
-        self._values = values = Values(ledger, popularity)
-        self._warmer = warmer = Warmer(ledger, values, rng)
-        self._chooser = (SoonestReady if Lever.SECONDS in levers else KubernetesScores)(ledger, rng)
-        self._surges = Surges(ledger, popularity, warmer, budget, levers, rng)
-        self._standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
+        reserve = Reserve(fleet, ledger.effort)
+        values = Values(ledger, popularity, reserve)
+        self._warmer = warmer = Warmer(ledger, values, reserve, rng)
+        self._chooser = (
+            SoonestReady(ledger, reserve, rng) if Lever.SECONDS in levers else KubernetesScores(ledger, rng)
+        )
+        self._surges = Surges(ledger, popularity, values, warmer, budget, levers, rng)
+        standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
+        self._sweeps = Sweeps(ledger, popularity, values, reserve, standing, self._surges, levers)
         self._requests = Requests(ledger, values, warmer)
         self._advisor = Advisor(ledger, values, Lever.VALUE in levers)
         self._reviews: list[tuple[float, str]] = []
         self._scheduled: set[Stock] = set()
         self._movable: dict[Stock, None] = {}
-        self._releases: dict[Stock, None] = {}
-        self._sweep_at = 0.0
-        self._sweep_at_wave = 0
 
     def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
         record = new or old
@@ -80,6 +84,7 @@ class Planner:
             self._shadow.seed(self._fleet.host(record.name))
         elif isinstance(record, Machine):
             self._fleet.describe(self._fleet.host(record.name), record if new else None)
+            self._shadow.reindex(self._fleet.host(record.name))
             ledger.stirred |= self._requests.standing
         elif isinstance(record, Version):
             stock = ledger.stock(record.name)
@@ -88,8 +93,7 @@ class Planner:
                 ledger.stirred[stock] = None
             if old is None and now - record.published_at < _NEWS_S and Lever.RELEASE in self._levers:
                 self._popularity.released(stock)
-                self._releases[stock] = None
-                self._sweep_at_wave = 0
+                self._sweeps.released(stock)
         elif isinstance(new, Demand) and not self._ledger.leading:
             self._popularity.restore(new)
 
@@ -97,18 +101,25 @@ class Planner:
         ledger = self._ledger
         if new and old is None and not ledger.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
-        if not (new and new.machine) or (old and old.machine == new.machine):
-            ledger.set_start(old, new, now)
-            return
-        host, stock = self._fleet.host(new.machine), ledger.stock(new.spec.version)
-        first_attempt = new.state is State.QUEUED and not (old and old.machine)
-        if first_attempt and self._shadow.misses(stock, host, len(new.gpus)):
-            self._budget.missed(stock.bytes)
+        self._shadow_start(old, new)
         ledger.set_start(old, new, now)
+        if not (new and new.machine) or (old and old.machine == new.machine):
+            return
+        host = self._fleet.host(new.machine)
         if host.fetches and ledger.awaited & host.bit:
             self._warmer.make_way(host, now)
         for other in host.rereads:
             ledger.stirred[other] = None
+
+    def _shadow_start(self, old: Start | None, new: Start | None) -> None:
+        if old and not (new and new.machine):
+            self._shadow.end(old)
+        elif new and new.machine and not (old and old.machine):
+            stock = self._ledger.stock(new.spec.version)
+            if new.state is not State.QUEUED:
+                self._shadow.add(new, stock, self._fleet.host(new.machine))
+            elif self._shadow.misses(new, stock):
+                self._budget.missed(stock.bytes)
 
     def heard(self, report: Report, now: float) -> None:
         self._ledger.hear(report, now)
@@ -137,6 +148,7 @@ class Planner:
         if stock is None or stock.version is None or count < 1:
             return
         stock.gpus = max(1, stock.version.gpus if spec.gpus is None else spec.gpus)
+        stock.value_until = 0.0
         self._warmer.latest_spec[stock.model] = spec
         self._popularity.record(stock, count, self._ledger.fetch_s(stock), self._fleet.size, now)
         self._surges.record(stock, count, now)
@@ -212,21 +224,23 @@ class Planner:
 
     def wants(self, now: float) -> dict[str, Wants]:
         """What has changed since the last call."""
-        enough = self._values.valuations + _VALUATIONS_PER_CALL
-        self._review(enough, now)
-        if self.next_sweep_at() <= now and self._values.valuations < enough:
-            self._sweep(now)
-        return self._advisor.changes(now)
+        ledger, effort = self._ledger, self._ledger.effort
+        limit = effort.spent + _EFFORT_PER_CALL
+        effort.allow(_REVIEW_EFFORT)
+        self._review(now)
+        effort.allow(_SWEEP_EFFORT)
+        if self._sweeps.advance(now):
+            ledger.stirred |= self._requests.standing
+            self._warmer.forgive()
+        return self._advisor.changes(max(_SWEEP_EFFORT, limit - effort.spent), now)
 
-    def _review(self, enough_valuations: int, now: float) -> None:
-        ledger = self._ledger
+    def _review(self, now: float) -> None:
+        ledger, effort = self._ledger, self._ledger.effort
         while self._reviews and self._reviews[0][0] <= now:
             stock = ledger.stocks[heapq.heappop(self._reviews)[1]]
             self._scheduled.remove(stock)
             ledger.stirred[stock] = self._movable[stock] = None
-        for stock in list(ledger.stirred)[:_REVIEWS_PER_CALL]:
-            if self._values.valuations >= enough_valuations:
-                break
+        for stock in list(islice(ledger.stirred, _REVIEW_EFFORT // REVIEW)):
             del ledger.stirred[stock]
             if stock.fetches:
                 self._warmer.call_off_hopeless(stock, now)
@@ -235,34 +249,18 @@ class Planner:
                 self._scheduled.add(stock)
                 pause_s = max(_LEAST_REVIEW_S, _REVIEW_SHARE * ledger.fetch_s(stock))
                 heapq.heappush(self._reviews, (now + pause_s, stock.name))
-
-    def _sweep(self, now: float) -> None:
-        """Looks over all busy versions, once enough has happened to change what they need."""
-        ledger, popularity = self._ledger, self._popularity
-        busiest = self._standing.busiest()
-        releases = [stock for stock in self._releases if popularity.waves(stock)]
-        unfinished = self._standing.rebalance(busiest if Lever.STANDING in self._levers else releases, now)
-        self._releases = dict.fromkeys(releases if unfinished else ())
-        if Lever.REREAD in self._levers:
-            count = math.ceil(_FRESH_SHARE * self._fleet.size) if ledger.rates.read < math.inf else 0
-            fresh = dict.fromkeys(heapq.nlargest(count, busiest, key=popularity.waves))
-            ledger.stirred |= self._surges.kept_fresh | fresh
-            self._surges.kept_fresh = fresh
-        ledger.stirred |= self._requests.standing
-        self._warmer.forgive()
-        self._sweep_at = now + max(_LEAST_SWEEP_S, popularity.typical_bytes / ledger.rates.link / 2)
-        self._sweep_at_wave = popularity.wave_count + (0 if unfinished else 1 + self._fleet.size // 50)
-
-    def next_sweep_at(self) -> float:
-        due = self._levers and self._popularity.wave_count >= self._sweep_at_wave
-        return self._sweep_at if due else math.inf
+            effort.spent += REVIEW + 2 * len(stock.fetches)
+            if not effort.left:
+                # It may have been cut short. It goes on at the next call, after the others.
+                ledger.stirred[stock] = None
+                break
 
     def next_call_at(self) -> float:
         """When `moves` and `wants` next have work, if nothing happens meanwhile. For the simulator."""
         ledger = self._ledger
         if ledger.stirred or ledger.redirected or ledger.outdated or self._movable:
             return -math.inf
-        return min(self.next_sweep_at(), self._reviews[0][0] if self._reviews else math.inf)
+        return min(self._sweeps.next_at(), self._reviews[0][0] if self._reviews else math.inf)
 
     def lead(self, now: float) -> None:
         """Fetches in reports were adopted as they were heard. All wants will now be sent again."""

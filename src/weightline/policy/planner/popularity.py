@@ -20,20 +20,20 @@ _SHARE_STEP = 0.08
 _FORGOTTEN = 0.002
 _SAVED_MODELS = 2_000
 _LARGE_WAVE = 4
-_PRIOR_LARGE_WAVES = 1.0
+_PRIOR_LARGE_WAVES = 3.0
 _EVEN_SHARE = 0.3
 """The share of bursts expected to fall on all models alike, whatever their popularity."""
 _LAUNCH_WAVES = 8
 """A release is being launched until it has had this many waves."""
 _LAUNCH_HALF_LIVES = 0.25
-_LAUNCH_WEIGHT = 2.0
+_LAUNCH_WEIGHT = 1.5
 """A launch comes sooner than other waves, so its copies are less likely to have lost their GPUs by then."""
 _PRIOR_LAUNCHES = 2.0
 _LAUNCH_MEMORY = 0.97
 _PRIOR_BURSTS = 2.0
 _BURST_MEMORY = 0.995
-_BURST_MULTIPLES = (4.0, 3.4, 2.8, 2.4, 2.0, 1.7, 1.4, 1.2, 1.1)
-_FAIRLY_LIKELY = 0.2
+_BURST_MULTIPLES = (16.0, 12.0, 8.0, 6.0, 4.0, 3.4, 2.8, 2.4, 2.0, 1.7, 1.4, 1.2, 1.1)
+_PRIOR_BURST_TAIL = 1.5
 
 
 @dataclass(slots=True)
@@ -74,6 +74,10 @@ class Popularity:
         self._releases = 0.0
         self.wave_count = 0
         self.typical_bytes = 0.0
+
+    @property
+    def model_count(self) -> int:
+        return len(self._models)
 
     def record(self, stock: Stock, count: int, fetch_s: float, machines: int, now: float) -> None:
         wave = self._open.get(stock)
@@ -173,13 +177,14 @@ class Popularity:
         self._burst_sizes.fade(_BURST_MEMORY)
         self._burst_sizes.grow(0, starts, 1.0)
 
-    def burst_may_grow_by(self, starts: int) -> float:
-        """How many more starts a burst that has had this many is still fairly likely to bring."""
+    def burst_may_grow_by(self, starts: int, chance: float) -> float:
+        """How many more starts a burst that has had this many still has this chance to bring."""
         sizes = self._burst_sizes
         reached = sizes.larger_than(starts - 1) + _PRIOR_BURSTS
-        # Until bursts have been seen, one in `multiple` is taken to grow to that multiple.
         for multiple in _BURST_MULTIPLES:
-            if sizes.larger_than(multiple * starts) + _PRIOR_BURSTS / multiple >= _FAIRLY_LIKELY * reached:
+            # Until bursts have been seen, their sizes are taken to follow a power law.
+            prior = _PRIOR_BURSTS / math.pow(multiple, _PRIOR_BURST_TAIL)
+            if sizes.larger_than(multiple * starts) + prior >= chance * reached:
                 break
         return (multiple - 1) * starts
 

@@ -12,7 +12,6 @@ from weightline.policy.planner.warming import Warmer
 _LAST_COPIES = 3
 _LEAST_LAPSE_S = 3_600.0
 _ASKED_VALUE = 1e6
-_MOST_BEGUN_AT_ONCE = 300
 
 
 class Requests:
@@ -44,6 +43,8 @@ class Requests:
             if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
                 self._ledger.end_fetch(fetch, now)
         for index in members(machines & self._warmer.candidates(stock, even_slow=True)):
+            if not self._ledger.effort.left:
+                break
             self._warmer.begin(stock, 1 << index, Purpose.ROLL, math.inf, now)
         if not machines:
             del self._asked_on[stock]
@@ -95,7 +96,9 @@ class Requests:
             return
         candidates = warmer.candidates(stock, even_slow=True) & fleet.large_enough(stock.bytes)
         racks_used = 0
-        for _ in range(min(missing, _MOST_BEGUN_AT_ONCE)):
+        for _ in range(missing):
+            if not self._ledger.effort.left:
+                return
             best = fleet.emptiest(prefer(without(candidates, fleet.cramped(stock)), warmer.suited(stock)))
             if not without(best, racks_used):
                 racks_used = 0

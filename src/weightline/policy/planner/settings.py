@@ -13,6 +13,8 @@ class Lever(StrEnum):
     """Place by seconds to ready, and move queued starts. Off: Kubernetes' scores."""
     VALUE = "value"
     """Evict by value to the cluster. Off: each machine's least recently used copy."""
+    RESERVE = "reserve"
+    """Keep the machines with the most valuable disks idle, and warm those."""
     SPARES = "spares"
     AHEAD = "ahead"
     RELEASE = "release"

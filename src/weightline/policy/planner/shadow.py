@@ -1,48 +1,87 @@
-"""What the disks would hold if copies were only fetched on demand and evicted least recently used first.
+"""The same starts on an imagined fleet that only fetches on demand: a copy first, best fit, and LRU eviction.
 
 Its misses are the yardstick for the warming budget. Our own fetches are no yardstick: warming hides some
 misses and, by evicting, causes others.
 """
 
 from collections import defaultdict
+from random import Random
 
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.fleet import Fleet
-from weightline.policy.planner.masks import Mask, lowest
+from weightline.policy.planner.masks import Mask, any_member, first_overlap, without
+from weightline.records.starts import Start
+
+
+class _Machine:
+    __slots__ = ("disk", "free_gpus", "starts")
+
+    def __init__(self) -> None:
+        self.disk: dict[Stock, None] = {}
+        """Least recently used first."""
+        self.starts: dict[str, tuple[Stock, int]] = {}
+        self.free_gpus = 0
 
 
 class Shadow:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
+        self._rng = Random(0)
+        """Its own, so that keeping track changes no decision."""
+        self._machines: defaultdict[Host, _Machine] = defaultdict(_Machine)
         self._holders: defaultdict[Stock, Mask] = defaultdict(int)
-        self._disks: dict[Host, dict[Stock, None]] = {}
+        self._by_free_gpus: list[Mask] = [0]
+        self._placed: dict[str, Host] = {}
 
     def seed(self, host: Host) -> None:
         """Until its first start, a machine is taken to hold what it says."""
-        if host not in self._disks and host.held:
-            self._disks[host] = dict(host.held)
+        machine = self._machines[host]
+        if not machine.disk:
+            machine.disk = dict(host.held)
             for stock in host.held:
                 self._holders[stock] |= host.bit
 
-    def misses(self, stock: Stock, host: Host, gpus: int) -> bool:
-        """Follows a start that is about to take this machine's GPUs."""
-        disk = self._disks.setdefault(host, {})
-        if stock in disk:
-            disk[stock] = disk.pop(stock)
-            return False
-        # If another machine could have served, the two are taken to have changed places.
-        other = self._fleet.tightest(self._holders[stock], gpus)
-        if other:
-            self._remove(stock, self._fleet.hosts[lowest(other)])
-        disk[stock] = None
-        self._holders[stock] |= host.bit
-        excess = 0 if other else sum([held.bytes for held in disk]) - host.disk_bytes
-        for old in list(disk)[:-1] if excess > 0 else ():
-            if excess > 0 and old not in host.live:
-                excess -= old.bytes
-                self._remove(old, host)
-        return not other
+    def reindex(self, host: Host) -> None:
+        machine, levels = self._machines[host], self._by_free_gpus
+        levels[machine.free_gpus] = without(levels[machine.free_gpus], host.bit)
+        busy = sum([gpus for _, gpus in machine.starts.values()])
+        machine.free_gpus = max(0, host.spec.gpus - busy) if host.spec else 0
+        levels += [0] * (machine.free_gpus + 1 - len(levels))
+        levels[machine.free_gpus] |= host.bit
 
-    def _remove(self, stock: Stock, host: Host) -> None:
-        del self._disks[host][stock]
-        self._holders[stock] ^= host.bit
+    def misses(self, start: Start, stock: Stock) -> bool:
+        """Places a new start. Returns whether that took a fetch."""
+        fleet = self._fleet
+        levels, suited = self._by_free_gpus[len(start.gpus) :], fleet.suited(start.spec) & fleet.usable
+        warm = first_overlap(levels, suited & self._holders[stock])
+        machines = warm or first_overlap(levels, suited)
+        if machines:
+            self.add(start, stock, fleet.hosts[any_member(machines, self._rng)])
+        return bool(machines) and not warm
+
+    def add(self, start: Start, stock: Stock, host: Host) -> None:
+        machine = self._machines[host]
+        self._placed[start.name] = host
+        machine.starts[start.name] = stock, len(start.gpus)
+        self.reindex(host)
+        new = stock not in machine.disk
+        machine.disk[stock] = machine.disk.pop(stock, None)
+        if new:
+            self._holders[stock] |= host.bit
+            self._evict(machine, host)
+
+    def end(self, start: Start) -> None:
+        if host := self._placed.pop(start.name, None):
+            del self._machines[host].starts[start.name]
+            self.reindex(host)
+
+    def _evict(self, machine: _Machine, host: Host) -> None:
+        excess = sum([stock.bytes for stock in machine.disk]) - host.disk_bytes
+        pinned = {stock for stock, _ in machine.starts.values()}
+        for stock in list(machine.disk):
+            if excess <= 0:
+                break
+            if stock not in pinned:
+                excess -= stock.bytes
+                del machine.disk[stock]
+                self._holders[stock] ^= host.bit

@@ -1,6 +1,7 @@
 """Background warming: swaps idle machines' least valuable copies for ones worth much more."""
 
 import heapq
+from collections.abc import Mapping
 
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.entities import Purpose, Stock
@@ -9,10 +10,11 @@ from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
-_CONSIDERED_MODELS = 500
-_MARGIN = 3.0
+_MARGIN = 2.0
 """A new copy must be worth this many times what it evicts, so that the two never swap back."""
-_MOST_TRIED_AT_ONCE = 100
+
+Offers = list[tuple[float, str]]
+"""A heap of versions, by the negated value of one more copy."""
 
 
 class Standing:
@@ -32,34 +34,29 @@ class Standing:
         self._budget = budget
         self._share = share
 
-    def busiest(self) -> list[Stock]:
-        return [self._ledger.stock(name) for name in self._popularity.busiest(_CONSIDERED_MODELS)]
-
-    def rebalance(self, stocks: list[Stock], now: float) -> bool:
-        """Warms the most valuable copies first. Returns whether it left some that are worth making."""
-        ledger, fleet, warmer = self._ledger, self._ledger.fleet, self._warmer
+    def offers(self, gains: Mapping[Stock, float], now: float) -> Offers:
         price = self._budget.price(now)
-        gains = [
-            (-gain, stock.name)
-            for stock in stocks
-            if self._may_warm(stock) and (gain := self._values.marginal(stock)) > price
-        ]
-        heapq.heapify(gains)
-        for _ in range(_MOST_TRIED_AT_ONCE):
-            if not gains:
-                return False
-            if ledger.fetching.bit_count() >= self._share * fleet.size:
-                return True
-            negated, name = heapq.heappop(gains)
-            stock = ledger.stocks[name]
-            if -negated < self._budget.price(now):
-                return False
-            candidates = warmer.candidates(stock) & warmer.suited(stock) & fleet.with_free_gpus(stock.gpus)
-            if warmer.origin_has_room(stock) and warmer.begin(
-                stock, fleet.emptiest(candidates), Purpose.STANDING, -negated / _MARGIN, now
-            ):
-                ledger.stirred[stock] = None
-                heapq.heappush(gains, (-self._values.marginal(stock), name))
+        return sorted(
+            (-gain, stock.name) for stock, gain in gains.items() if gain > price and self._may_warm(stock)
+        )
+
+    def warm_best(self, offers: Offers, now: float) -> bool:
+        """Returns whether to go on. The offers that remain are still worth taking."""
+        ledger, fleet, warmer = self._ledger, self._ledger.fleet, self._warmer
+        if offers and -offers[0][0] < self._budget.price(now):
+            offers.clear()
+        if not offers or ledger.fetching.bit_count() >= self._share * fleet.size:
+            return False
+        negated, name = heapq.heappop(offers)
+        stock = ledger.stocks[name]
+        candidates = warmer.candidates(stock) & warmer.suited(stock) & fleet.with_free_gpus(stock.gpus)
+        if (
+            self._may_warm(stock)
+            and warmer.origin_has_room(stock)
+            and warmer.begin(stock, fleet.emptiest(candidates), Purpose.STANDING, -negated / _MARGIN, now)
+        ):
+            ledger.stirred[stock] = None
+            heapq.heappush(offers, (-self._values.marginal(stock), name))
         return True
 
     def _may_warm(self, stock: Stock) -> bool:

@@ -5,26 +5,30 @@ from random import Random
 
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.bursts import Arrivals
-from weightline.policy.planner.entities import Purpose, Stock
+from weightline.policy.planner.entities import Fetch, Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import shun, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rereads import keep_fresh
 from weightline.policy.planner.settings import Lever
+from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
 _SPARE_SHARE = 0.1
 _SCARCE_SHARE = 0.25
 _NEARLY_DONE_SHARE = 0.25
-_HORIZON_FETCH_TIMES = 1.25
+_HORIZON_FETCH_TIMES = 1.5
 _MEMORY_FETCH_TIMES = 2.0
 _LAGGING_FETCH_TIMES = 1.5
 _LEAST_LAG_S = 5.0
 """A shorter wait is within the noise of reports, and not worth a second copy."""
 _BURST_WORTH = 1_000.0
 """Starts that are seconds away outweigh any forecast from history, but not an operator's request."""
-_MOST_BEGUN_AT_ONCE = 200
+_LOST_SHARE = 0.5
+"""Of a fetch that is begun for starts that never come, before it is called off."""
+_LEAST_CHANCE = 0.05
+_HIGHEST_PRICE = 1.0
 
 
 class Surges:
@@ -32,6 +36,7 @@ class Surges:
         self,
         ledger: Ledger,
         popularity: Popularity,
+        values: Values,
         warmer: Warmer,
         budget: Budget,
         levers: frozenset[Lever],
@@ -40,6 +45,7 @@ class Surges:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._popularity = popularity
+        self._values = values
         self._warmer = warmer
         self._budget = budget
         self._levers = levers
@@ -63,7 +69,9 @@ class Surges:
         expected = self._forecast(stock, _HORIZON_FETCH_TIMES * fetch_s, now)
         if expected:
             so_far = self._bursting.setdefault(stock, self._arrivals[stock].latest(3))
-            expected = min(expected, self._popularity.burst_may_grow_by(so_far))
+            expected = min(
+                expected, self._popularity.burst_may_grow_by(so_far, self._chance_needed(stock, now))
+            )
         # Arrivals are about Poisson, so one standard deviation is added.
         ahead = round(expected + math.sqrt(expected)) if Lever.AHEAD in self._levers else 0
         self._steer_fetches(stock, ahead, now)
@@ -72,6 +80,14 @@ class Surges:
         if not expected and stock in self._bursting:
             self._popularity.burst_ended(self._bursting.pop(stock))
         return bool(expected or stock.fetches)
+
+    def _price(self, now: float) -> float:
+        return min(_HIGHEST_PRICE, self._budget.price(now))
+
+    def _chance_needed(self, stock: Stock, now: float) -> float:
+        """How likely a fetch ahead must be to be used, to pay as well as a copy made in the background."""
+        loss = _LOST_SHARE * self._price(now)
+        return max(_LEAST_CHANCE, loss / (loss + self._fleet.slots_when_idle(stock)))
 
     def _forecast(self, stock: Stock, horizon_s: float, now: float) -> float:
         arrivals = self._arrivals.get(stock)
@@ -93,12 +109,10 @@ class Surges:
         stuck = not stock.holders and any(fetch.blocked for fetch in stock.fetches.values())
         wanted = 0 if stuck else max(expected, late_spares)
         fitting = suited & fleet.with_free_gpus(stock.gpus)
-        for _ in range(_MOST_BEGUN_AT_ONCE):
-            if supply >= wanted or not self._budget.allows_burst(stock.bytes, now):
-                break
+        while supply < wanted and self._ledger.effort.left and self._budget.allows_burst(stock.bytes, now):
             candidates = warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
             # Idle machines give the most slots for a copy, but breaking up the last ones causes refusals.
-            scarce = fleet.free_gpus < _SCARCE_SHARE * fleet.gpus
+            scarce = fleet.free_share < _SCARCE_SHARE
             candidates = fleet.tightest(candidates, stock.gpus) if scarce else fleet.emptiest(candidates)
             for other in self._bursting:
                 candidates = shun(candidates, other.holders)
@@ -126,15 +140,23 @@ class Surges:
         return max(1, keep) * slots_each, begin * slots_each
 
     def _trim(self, stock: Stock, surplus: int, now: float) -> None:
-        """Ends the newest fetches that nothing needs now. One that is nearly done may as well finish."""
+        """Ends the newest fetches that nothing needs now, unless a copy is worth the bytes that it lacks."""
         ledger = self._ledger
         for fetch in reversed(list(stock.fetches.values())):
             slots = fetch.host.slots(stock)
             # A machine that is not usable may only be between controllers, and may be needed as a spare.
             unneeded = not fetch.waiting and fetch.serves_burst and (fetch.host.usable or not stock.live)
-            if unneeded and slots <= max(0, surplus) and ledger.share_left(fetch, now) > _NEARLY_DONE_SHARE:
+            if unneeded and slots <= max(0, surplus) and not self._worth_finishing(fetch, now):
                 surplus -= slots
                 ledger.end_fetch(fetch, now)
+
+    def _worth_finishing(self, fetch: Fetch, now: float) -> bool:
+        stock, left = fetch.stock, self._ledger.share_left(fetch, now)
+        return left <= _NEARLY_DONE_SHARE or (
+            self._popularity.recurs(stock)
+            and self._budget.allows_burst(stock.bytes, now)
+            and self._values.of_copy(stock, now) >= left * self._price(now)
+        )
 
     def _steer_rereads(self, stock: Stock, now: float) -> None:
         ledger = self._ledger

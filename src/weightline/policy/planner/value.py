@@ -6,54 +6,61 @@ room both grow with its size, so this is also the wait saved for each byte of di
 
 import math
 
+from weightline.policy.planner.effort import VALUATION
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import without
 from weightline.policy.planner.popularity import Popularity
+from weightline.policy.planner.reserve import Reserve
 
 _UNSEEN_WAVES = 0.05
 """What a version with no history is credited with, so that rarity alone orders such copies."""
 _LEAST_SHARE = 0.05
+_KEPT_FETCH_TIMES = 100
+"""A value is dropped sooner when the version's copies change, when it is started, or by a sweep."""
+_PRESENT_WEIGHT = 0.3
+"""How much the GPUs that are free now count, against those that usually are."""
 
 
 class Values:
-    def __init__(self, ledger: Ledger, popularity: Popularity) -> None:
+    def __init__(self, ledger: Ledger, popularity: Popularity, reserve: Reserve) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._popularity = popularity
-        self.valuations = 0
-        """A count of the costly step, by which callers bound their work."""
+        self._reserve = reserve
         self.expected: dict[Stock, float] = {}
         """A value below which a version's copies do not fall for now, because an operator asked for them."""
 
     def of_copy(self, stock: Stock, now: float) -> float:
         """What is lost with one of its copies."""
         if now >= stock.value_until:
-            self.valuations += 1
             stock.value = self.marginal(stock, existing=True)
-            stock.value_until = now + self._ledger.fetch_s(stock)
+            stock.value_until = now + _KEPT_FETCH_TIMES * self._ledger.fetch_s(stock)
         return max(stock.value, self.expected.get(stock, 0.0)) if self.expected else stock.value
 
     def marginal(self, stock: Stock, existing: bool = False) -> float:
         """What one more copy on an idle machine would add, or what the last existing one does."""
         if not stock.startable:
             return 0.0
-        fleet = self._fleet
+        self._ledger.effort.spent += VALUATION
+        fleet, popularity = self._fleet, self._popularity
         copies = without(stock.holders | stock.incoming, stock.leaving) & fleet.staying
-        slots_per_copy = max(1.0, fleet.gpus / max(1, fleet.size) // stock.gpus)
-        # The supply is between what is free now and what these copies will offer once their starts end.
-        count, free_share = copies.bit_count(), max(_LEAST_SHARE, fleet.free_gpus / max(1, fleet.gpus))
-        supply = (fleet.slots(copies, stock.gpus) + count * slots_per_copy * free_share) / 2
+        count = copies.bit_count()
+        slots_per_copy = fleet.slots_when_idle(stock)
+        usual = max(_LEAST_SHARE * count, self._reserve.usually_free(copies))
+        present = fleet.slots(copies, stock.gpus) / slots_per_copy
+        # What the other copies offer, in idle machines.
+        others = usual + _PRESENT_WEIGHT * (present - usual)
         if existing and count:
-            supply *= (count - 1) / count
-        popularity = self._popularity
-        in_large_waves = slots_per_copy * popularity.waves_larger_than(stock, supply + slots_per_copy / 2)
-        others = supply / slots_per_copy
-        others_taken = math.pow(max(_LEAST_SHARE, 1 - free_share), min(1.0, others)) / (1 + others) ** 3
+            others *= (count - 1) / count
+        in_large_waves = slots_per_copy * popularity.waves_larger_than(stock, (others + 0.5) * slots_per_copy)
+        busy_share = max(_LEAST_SHARE, 1 - max(_LEAST_SHARE, fleet.free_share))
+        others_taken = math.pow(busy_share, min(1.0, others)) / (1 + others) ** 2
         return in_large_waves + (popularity.waves(stock) + _UNSEEN_WAVES) * others_taken
 
     def eviction_order(self, host: Host, now: float) -> list[Stock]:
         copies = [stock for stock in host.held if stock not in host.protected]
+        self._ledger.effort.spent += len(copies)
         copies.sort(key=lambda stock: self.of_copy(stock, now))
         return copies
 

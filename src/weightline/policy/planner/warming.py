@@ -6,6 +6,7 @@ from random import Random
 from weightline.policy.planner.entities import Host, Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, any_member, prefer, without
+from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.value import Values
 from weightline.records.starts import StartSpec
 
@@ -15,10 +16,11 @@ _LEAST_STALL_S = 10.0
 
 
 class Warmer:
-    def __init__(self, ledger: Ledger, values: Values, rng: Random) -> None:
+    def __init__(self, ledger: Ledger, values: Values, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._values = values
+        self._reserve = reserve
         self._rng = rng
         self.latest_spec: dict[str, StartSpec] = {}
         """By model: its next starts probably need the same labels and runtime."""
@@ -53,11 +55,11 @@ class Warmer:
         for attempt in range(_TRIED_MACHINES):
             if not candidates:
                 break
-            # Placement comes to the high end last, so a standing copy there keeps its GPUs longest.
-            highest = purpose is Purpose.STANDING and attempt < _TRIED_MACHINES // 2
-            host = self._fleet.hosts[
-                candidates.bit_length() - 1 if highest else any_member(candidates, self._rng)
-            ]
+            if purpose is Purpose.STANDING and attempt < _TRIED_MACHINES // 2:
+                # Placement comes to this machine last, so a copy there keeps its GPUs longest.
+                host = self._fleet.hosts[self._reserve.richest(candidates).bit_length() - 1]
+            else:
+                host = self._fleet.hosts[any_member(candidates, self._rng)]
             candidates ^= host.bit
             victims = self._values.victims(host, self._values.eviction_order(host, now), stock.bytes - shared)
             if victims is None:

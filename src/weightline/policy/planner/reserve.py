@@ -1,0 +1,85 @@
+"""Ranks machines by what their disks are worth, so that the best stocked ones stay idle for bursts.
+
+A copy is of use only while its machine has free GPUs. Starts take the lowest tier that will do, and
+background warming stocks the highest. Each keeps the other true, and a new leader finds it all on the disks.
+"""
+
+from bisect import bisect_left
+from collections.abc import Mapping
+
+from weightline.policy.planner.effort import Effort
+from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.masks import Mask, first_overlap, without
+
+_MOST_TIERS = 4
+_LEAST_TIER_MACHINES = 16
+"""A smaller tier would leave best fit and the spread over racks too little choice."""
+_SWEEPS_PER_RANKING = 25
+_FREE_SHARE_STEP = 0.02
+
+
+class Reserve:
+    def __init__(self, fleet: Fleet, effort: Effort) -> None:
+        self._fleet = fleet
+        self._effort = effort
+        self._worths: list[float] = []
+        """Of the machines appraised since the last ranking, in the fleet's order."""
+        self._upper_tiers: list[Mask] = []
+        """Lowest first. Any other machine, such as a new one, is in the tier below these."""
+        self._ranked_up: Mask = 0
+        self._free_shares: list[float] = []
+        """The share of each tier's GPUs that is usually free."""
+
+    def _tiers(self) -> list[Mask]:
+        return [without(self._fleet.registered, self._ranked_up), *self._upper_tiers]
+
+    def poorest(self, machines: Mask) -> Mask:
+        return without(machines, self._ranked_up) or first_overlap(self._upper_tiers, machines)
+
+    def richest(self, machines: Mask) -> Mask:
+        return first_overlap(reversed(self._upper_tiers), machines) or machines
+
+    def usually_free(self, machines: Mask) -> float:
+        """How many whole machines' worth of their GPUs can be expected to be free."""
+        count = machines.bit_count()
+        if not self._upper_tiers:
+            return count * self._fleet.free_share
+        lowest, *upper = self._free_shares
+        return count * lowest + sum(
+            [
+                (machines & tier).bit_count() * (n - lowest)
+                for tier, n in zip(self._upper_tiers, upper, strict=True)
+            ]
+        )
+
+    def appraise(self, values: Mapping[Stock, float]) -> None:
+        """Looks at the next few machines, and ranks them all once it has seen them all."""
+        hosts, seen = self._fleet.hosts, len(self._worths)
+        for host in hosts[seen : seen + 1 + len(hosts) // _SWEEPS_PER_RANKING]:
+            self._worths.append(sum([values.get(stock, 0.0) * stock.bytes for stock in host.held]))
+            self._effort.spent += len(host.held) // 2
+        if len(self._worths) == len(hosts):
+            self._rank(dict(zip(hosts, self._worths, strict=True)))
+            self._worths = []
+        self._follow_free_shares()
+
+    def _rank(self, worths: dict[Host, float]) -> None:
+        order = sorted((host for host in worths if host.spec), key=worths.__getitem__)
+        count = min(_MOST_TIERS, len(order) // _LEAST_TIER_MACHINES)
+        # Machines of equal worth share a tier, so an idle or uniform fleet has only one.
+        floors = sorted({worths[order[len(order) * tier // count - 1]] for tier in range(1, count)})
+        tiers = [0] * (len(floors) + 1)
+        for host in order:
+            tiers[bisect_left(floors, worths[host])] |= host.bit
+        self._upper_tiers = [tier for tier in tiers[1:] if tier]
+        self._ranked_up = sum(self._upper_tiers)
+        self._effort.spent += len(order)
+
+    def _follow_free_shares(self) -> None:
+        fleet = self._fleet
+        now = [fleet.slots(tier, 1) / max(1.0, tier.bit_count() * fleet.gpus_each) for tier in self._tiers()]
+        before = self._free_shares if len(self._free_shares) == len(now) else now
+        self._free_shares = [
+            old + _FREE_SHARE_STEP * (new - old) for old, new in zip(before, now, strict=True)
+        ]
