@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.faults.checks import judge
-from tests.faults.checks.witnessed import witnessed_faults
+from tests.faults.checks.witnessed import interrupted_faults, witnessed_faults
 from tests.faults.record import Entry
 
 FILES = [{"path": "a", "bytes": 1, "sha256": "1" * 64}]
@@ -58,7 +58,9 @@ def server(at: float, kind: str, **facts: object) -> Entry:
 
 
 def launch(at: float, **changes: object) -> Entry:
-    return server(at, "launch", **{"version": "v:1", "gpus": [0], "clashes": [], **changes})
+    return server(
+        at, "launch", **{"version": "v:1", "gpus": [0], "clashes": [], "behaviour": "plain", **changes}
+    )
 
 
 def event(at: float, shown: Entry) -> Entry:
@@ -76,6 +78,18 @@ def damage(at: float, how: str, machine: str) -> Entry:
 
 def deploy(at: float, replicas: int) -> Entry:
     return call(at, "PUT /v1/deployments/d", body={"version": "v:1", "replicas": replicas}, key=str(at))
+
+
+def fault(began: float, at: float, action: str) -> Entry:
+    return {"kind": "fault", "began": began, "at": at, "action": action, "nodes": ["m0"]}
+
+
+def loss(began: float, at: float) -> Entry:
+    return {"kind": "loss", "began": began, "closed": at - 0.2, "reopened": at - 0.1, "at": at}
+
+
+def fleet(at: float, action: str) -> Entry:
+    return call(at, f"POST /v1/fleet/{action}", body={"machines": ["m0"]}, key=action)
 
 
 def sound() -> list[Entry]:
@@ -98,6 +112,9 @@ def queued_for(seconds: int, shown: Callable[[int], Entry]) -> list[Entry]:
 
 
 BAD_READ = server(130.5, "read", files={"a": "bad"})
+FAILED = event(139, start("failed", reason={"code": "machine_restarted"}))
+RETIRED = call(50, "POST /v1/versions/v:1/retire", reply={"version": "v:1"})
+UNADOPTED = {"kind": "adoption", "at": 137, "wanted": ["s"], "adopted": []}
 BROKEN = [
     ("wrong_bytes", [BAD_READ]),
     ("wrong_bytes", [BAD_READ, damage(99, "flip", "m0")]),
@@ -126,6 +143,16 @@ BROKEN = [
         [deploy(5, 1), deploy(6, 2), call(7, "GET /v1/deployments", {"name": "d", **deploy(5, 1)["body"]})],
     ),
     ("ended_without_cause", [server(135, "sigterm")]),
+    ("server_dropped", [loss(133, 134), UNADOPTED]),
+    ("server_dropped", [loss(133, 134), server(135, "sigterm")]),
+    ("start_lost", [loss(150, 160), error(170, "GET /v1/starts/s", 404, "unknown_start")]),
+    ("start_lost", [loss(50, 60), call(135, LIVE)]),
+    ("launched_twice", [loss(133, 134), launch(135)]),
+    ("version_changed", [loss(1.5, 2.5), publish(3, OTHER_FILES)]),
+    ("version_lost", [loss(1.5, 2.5), error(3, "GET /v1/versions/v:1", 404, "unknown_version")]),
+    ("retirement_ignored", [RETIRED]),
+    ("cordon_ignored", [fleet(50, "cordon"), fleet(110, "uncordon")]),
+    ("no_convergence", [{"kind": "exit", "at": 5, "node": "m0", "status": 1}]),
     ("slow_answer", [error(20, LIVE, 503, "catalog_unavailable", sent=9)]),
     ("bad_answer", [error(20, LIVE, 500, "internal")]),
     ("no_reason", [event(5, start("refused", id="t"))]),
@@ -134,6 +161,10 @@ BROKEN = [
 ]
 SOUND = [
     [],
+    [loss(133, 134), call(135, LIVE)],
+    [loss(133, 134), UNADOPTED, fault(135, 136, "cut")],
+    [RETIRED, loss(40, 60)],
+    [fleet(50, "cordon"), fleet(90, "uncordon")],
     [BAD_READ, damage(130.2, "flip", "m0")],
     [BAD_READ, damage(80, "lie", "m0")],
     queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
@@ -154,6 +185,18 @@ def test_a_broken_promise_is_reported(check, extra):
 @pytest.mark.parametrize("extra", SOUND)
 def test_a_sound_record_passes(extra):
     assert not reported(extra)
+
+
+@pytest.mark.parametrize(("action", "excuses"), [("kill", True), ("crash", False), ("upgrade", False)])
+def test_a_running_server_must_outlast_its_agent(action, excuses):
+    assert ("ended_without_cause" not in reported([FAILED, fault(133, 134, action)])) == excuses
+
+
+def test_a_fault_that_a_power_loss_cut_short_lasts_until_the_boot():
+    begun = {"kind": "fault_began", "at": 5, "began": 5, "action": "flip", "nodes": ["m0"]}
+    boots = [{"kind": "boot", "node": "m0", "at": at} for at in (1, 9, 20)]
+    assert interrupted_faults([begun], [], boots) == [fault(5, 9, "flip")]
+    assert not interrupted_faults([begun], [fault(5, 6, "flip")], boots)
 
 
 def test_a_controller_that_is_cut_off_excuses_no_machine():

@@ -94,8 +94,8 @@ def no_convergence(history: History) -> Iterator[Violation]:
     for goal in history.of["goal"]:
         if not goal["reached"]:
             yield Violation("no_convergence", f"not true from {goal['began']:.2f} on: {goal['goal']}")
-    for exit in history.of["exit"]:
-        yield Violation("no_convergence", f"a node exited by itself: {exit}")
+    for departure in history.of["exit"]:
+        yield Violation("no_convergence", f"a node exited by itself: {departure}")
     if not history.of["end"]:
         yield Violation("no_convergence", "the run did not come to its end")
     for census in history.of["census"]:
