@@ -19,6 +19,10 @@ The price: for some seconds after a controller loads a full history, lists that 
 etcd counts the whole remaining range for each page, so the scan now takes pages of 4,000. It then took 6.0 s in a run where everything
 else was two to three times slower than in the first; the two sizes were not compared under the same load.
 
+Lists now wait only for the ids that could be in their answer. The scan reads the
+newest 500 or so first, in windows of time that double, and then the rest from the oldest. After a load, the newest 100 came in 0.46 s
+and the oldest 100 in 0.63 s; a filter with less than a page of matches still needs all of it, 3.7 s (shared, one run).
+
 ## Measured
 `python bench/api_scale.py`, with `--machines 100` and the default 10,000 (500,000 copies, 20,000 versions, 40,000 live and 250,000 ended
 starts). Real etcd, no agents or scheduler. Medians of five, in ms, on a shared 32-core machine.
@@ -42,4 +46,4 @@ The whole controller process held 484 MB. `status`, `explain` and filters on mac
 catalog and so has no index. They work in slices of about 1 ms, and only one such slice runs in each turn of the loop however many callers
 there are. `explain` stalled the loop for 18 ms until it was sliced too, and for 3 ms afterwards.
 
-Commands print plain columns, and import rich only to draw progress on a terminal.
+Formatting 40,100 rows took 175 ms of CPU a cell at a time, and takes 120 a column at a time (shared). Commands print plain columns, and import rich only to draw progress on a terminal.

@@ -27,6 +27,27 @@ wait in the kernel at no cost to the loop.
 
 With step 3 the leader stayed in all four cases, and the ordinary clients had no error and no answer slower than 1.2 s, against 2.6 s in step 2.
 
-## What remains
-At 2,000 connections a 429 took at most 0.8 s. At 10,000 the kernel's queue of 4,096 overflows, and the slowest flooding callers wait up to
-9 s, connecting included. Our own client has moved to another controller by then.
+## Fair, and on the same connection
+Step 3 protected the leader and nobody else. Ordinary clients lost the same lottery for places, then stood in the accept queue behind the
+flood, and over HTTPS each refusal would have cost a handshake.
+
+| Question | Chosen | Rejected, unbuilt |
+|---|---|---|
+| Who gets a place? | A caller may hold only as many as are still free, so there is always room for a modest one | A fixed quota: enough callers still fill the lane. A ticket in the 429 for those who wait: only our client would use it |
+| Who is a caller? | Address, token and `User-Agent` | The token alone: a cluster has few. It is no defence against a token holder who varies the header |
+| What bounds a turn? | At most 256 refusals leave in each. A connection asks again only after its answer, so only the flood waits | Pausing a refused connection for its `Retry-After`: its next refusal would take a second |
+| Who goes first at the leader? | A start lets later ones pass for 4 ms for each call that its caller has in progress | A smaller limit for each caller: in an outage its calls would queue for seconds behind each other |
+
+The old benchmark kept 2,000 connections busy, so slow refusals lowered the flood itself. `python -m bench.control_plane flood` now measures
+what the API takes and sends ten times that on schedule, on up to 4,000 connections for each controller. Quiet, 10,000 machines, three
+alternating runs:
+
+| | Closing | Fair |
+|---|---|---|
+| Calls answered, over what the API takes | 8.5-8.7x | 10.0x |
+| Refusal, median and p99, ms | 855-1,112 and 2,941-3,614 | 18-36 and 408-452 |
+| Starts served a second | 1,550-1,991 | 1,250-1,671 |
+| Ordinary clients, median and longest, s | 5.2-6.2 and 9.0, with 3 to 16 giving up | 0.7-1.4 and 1.3-3.0, with no error |
+
+Fewer starts are served, because the leader now spends its time on refusals that used to wait in the kernel. What ordinary clients still
+wait is the leader's cycle: it also takes its fifth of the flood, and it fetches the flooded version ahead onto thousands of machines.

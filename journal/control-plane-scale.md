@@ -10,7 +10,7 @@ with a load of 60 to 500, whose figures show shapes and not rates.
 |---|---|---|---|
 | 7,000 to 8,700 | Agents connecting at once never all got in | A plain listen queue: each handshake was for a caller that had timed out and queued again | Newest caller first, and hang up on those older than 0.4 s (`protocol/doorway.py`) |
 | 10,000 | All got in, but in 40 s, with a thousand going silent on the way (shared) | Handshakes and heartbeats shared one event loop with everything else | Porter processes |
-| 10,000 | 16,271 "Fatal error on SSL protocol" in one run, all in agents | Dials that lost a race were cancelled in the turn in which their handshake ended | The loser becomes the standby connection. Dials that time out in such a turn still log it |
+| 10,000 | 16,271 "Fatal error on SSL protocol" in one run, all in agents | Dials that lost a race were cancelled in the turn in which their handshake ended | The loser becomes the standby connection. Dials that timed out in such a turn still logged it (439 times in one run at 4,000), until the handshake got a time limit of its own in place of being cancelled |
 | 10,000 | Back from a cut of the whole fleet in 25.8 s (quiet) | Each agent had a dial waiting for every controller: up to 50,000 handshakes for 20,000 connections | Two dials at most: 15.5 s |
 | Any | Leader cut off inbound: 2.7 s for an answer, at only 30 starts a second | See "A deaf leader" | A second try in the same campaign |
 | 10,000 | The same fault: 449 requests failed after 9 s (quiet) | See "A deaf leader" | A fix to the lab's switch |
@@ -30,7 +30,7 @@ has decided anything; with two of three controllers left it would be all of the 
 | Option | Why not, or what it gave |
 |---|---|
 | Slower heartbeats in large fleets | Every time limit in the design rests on them. Not built |
-| The leader sheds its agents | Standbys must follow every commit too, and each takeover would start a migration. Not built |
+| The leader sheds its agents | Standbys must follow every commit too, and each takeover would start a migration. Built later, on top of porters |
 | Handshakes on threads | Leaves the heartbeats. Not built |
 | A separate scheduler process | The profile said no: deciding was 18% of the leader's Python time at full rate. Not built |
 | A front process that answers heartbeats itself | An echo would no longer prove that the controller works, so it needs a lease. Not built |
@@ -98,13 +98,9 @@ to dialling and the switch. The runs at 100 and 1,000 shared the machine with ea
 | `status`, ms | 8 | 7 | 13 | 8, 9 |
 | Largest controller with its porters, after the placements, MB | 458 | 539 | 637 | 1,207 to 1,313 |
 
-Not solved:
-- In two of six runs at 10,000, one controller ended up with almost no agents soon after they had all connected, and one answer in each
-  took 0.55 to 0.6 s. With three controllers that run's p99 was 306 ms. The cause is unknown; a guess is that controllers' own links share porters with
-  the handshakes. Nothing moves agents back to an empty controller.
-- With three cold bursts of 1,000 fetching beside the steady load, the leader's core was full and the p99 was 283 ms. It has not been profiled.
-- Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so little of it is the agents. It has not been broken down.
-- After a load, lists with ended starts wait for an index of the history: 5.7 s for 250,000 (shared).
+Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so little of it is the agents. Three other things were wrong
+at that point, and [keeping the leader free](free-leader.md) follows them up: a controller that lost its agents, a leader whose core was
+full, and failovers of over 3 s.
 
 ## Weeks of starts
 
