@@ -1,4 +1,4 @@
-// Moves a whole frame through a chain of OpenSSL filters in one call, so that Python gives up the GIL once.
+// Moves a whole frame through OpenSSL in one call, so that Python gives up the GIL once.
 // It knows nothing of TLS or of the protocol. pump.py declares the same interface.
 //
 // Every function returns 0, or an error number: ETIMEDOUT after silence, ENODATA if a file is too short,
@@ -6,6 +6,8 @@
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <stdint.h>
 #include <string.h>
@@ -15,7 +17,6 @@
 #include <unistd.h>
 
 enum {
-    BIO_CTRL_FLUSH = 11,
     RECORD_BYTES = 17 * 1024,  // No TLS record is longer.
     SLICE_BYTES = 128 * 1024,  // Stays in the core's cache from its read to its encryption.
     BATCH_BYTES = 512 * 1024,  // A reader sleeps until this much has come, since waking it is dear,
@@ -23,13 +24,11 @@ enum {
 };
 
 struct pump {
-    int (*read)(void *filter, void *into, int count);
-    int (*write)(void *filter, const void *from, int count);
-    long (*control)(void *filter, int command, long number, void *pointer);
-    void *filter;
+    int (*read)(void *tls, void *into, int count);
+    int (*write)(void *tls, const void *from, int count);
+    void *tls;   // Null once encryption has been turned off.
     int socket;  // It does not block.
     int timeout_ms;
-    int plain;
 };
 
 static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
@@ -57,7 +56,7 @@ static int wait_for_bytes(const struct pump *pump, int count, int timeout_ms) {
 // After a read that gave nothing. TLS may hold a part of one record of what is lacking.
 static int wait_to_read(const struct pump *pump, int64_t lacking) {
     if (errno != EAGAIN) return errno ? errno : -1;
-    int batch = least(lacking - (pump->plain ? 0 : RECORD_BYTES), BATCH_BYTES);
+    int batch = least(lacking - (pump->tls ? RECORD_BYTES : 0), BATCH_BYTES);
     if (batch > 1 && !wait_for_bytes(pump, batch, BATCH_MS)) return 0;
     return wait_for_bytes(pump, 1, pump->timeout_ms);
 }
@@ -68,54 +67,12 @@ static int wait_to_write(const struct pump *pump) {
     return wait_for(pump, POLLOUT, pump->timeout_ms);
 }
 
-static int put(const struct pump *pump, const char *from, int64_t count) {
-    for (int64_t done = 0; done < count;) {
-        errno = 0;
-        int error, moved = pump->write(pump->filter, from + done, least(count - done, SLICE_BYTES));
-        if (moved > 0) done += moved;
-        else if ((error = wait_to_write(pump))) return error;
-    }
-    return 0;
-}
-
-static int flush(const struct pump *pump) {
-    for (;;) {
-        errno = 0;
-        if (pump->control(pump->filter, BIO_CTRL_FLUSH, 0, NULL) > 0) return 0;
-        int error = wait_to_write(pump);
-        if (error) return error;
-    }
-}
-
-static int put_file(const struct pump *pump, int file, int64_t offset, int64_t count) {
-    _Alignas(64) char slice[SLICE_BYTES];
-    for (int64_t end = offset + count; offset < end;) {
-        ssize_t got = pread(file, slice, least(end - offset, SLICE_BYTES), offset);
-        if (got < 0 && errno == EINTR) continue;
-        int error = got < 0 ? errno : got == 0 ? ENODATA : put(pump, slice, got);
-        if (error) return error;
-        offset += got;
-    }
-    return flush(pump);
-}
-
-static int splice_file(const struct pump *pump, const char *head, int64_t head_bytes, int file, off_t offset,
-                       int64_t count) {
-    for (int64_t done = 0; done < head_bytes + count;) {
-        ssize_t sent = done < head_bytes
-                           ? send(pump->socket, head + done, head_bytes - done, count ? MSG_MORE : 0)
-                           : sendfile(pump->socket, file, &offset, head_bytes + count - done);
-        int error = sent > 0 ? 0 : sent == 0 ? ENODATA : errno == EINTR ? 0 : wait_to_write(pump);
-        if (error) return error;
-        if (sent > 0) done += sent;
-    }
-    return 0;
-}
-
 int pump_read(const struct pump *pump, char *into, int64_t count) {
     for (int64_t done = 0; done < count;) {
         errno = 0;
-        int error, moved = pump->read(pump->filter, into + done, least(count - done, INT32_MAX));
+        int error, most = least(count - done, INT32_MAX);
+        int moved = pump->tls ? pump->read(pump->tls, into + done, most)
+                              : recv(pump->socket, into + done, most, 0);
         if (moved > 0) done += moved;
         else if ((error = wait_to_read(pump, count - done))) return error;
     }
@@ -131,13 +88,47 @@ int pump_read_frame(const struct pump *pump, char *head, int64_t head_bytes, con
 }
 
 int pump_write(const struct pump *pump, const char *from, int64_t count) {
-    int error = put(pump, from, count);
-    return error ? error : flush(pump);
+    for (int64_t done = 0; done < count;) {
+        errno = 0;
+        int error, most = least(count - done, INT32_MAX);
+        int moved = pump->tls ? pump->write(pump->tls, from + done, most)
+                              : send(pump->socket, from + done, most, 0);
+        if (moved > 0) done += moved;
+        else if ((error = wait_to_write(pump))) return error;
+    }
+    return 0;
+}
+
+static int encrypt_file(const struct pump *pump, int file, off_t offset, off_t end) {
+    _Alignas(64) char slice[SLICE_BYTES];
+    while (offset < end) {
+        ssize_t got = pread(file, slice, least(end - offset, SLICE_BYTES), offset);
+        if (got < 0 && errno == EINTR) continue;
+        int error = got < 0 ? errno : got == 0 ? ENODATA : pump_write(pump, slice, got);
+        if (error) return error;
+        offset += got;
+    }
+    return 0;
+}
+
+static int splice_file(const struct pump *pump, int file, off_t offset, off_t end) {
+    while (offset < end) {
+        ssize_t sent = sendfile(pump->socket, file, &offset, end - offset);
+        int error = sent > 0 ? 0 : sent == 0 ? ENODATA : errno == EINTR ? 0 : wait_to_write(pump);
+        if (error) return error;
+    }
+    return 0;
+}
+
+// While it is on, records share packets.
+static int cork(const struct pump *pump, int on) {
+    return setsockopt(pump->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on) ? errno : 0;
 }
 
 int pump_write_file(const struct pump *pump, const char *head, int64_t head_bytes, int file, int64_t offset,
                     int64_t count) {
-    if (pump->plain) return splice_file(pump, head, head_bytes, file, offset, count);
-    int error = put(pump, head, head_bytes);
-    return error ? error : put_file(pump, file, offset, count);
+    int error = cork(pump, 1);
+    if (!error) error = pump_write(pump, head, head_bytes);
+    if (!error) error = (pump->tls ? encrypt_file : splice_file)(pump, file, offset, offset + count);
+    return error ? error : cork(pump, 0);
 }

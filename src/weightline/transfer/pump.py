@@ -14,11 +14,9 @@ class Pump(ctypes.Structure):
     _fields_ = [
         ("read", c_void_p),
         ("write", c_void_p),
-        ("control", c_void_p),
-        ("filter", c_void_p),
+        ("tls", c_void_p),
         ("socket", c_int),
         ("timeout_ms", c_int),
-        ("plain", c_int),
     ]
 
 

@@ -5,11 +5,13 @@ import socket
 import time
 from contextlib import suppress
 
+from OpenSSL.SSL import Context
+
 from weightline.chunks import Buffer
 from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Credentials, Identity, Renewing, Role
-from weightline.transfer.openssl import Context, Session
+from weightline.transfer.tls import Session, load_context
 
 
 class Stream:
@@ -30,7 +32,7 @@ class Stream:
         self._pass_gate(sending=False)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
-        self._session = Session(context, self._socket.fileno(), client=client)
+        self._session = Session(context, self._socket, client=client)
         deadline = time.monotonic() + self._timeout_s
         readable = select.poll()
         readable.register(self._socket, select.POLLIN)
@@ -101,7 +103,7 @@ class Streams:
     """Makes this agent's streams."""
 
     def __init__(self, credentials: Credentials, gate: Gate) -> None:
-        self._context = Renewing(credentials, lambda: Context(credentials))
+        self._context = Renewing(credentials, lambda: load_context(credentials))
         self._gate = gate
 
     def connect(self, address: str, timeout_s: float) -> Stream:
