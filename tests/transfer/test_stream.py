@@ -21,6 +21,7 @@ from weightline.protocol.authority import Authority
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
 from weightline.records.reasons import Code, WeightlineError
+from weightline.transfer import pump
 from weightline.transfer.stream import Stream, Streams
 
 PATIENCE_S = 30.0
@@ -98,6 +99,46 @@ def test_bytes_survive_any_split_and_any_signal(site: Site, plain: bool) -> None
         time.sleep(0.001)
     signal.signal(signal.SIGUSR1, before)
     assert b"".join(got) == data
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_any_part_of_a_file_arrives_behind_its_head(site: Site, plain: bool) -> None:
+    client, server = site.pair(plain)
+    rng, head = Random(4), memoryview(bytearray(4))
+    (site.folder / "file").write_bytes(data := rng.randbytes(20_000_000))
+    with open(site.folder / "file", "rb") as file:
+        for size in (0, 1, 16_384, 17_409, 131_072, 131_073, 524_289, 2 << 20, 19_000_000):
+            offset, body = rng.randrange(len(data) - size), memoryview(bytearray(size))
+            writing = site.pool.submit(server.write_file, b"head", file.fileno(), offset, size)
+            client.read_frame(head, b"he", body)
+            writing.result()
+            assert (head, body) == (b"head", data[offset : offset + size])
+        server.write(b"notemore")
+        client.read_frame(head, b"he", body := memoryview(bytearray(4)))
+        assert (head, body, read(client, 4)) == (b"note", bytes(4), b"more")
+        with pytest.raises(OSError, match="No data"):
+            server.write_file(b"head", file.fileno(), len(data) - 5, 6)
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_bytes_that_trickle_for_longer_than_the_timeout_are_no_silence(site: Site, plain: bool) -> None:
+    client, server = site.pair(plain)
+    client.set_timeout(2.0)
+    reading = site.pool.submit(read, client, 1_000_000)
+    for _ in range(50):
+        server.write(b"x")
+        time.sleep(0.05)
+    server.write(bytes(1_000_000 - 50))
+    assert reading.result().count(b"x") == 50
+
+
+def test_a_changed_source_is_not_served_by_the_old_build(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "pump.c").write_text("// Another version.")
+    monkeypatch.setattr(pump, "__file__", str(tmp_path / "pump.py"))
+    with pytest.raises(WeightlineError, match="make setup"):
+        pump.library.__wrapped__()
 
 
 def test_it_is_ordinary_tls_and_hides_the_bytes(site: Site) -> None:
@@ -201,7 +242,7 @@ def test_connections_leave_no_memory_behind(site: Site) -> None:
         return psutil.Process().memory_info().rss
 
     before = converse(50)
-    assert converse(300) - before < 40e6  # Their buffers come to 160 MB.
+    assert converse(300) - before < 40e6
 
 
 @pytest.mark.parametrize("harm", [lambda path: os.truncate(path, 1_000_001), os.unlink])
