@@ -13,12 +13,12 @@ cores; it receives, checks, writes to tmpfs and forwards every chunk. "Shared" m
 
 | Option | Verdict |
 |---|---|
-| The `ssl` module in threads | What we had. Kept as `bench/rivals/ssl_stream.py` |
+| The `ssl` module in threads | What we had |
 | The `ssl` module in worker processes | Built as a bare loop only. The real thing would share the shelf, the caps, the plans and the store's leased descriptors across processes, and cost 8 interpreters an agent |
 | Kernel TLS | This kernel lacks it (`tcp_available_ulp`), so it could not be tested |
 | A TLS handshake, then our own AES-GCM frames | Not built: that is a new cipher protocol |
-| A C extension | Not built: it needs a compiler, or a wheel for each platform |
-| OpenSSL's own filters through `ctypes` | Shipped |
+| A C extension | Not built at first: it needs a compiler, or a wheel for each platform |
+| OpenSSL's own filters through `ctypes` | Shipped in 0.1.0; since replaced, see "A native loop" |
 
 `SSL_write` already loops over records, but `SSL_read` returns one at a time. The trick is OpenSSL's buffering filter:
 placed above TLS, it keeps reading until the caller's buffer is full, so a chunk is one call. A second one below TLS
@@ -33,7 +33,7 @@ The cost is a dependency on the system's `libssl.so.3`.
 
 ## Results
 
-The last run, of the code as shipped. Its host was busier than on the earlier one, as the bare loop shows.
+The last run of 0.1.0. Its host was busier than on the earlier one, as the bare loop shows.
 
 | Way | Runs | GB/s | CPU, ns a byte | Peak MB | Longest stall of the event loop |
 |---|---|---|---|---|---|
@@ -87,6 +87,58 @@ take an agent past 300 MB.
 | A frame's header can be read without giving up the GIL when bytes are waiting | Waiting bytes may be half a record, and then the whole agent would block. Dropped before it ran |
 
 For the small chunks of a large burst, both ends of a stream together take 1.2-1.5 ns a byte against 1.4-1.6 (256 KiB, shared).
+
+## A native loop
+
+Commit b18e873 is the design above, and has the `ssl` stream as `bench/rivals/ssl_stream.py`.
+
+The GIL was a guess until its waits were timed, by wrapping `pthread_cond_timedwait`, which nothing else in the process calls. Relaying
+8 GiB encrypted, the 16 threads waited for it 35,000 times, for 31 of their 56 seconds. Python itself was 5% of the CPU. Each hand-over
+wakes a sleeping core of a virtual machine, and the waiters pass it on one after another. Waking threads, for the GIL or for a socket, was
+8% of the CPU encrypted and 17% unencrypted.
+
+The `ziglang` package removed the objection to C: pip fetches the compiler for the build. `pump.c` is a plain library with no Python or
+OpenSSL headers, so it needs no development packages. A test installed it with nothing on `PATH`. The library's name holds a checksum of its
+source, so a checkout refuses a stale build instead of crashing in it.
+
+| What it does | Why |
+|---|---|
+| Reads a header, and the body if the header is the expected one | One turn instead of two |
+| Reads, encrypts and sends a chunk in slices of 128 KiB | One turn instead of three, the bytes stay in the cache, and a connection holds no chunk |
+| Sets `SO_RCVLOWAT` to what it lacks, for 20 ms at most | The unencrypted sink woke 9,000 times instead of 72,000-80,000, and the sender pays for those |
+
+Turns fell from 8.7 a chunk to 5.4. Then the cipher was the largest item, at 30%. The earlier finding that a faster OpenSSL gains only 7%
+had been true only while the GIL hid it. Debian 12's OpenSSL encrypts at 4.9 GB/s a core, and the one inside `cryptography` at 16.9, since it
+uses the wide AES instructions. pyOpenSSL reaches that one, but not its buffering filter, so each record is now a system call, joined into
+packets by `TCP_CORK`. That is still a gain, and a handshake costs 1.6-2.9 ms for both ends instead of 5.0-6.5 (shared). It also ended the
+table of `ctypes` signatures and the need for `libssl.so.3`. The price is two private names, for which pyOpenSSL's versions are capped.
+
+Hosts differ by a factor of two from hour to hour, so compare only within a group. Three runs of each, alternating:
+
+| Group | Code | Encrypted, GB/s | ns a byte | Unencrypted, GB/s | ns a byte |
+|---|---|---|---|---|---|
+| Quiet; the bare loop 5.25-6.30 GB/s | b18e873 | 1.56-1.70 | 3.32-3.54 | 1.84-2.18 | 1.74-1.92 |
+| | Native loop (3db1ea2) | 2.01-2.12 | 2.90-3.00 | 3.14-3.53 | 1.37-1.51 |
+| Shared; the bare loop 6.07 | Native loop (64f2292) | 2.52-2.68 | 2.14-2.21 | 3.55-4.32 | 1.15-1.46 |
+| | With the newer OpenSSL | 2.95-2.98 | 1.83-1.92 | 3.49-3.81 | 1.36-1.41 |
+
+In an hour when the bare loop did 10.4 GB/s, the native loop alone gave 3.04, 3.64 and 3.45, the first under a profiler.
+The final figures are in `docs/performance.md`.
+
+Small chunks gained little. 33 machines of the standard burst, old and new side by side (shared), took 28.1 and 36.7 CPU-seconds before the
+native loop and 27.6 and 36.0 with it; the newer OpenSSL took off another 2-5% in three pairs. There Python is 38% of the CPU, spread over
+some fifty small functions that run with cold caches.
+
+| Not taken | Why |
+|---|---|
+| `SCHED_BATCH`, so that a waking thread does not preempt the GIL's holder | Preemptions fell to a quarter, and the rate did not move (3.45 against 3.64) |
+| Encrypting from a mapping of the file | A bad sector would kill the agent with SIGBUS |
+| Writing a chunk as it arrives, and checking it afterwards | Saves one turn, but unchecked bytes would reach the disk. Not built |
+| BLAKE3 in the native loop | Saves two of the receiver's three turns, and is the next step. The `blake3` package offers no C interface, so it means a second implementation of the hash. Not built |
+| Chunks of 4 MiB | Released agents cannot re-read them, and 32 of them take too much of the memory |
+
+What limits it now is still the GIL, at 21 of 52 thread-seconds with 5.6 of the 8 cores busy, and then the kernel's copies. Unencrypted,
+the bare loop itself takes 0.43-0.49 of libtorrent's CPU, so half leaves a protocol next to nothing.
 
 ## A version of 20 GB
 
