@@ -3,6 +3,8 @@
 # It needs root, and leaves only the logs in FOLDER.
 #
 #   namespaces.sh FOLDER MACHINES MBIT_PER_S MEGABYTES [clean|killed|torrent|network]...
+#
+# With LULL_S set, each machine receives at a quarter of its rate for that long, about every ten seconds.
 set -eu
 if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc bash "$0" "$@"; fi
 bench=$(dirname "$(realpath "$0")")
@@ -35,6 +37,15 @@ for index in "${!hosts[@]}"; do
   tc -n "$host" qdisc add dev eth0 "${cap[@]}"
 done
 mount --bind "$folder/addresses" /etc/hosts
+
+lulls() {
+  local change queue="burst $((mbit * 2500)) limit $((mbit * 8750))"
+  while sleep "$((10000 / count))e-3"; do
+    change="qdisc change dev gpu$((RANDOM % count + 1)) root tbf $queue rate"
+    { echo "$change $((mbit * 250))kbit" && sleep "$LULL_S" && echo "$change ${mbit}mbit"; } &
+  done | tc -batch -
+}
+[ -z "${LULL_S:-}" ] || lulls &
 
 everywhere() {
   local host steps=()
