@@ -86,6 +86,10 @@ authority's key and can sign itself a new name. Only a new authority does, so th
 Agents needed no code for it, because the hourly renewal already carries the authorities and goes by the key alone. The origin's client did: it
 had read its authorities once.
 
+The list of controllers had the same flaw, which a fault run found: it lay with the weights, and in the configuration only from the next renewal. After all
+three were replaced within a minute, an agent that then lost its disk knew nobody, and one that kept it could never renew. Each welcome now carries the API's
+addresses too, and the agent saves both beside its key.
+
 ## Join tokens that expire
 
 | Option | |

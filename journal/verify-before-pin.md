@@ -79,3 +79,7 @@ One change to that test's checker stayed. It counted a file as known bad from th
 passed over the rot, which the state machine cannot know; it now counts from the end of that read (3 seeds in 1,000).
 
 What remains is rot beneath the file system within 60 s of a read, or under a running server.
+
+A fault run showed another cost of leases. On a full disk, the traceback of the failed write kept the lease, and so the half-written file's descriptor, until Python's
+collector came by. The file was deleted and its space given to the next fetch, which took the disk 17% over its cap. A fetch that does not finish now points its descriptors at
+`/dev/null`. Closing them could have left a late thread writing to a reused number.

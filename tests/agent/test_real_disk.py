@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -17,6 +18,13 @@ from weightline.records.reasons import Code
 
 SIZE = 4_000_000
 CAP_BYTES = 20_000_000
+FULL_DISK_AND_NO_COLLECTOR = """
+import gc, os
+def pwrite(*_):
+    raise OSError(28, "No space left on device")
+os.pwrite = pwrite
+gc.disable()
+"""
 
 
 @pytest.fixture(scope="module")
@@ -166,6 +174,28 @@ def test_a_write_to_a_file_that_is_still_arriving_is_found(cluster, client):
     assert sha256_of_files(start.model_dir) == {file.path: file.sha256 for file in saved}
     client.retire("meddled:1")
     stop_all(client, "meddled:1")
+
+
+def test_a_fetch_that_failed_keeps_none_of_its_files_open(cluster, client, version, tmp_path, monkeypatch):
+    """Or their space would stay in use after they are deleted."""
+
+    def open_blobs() -> list[str]:
+        config_file = str(cluster.layout.config("m0"))
+        (agent,) = (p for p in psutil.process_iter(["cmdline"]) if config_file in (p.info["cmdline"] or ()))
+        return [file.path for file in agent.open_files() if "/blobs/" in file.path]
+
+    (tmp_path / "sitecustomize.py").write_text(FULL_DISK_AND_NO_COLLECTOR)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path))
+        restart(cluster, client)
+    try:
+        client.start(version)
+        eventually(lambda: "No space left" in cluster.layout.log("m0").read_text())
+        client.retire(version)
+        stop_all(client, version)
+        eventually(lambda: not open_blobs(), timeout_s=10)
+    finally:
+        restart(cluster, client)
 
 
 def test_an_empty_disk_withdraws_the_copies_and_fails_the_servers(cluster, client, version):

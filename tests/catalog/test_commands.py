@@ -1,5 +1,6 @@
 """`weightline catalog`, on whole clusters."""
 
+import shutil
 import socket
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
 from weightline.protocol.identity import Credentials
+from weightline.protocol.known import KnownControllers
 from weightline.records.reasons import WeightlineError
 
 CONTROLLERS = ("c0", "c1", "c2")
@@ -123,7 +125,9 @@ def test_a_replaced_controller_is_refused_by_controllers_etcd_and_agents() -> No
         assert not cluster.admits(etcd, "c1", 7403)
 
         cluster.replace("c0", "c3")
-        eventually(lambda: Credentials(cluster.root / "gpu1/credentials").barred_controllers() == {"c0"})
+        eventually(
+            lambda: KnownControllers.load(Credentials(cluster.root / "gpu1/credentials")).barred == {"c0"}
+        )
         # All restart, so that nobody goes by what it remembers.
         for name in ("gpu1", *cluster.controllers):
             cluster.stop(name)
@@ -142,3 +146,26 @@ def test_a_replaced_controller_is_refused_by_controllers_etcd_and_agents() -> No
             "catalog", "replace", "c1", cluster.host("x"), "--name", "c0", "--dir", cluster.setup
         )
         assert "was in use" in again.stderr
+
+
+def test_an_agent_finds_its_cluster_after_every_controller_was_replaced_and_its_disk_was_lost() -> None:
+    with real_cluster() as cluster:
+        cluster.join("gpu1")
+        cluster.await_ready("gpu1")
+        for old, new in (("c0", "c3"), ("c1", "c4"), ("c2", "c5")):
+            cluster.replace(old, new)
+            cluster.stop(old)
+        credentials = Credentials(cluster.root / "gpu1/credentials")
+        eventually(lambda: len(KnownControllers.load(credentials).barred) == 3)
+        cluster.stop("gpu1")
+        shutil.rmtree(cluster.root / "gpu1/store")
+        config = cluster.root / "gpu1/config.toml"
+        stale = config.read_text()
+        assert cluster.host("c5") not in stale
+
+        cluster.command("agent", "--dir", config.parent, "--renew")
+        assert cluster.host("c5") in config.read_text()
+        config.write_text(stale)
+        cluster.start("agent", "gpu1", "--gpus", 5)
+        with cluster.client() as client:
+            eventually(lambda: client.get_machine("gpu1").gpus == 5)

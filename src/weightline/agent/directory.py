@@ -45,15 +45,11 @@ def make_folders(root: Path) -> None:
 
 
 def known_controllers(root: Path) -> list[str]:
-    """As the cluster last named them, which matters once those in the configuration have been replaced."""
+    """As release 0.1.0 saved them. They are now kept with the credentials."""
     try:
         return re.findall(r"(?m)^[\w.:\[\]-]+:\d{1,5}$", (root / CONTROLLERS_FILE).read_text("ascii"))
     except (OSError, ValueError):
         return []
-
-
-def remember_controllers(root: Path, addresses: tuple[str, ...]) -> None:
-    write_secret(root / CONTROLLERS_FILE, "\n".join(addresses).encode())
 
 
 def _lock(root: Path) -> None:

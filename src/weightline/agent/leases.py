@@ -49,6 +49,11 @@ class Lease:
             fcntl.fcntl(self, fcntl.F_SETLEASE, fcntl.F_UNLCK)
         return status if intact else None
 
+    def abandon(self) -> None:
+        """Lets go of the file now, whoever still refers to this. An exception's traceback may, for long."""
+        with suppress(OSError), open(os.devnull, "rb") as nothing:
+            os.dup2(nothing.fileno(), self._descriptor, inheritable=False)
+
 
 def lease_largest(sizes: Mapping[str, int], folder: str, writing: bool) -> dict[str, Lease]:
     """Of the files with these names."""

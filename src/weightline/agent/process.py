@@ -20,6 +20,7 @@ from weightline.protocol import messages
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials
+from weightline.protocol.known import KnownControllers
 from weightline.protocol.link import Link
 from weightline.protocol.node import run_until_stopped
 from weightline.records.guidance import Guidance
@@ -65,7 +66,8 @@ class Agent:
         self._clock_offset = time.time() - time.monotonic()
         self._events: deque[events.Event] = deque()
         self._handling = False
-        self._remembered = tuple(directory.known_controllers(root))
+        self._credentials = Credentials(config.credentials)
+        self._known = KnownControllers.load(self._credentials)
         copies_dir = str(root / layout.COPIES)
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
@@ -77,12 +79,11 @@ class Agent:
         disk = Disk(root, None if config.import_dirs else config.link_bytes_per_s)
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
-        controllers = list(dict.fromkeys((*config.controllers, *self._remembered)))
-        self._credentials = Credentials(config.credentials)
+        remembered = self._known.addresses or directory.known_controllers(root)
+        controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()
         self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
-        self._barred = self._credentials.barred_controllers()
-        self._link.barred.update(self._barred)
+        self._link.barred.update(self._known.barred)
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
@@ -152,7 +153,7 @@ class Agent:
             case messages.Welcome():
                 self._transfers.set_revoked(message.revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
-                self._remember(message.controllers)
+                self._remember(message)
             case messages.Question(ask=messages.VerifyCopies(version=version)):
                 self._emit(events.VerifyAsked(message.id, version))
             case messages.Question(ask=messages.ReadLogs() as ask):
@@ -166,16 +167,16 @@ class Agent:
         )
         return messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message))
 
-    def _remember(self, controllers: tuple[str, ...]) -> None:
-        try:
-            if set(controllers) != set(self._remembered or self._config.controllers):
-                directory.remember_controllers(self._root, controllers)
-                self._remembered = controllers
-            if self._link.barred != self._barred:
-                self._credentials.bar_controllers(self._link.barred)
-                self._barred = set(self._link.barred)
-        except OSError as error:
-            log.warning("cannot save who the controllers are: %s", error)
+    def _remember(self, welcome: messages.Welcome) -> None:
+        known = KnownControllers(welcome.controllers, welcome.api, frozenset(self._link.barred))
+        configured = (known.addresses, known.barred) == (self._config.controllers, frozenset())
+        # Nothing is written for as long as the configuration has been right.
+        if known.addresses and known != self._known and (self._known.addresses or not configured):
+            try:
+                known.save(self._credentials)
+                self._known = known
+            except OSError as error:
+                log.warning("cannot save who the controllers are: %s", error)
 
     def _tick(self) -> None:
         if self._watcher.refresh():

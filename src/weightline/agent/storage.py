@@ -174,7 +174,10 @@ class Storage:
             await fetching.prepared
         if fetching.fetch:
             await fetching.fetch.close()
-        release(fetching.leases)
+        # Left only if the fetch did not finish. Its files may be deleted next, and their space counted on.
+        for lease in fetching.leases.values():
+            lease.release()
+            lease.abandon()
 
     async def _inspect(self, order: actions.Inspect) -> None:
         outcome: events.Event

@@ -81,8 +81,8 @@ class Hub:
         self._invitations_left = 0
         self._invite_to = ""
         self._early_guidance: dict[str, Guidance] = {}
-        self._directory: tuple[tuple[str, ...], tuple[str, ...], tuple[str, ...]] = ((), (), ())
-        """The last three fields of Welcome, as agents were last told."""
+        self._directory: tuple[tuple[str, ...], ...] = ((),)
+        """The fields of Welcome from `controllers` on, as agents were last told."""
         self._revoked: dict[str, None] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -147,7 +147,8 @@ class Hub:
         while self._leaving and awake_s - next(iter(self._leaving.values()))[1] > INVITATION_S:
             del self._leaving[next(iter(self._leaving))]
         addresses = tuple(member.address for member in self._catalog.members)
-        directory = addresses, tuple(self._revoked), self._catalog.replica.barred
+        urls = tuple(member.api for member in self._catalog.members)
+        directory = addresses, tuple(self._revoked), self._catalog.replica.barred, urls
         if directory != self._directory:
             self._directory = directory
             for session in list(self._sessions.values()):

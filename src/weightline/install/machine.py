@@ -16,6 +16,7 @@ from weightline.protocol.config import CONFIG_NAME, AgentConfig, is_loopback
 from weightline.protocol.enrolment import Admission
 from weightline.protocol.files import write_secret
 from weightline.protocol.identity import Credentials
+from weightline.protocol.known import KnownControllers
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 
@@ -76,9 +77,24 @@ def prepare(
 def renew(home: Path) -> None:
     """Takes a new certificate, the origin's current token and the controllers' current addresses."""
     agent = config.load(home / CONFIG_NAME, AgentConfig)
-    admission = joining.renew(agent.name, Credentials(agent.credentials), random.choice(agent.api))
+    admission = _ask_to_renew(agent)
     if (renewed := _accept(agent, admission)) != agent:
         config.save(home / CONFIG_NAME, renewed, durable=True)
+
+
+def _ask_to_renew(agent: AgentConfig) -> Admission:
+    """The running agent hears at once of a controller's replacement, and the configuration only here."""
+    credentials = Credentials(agent.credentials)
+    lists = KnownControllers.load(credentials).api, agent.api
+    if not (urls := list(dict.fromkeys(url for each in lists for url in random.sample(each, len(each))))):
+        raise WeightlineError(Code.BAD_CONFIG, "this agent did not enrol, so it has nothing to renew")
+    for url in urls[:-1]:
+        try:
+            return joining.renew(agent.name, credentials, url)
+        except WeightlineError as error:
+            if error.reason.code is Code.UNAUTHORIZED:
+                raise
+    return joining.renew(agent.name, credentials, urls[-1])
 
 
 def _first_settings(given: dict[str, Any]) -> dict[str, Any]:

@@ -1,13 +1,12 @@
 """Who a node is, and the TLS contexts that prove it."""
 
 import ssl
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from weightline.protocol.files import write_secret
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 
@@ -43,16 +42,6 @@ class Credentials:
         self.authority = self.folder / "ca.pem"
         self.certificate = self.folder / "cert.pem"
         self.key = self.folder / "key.pem"
-
-    def barred_controllers(self) -> set[str]:
-        """Kept here and not with the weights, which may go to another cluster that uses the same names."""
-        try:
-            return set((self.folder / "barred").read_text(errors="replace").split())
-        except FileNotFoundError:
-            return set()
-
-    def bar_controllers(self, names: Iterable[str]) -> None:
-        write_secret(self.folder / "barred", "\n".join(sorted(names)).encode(), durable=True)
 
     def server_context(self) -> ssl.SSLContext:
         return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=True)

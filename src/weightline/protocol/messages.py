@@ -40,6 +40,8 @@ class Welcome(Data, tag="welcome"):
     """Credentials that may no longer read weights."""
     barred: tuple[str, ...] = ()
     """The names of controllers that have been replaced, and must not be obeyed."""
+    api: tuple[str, ...] = ()
+    """The controllers' URLs, where the agent renews its certificate."""
 
 
 class Rejection(Data, tag="rejection"):
