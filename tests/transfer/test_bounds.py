@@ -142,3 +142,26 @@ def test_the_origins_client_has_its_two_threads_from_the_start() -> None:
         "print(len(os.listdir('/proc/self/task')))"
     )
     assert check_output([sys.executable, "-c", script]) == b"3\n"
+
+
+async def test_a_peer_that_stops_reading_keeps_no_withdrawn_file_open(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(upload, "IDLE_S", 600.0)
+    holder, reader = await rig.machine(), await rig.machine()
+    holder.hold(model)
+    digest = model.digest("a.bin")
+
+    def is_open() -> bool:
+        return str(holder.path(digest)) in {file.path for file in psutil.Process().open_files()}
+
+    streams = reader.transfers.station.streams
+    with closing(await asyncio.to_thread(streams.connect, holder.peer.address, 60)) as stream:
+        Wire(stream).send(Hello("r0"), *[Want(digest, 0, 38, True, True)] * 40)
+        sent = -1
+        while not is_open() or sent != holder.transfers.sent_bytes:
+            sent = holder.transfers.sent_bytes
+            await asyncio.sleep(0.3)
+        holder.transfers.withdraw(digest)
+        await until(lambda: not is_open())
+    assert not holder.damaged

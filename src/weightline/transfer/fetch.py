@@ -101,6 +101,7 @@ class Fetch:
         for digest, file in self._copy.files.items():
             if arriving.get(digest) is file:
                 del arriving[digest]
+                self._station.shelf.recall(digest)
         await asyncio.shield(self._working)
         for file in self._copy.files.values():
             file.handle = None

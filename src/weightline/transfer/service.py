@@ -53,6 +53,7 @@ class Transfers:
 
     def withdraw(self, digest: str) -> None:
         self.station.shelf.whole.pop(digest, None)
+        self.station.shelf.recall(digest)
 
     def fetch(
         self,

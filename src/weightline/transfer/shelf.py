@@ -3,17 +3,26 @@
 import threading
 
 from weightline.transfer.files import ArrivingFile, StoredFile
+from weightline.transfer.stream import Stream
 
 
 class Shelf:
     def __init__(self) -> None:
         self.whole: dict[str, StoredFile] = {}
         self.arriving: dict[str, ArrivingFile] = {}
+        self.sending: dict[Stream, str] = {}
+        """The digest that each connection has open now."""
         self._waiting: dict[tuple[str, int], list[threading.Lock]] = {}
         self._lock = threading.Lock()
 
     def find(self, digest: str) -> StoredFile | None:
         return self.whole.get(digest) or self.arriving.get(digest)
+
+    def recall(self, digest: str) -> None:
+        """Call it after taking a file off. A paused peer would otherwise keep its space in use."""
+        for stream, sent in self.sending.copy().items():
+            if sent == digest and self.find(digest) is None:
+                stream.abort()
 
     def wait_for(self, digest: str, index: int, timeout_s: float) -> None:
         """Returns once the piece is held, or at the timeout."""

@@ -151,8 +151,16 @@ class Upload:
             time.sleep(max(min(due, self._note_at) - now, 0))
             if due > self._note_at:
                 self._note(Note())
-        if self._station.shelf.find(want.digest) is None:
-            raise FileNotFoundError(f"{file.entry.path} was withdrawn")
+        shelf = self._station.shelf
+        shelf.sending[self._wire.stream] = want.digest
+        try:
+            if shelf.find(want.digest) is None:
+                raise FileNotFoundError(f"{file.entry.path} was withdrawn")
+            return self._send(file, index)
+        finally:
+            del shelf.sending[self._wire.stream]
+
+    def _send(self, file: StoredFile, index: int) -> None:
         if index == CHUNK_LIST:
             return self._wire.send_piece(self._read(file, index), self._take_starved_s())
         try:
