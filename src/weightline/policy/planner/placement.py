@@ -39,7 +39,7 @@ class SoonestReady:
         """Every candidate has enough free GPUs, and there is at least one."""
         ledger = self._ledger
         seconds, machines, why = min(self._options(stock, candidates, now), key=lambda option: option[0])
-        machines = self._fleet.tightest(self._sparing_reserve(stock, machines), gpus)
+        machines = self._fleet.tightest(self._reserve.least_missed(machines, stock), gpus)
         machines = shun(machines, without(ledger.fetching, stock.incoming))
         if stock.spread:
             machines = stock.spread.emptiest(machines)
@@ -51,16 +51,6 @@ class SoonestReady:
         if fetch := host.fetches.get(stock):
             seconds = fetch.remaining_s(now)
         return Choice(host, seconds, why)
-
-    def _sparing_reserve(self, stock: Stock, machines: Mask) -> Mask:
-        """Not at the cost of breaking up an idle machine, or of crowding the version into a few racks."""
-        machines = shun(machines, self._fleet.idle)
-        poorest = self._reserve.poorest(machines)
-        if stock.spread and poorest != machines:
-            twice_its_share = 2 * stock.live // max(1, len(self._fleet.racks))
-            crowded = stock.spread.with_more_than(min(stock.live // 2, twice_its_share + 1))
-            return without(poorest, crowded) or self._reserve.poorest(shun(machines, crowded))
-        return poorest
 
     def _options(self, stock: Stock, candidates: Mask, now: float) -> Iterator[tuple[float, Mask, str]]:
         """Groups of machines, each with its seconds to ready. The first wins a tie."""

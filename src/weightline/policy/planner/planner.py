@@ -65,7 +65,7 @@ class Planner:
         self._chooser = (
             SoonestReady(ledger, reserve, rng) if Lever.SECONDS in levers else KubernetesScores(ledger, rng)
         )
-        self._surges = Surges(ledger, popularity, values, warmer, budget, levers, rng)
+        self._surges = Surges(ledger, popularity, values, reserve, warmer, budget, levers, rng)
         standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
         self._sweeps = Sweeps(ledger, popularity, values, reserve, standing, self._surges, levers)
         self._requests = Requests(ledger, values, warmer)

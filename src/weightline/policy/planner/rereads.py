@@ -5,12 +5,13 @@ from random import Random
 from weightline.policy.planner.entities import Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, any_member, members, prefer, without
+from weightline.policy.planner.reserve import Reserve
 
 _MOST_ON_ONE_MACHINE = 2
 """More would crowd each other out of the page cache, and hold up the reads that starts wait for."""
 
 
-def keep_fresh(ledger: Ledger, stock: Stock, slots: int, suited: Mask, rng: Random) -> None:
+def keep_fresh(ledger: Ledger, reserve: Reserve, stock: Stock, slots: int, suited: Mask, rng: Random) -> None:
     """Keeps between this many and twice this many of the version's free slots freshly verified."""
     fleet = ledger.fleet
     open_copies = stock.holders & suited & fleet.with_free_gpus(stock.gpus) if slots else 0
@@ -24,7 +25,7 @@ def keep_fresh(ledger: Ledger, stock: Stock, slots: int, suited: Mask, rng: Rand
             ledger.set_reread(host, stock, False)
     candidates = without(open_copies, stock.rereading | ledger.reading)
     while supply < slots and candidates:
-        tightest = fleet.tightest(prefer(candidates, stock.fresh), stock.gpus)
+        tightest = fleet.tightest(reserve.least_missed(prefer(candidates, stock.fresh), stock), stock.gpus)
         host = fleet.hosts[any_member(tightest, rng)]
         candidates ^= host.bit
         if len(host.rereads) < _MOST_ON_ONE_MACHINE:

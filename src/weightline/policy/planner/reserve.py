@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from weightline.policy.planner.effort import Effort
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.fleet import Fleet
-from weightline.policy.planner.masks import Mask, first_overlap, without
+from weightline.policy.planner.masks import Mask, first_overlap, shun, without
 
 _MOST_TIERS = 4
 _LEAST_TIER_MACHINES = 16
@@ -34,7 +34,17 @@ class Reserve:
     def _tiers(self) -> list[Mask]:
         return [without(self._fleet.registered, self._ranked_up), *self._upper_tiers]
 
-    def poorest(self, machines: Mask) -> Mask:
+    def least_missed(self, machines: Mask, stock: Stock) -> Mask:
+        """The lowest tier, unless that would break up an idle machine or crowd the version into a rack."""
+        machines = shun(machines, self._fleet.idle)
+        poorest = self._poorest(machines)
+        if stock.spread and poorest != machines:
+            twice_its_share = 2 * stock.live // max(1, len(self._fleet.racks))
+            crowded = stock.spread.with_more_than(min(stock.live // 2, twice_its_share + 1))
+            return without(poorest, crowded) or self._poorest(shun(machines, crowded))
+        return poorest
+
+    def _poorest(self, machines: Mask) -> Mask:
         return without(machines, self._ranked_up) or first_overlap(self._upper_tiers, machines)
 
     def richest(self, machines: Mask) -> Mask:

@@ -11,6 +11,7 @@ from weightline.policy.planner.masks import shun, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rereads import keep_fresh
+from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.settings import Lever
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
@@ -37,6 +38,7 @@ class Surges:
         ledger: Ledger,
         popularity: Popularity,
         values: Values,
+        reserve: Reserve,
         warmer: Warmer,
         budget: Budget,
         levers: frozenset[Lever],
@@ -46,6 +48,7 @@ class Surges:
         self._fleet = ledger.fleet
         self._popularity = popularity
         self._values = values
+        self._reserve = reserve
         self._warmer = warmer
         self._budget = budget
         self._levers = levers
@@ -166,4 +169,4 @@ class Surges:
             expected = self._forecast(stock, _HORIZON_FETCH_TIMES * reread_s, now)
             wanted = max(round(expected), int(stock in self.kept_fresh))
         if wanted or stock.rereading:
-            keep_fresh(ledger, stock, wanted, self._warmer.suited(stock), self._rng)
+            keep_fresh(ledger, self._reserve, stock, wanted, self._warmer.suited(stock), self._rng)
