@@ -1,6 +1,6 @@
 """Simulates named workloads under both policies, or with one lever off, and prints a Markdown table.
 
-Usage: python bench/mixed_traffic.py [--levers] [--seeds 3 4 5] [--jobs N] WORKLOAD...
+Usage: python bench/mixed_traffic.py [--levers] [--seeds N...] [--days N] [--jobs N] WORKLOAD...
 """
 
 import argparse
@@ -20,9 +20,9 @@ LEVERS = {f"without {lever}": PlannerSettings(without=frozenset({lever})) for le
 }
 
 
-def run(name: str, seed: int, settings: PlannerSettings) -> dict[str, float]:
+def run(name: str, seed: int, days: float | None, settings: PlannerSettings) -> dict[str, float]:
     gc.disable()
-    result = simulate(generate(name, seed), settings, seed)
+    result = simulate(generate(name, seed, days=days), settings, seed)
     summary = result.summary
     if summary.violations:
         raise RuntimeError(f"{name}, seed {seed}: {summary.violations} violations")
@@ -38,29 +38,33 @@ def run(name: str, seed: int, settings: PlannerSettings) -> dict[str, float]:
     }
 
 
+def cell(figure: float) -> str:
+    return f"{figure:,.0f}" if figure >= 100 else f"{figure:.3g}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="+")
     parser.add_argument("--levers", nargs="*", choices=LEVERS, help="default: all")
-    parser.add_argument("--seeds", nargs="+", type=int, default=[3, 4, 5])
+    parser.add_argument("--seeds", nargs="+", type=int, default=range(1001, 1007))
+    parser.add_argument("--days", type=float, help="measured, after the warm-up")
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
     variants = POLICIES if options.levers is None else {key: LEVERS[key] for key in options.levers or LEVERS}
     with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
         rows = {
-            (name, label): [pool.submit(run, name, seed, settings) for seed in options.seeds]
+            (name, label): [pool.submit(run, name, seed, options.days, settings) for seed in options.seeds]
             for name in options.workloads
             for label, settings in variants.items()
         }
         for index, (labels, futures) in enumerate(rows.items()):
             runs = [future.result() for future in futures]
             if index == 0:
-                print("| workload | policy |", " | ".join(runs[0]), "| fetch wait by seed |")
-                print("|---" * (len(runs[0]) + 3) + "|")
+                print("| workload | policy |", " | ".join(runs[0]), "| fetch wait by seed | GB by seed |")
+                print("|---" * (len(runs[0]) + 4) + "|")
             means = [fmean(each[figure] for each in runs) for figure in runs[0]]
-            cells = [f"{mean:,.0f}" if mean >= 100 else f"{mean:.3g}" for mean in means]
-            by_seed = ", ".join(f"{each['fetch wait s']:.3g}" for each in runs)
-            print("|", " | ".join((*labels, *cells, by_seed)), "|", flush=True)
+            by_seed = ["; ".join(cell(each[figure]) for each in runs) for figure in ("fetch wait s", "GB")]
+            print("|", " | ".join((*labels, *map(cell, means), *by_seed)), "|", flush=True)
 
 
 if __name__ == "__main__":

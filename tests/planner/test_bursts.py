@@ -79,7 +79,8 @@ def test_a_ramp_is_fetched_ahead_and_the_fetches_end_when_it_does():
     bench = Bench(200)
     bench.publish("a:1", 30 * GB, warm=0)
     ramp(bench, 16)
-    assert 40 <= len(bench.fetching("a:1")) <= 80
+    # The 16, and between one and two fetch times of starts to come.
+    assert 76 <= len(bench.fetching("a:1")) <= 136
     for _ in range(4):
         bench.step(3.0)
     assert len(bench.fetching("a:1")) <= 18

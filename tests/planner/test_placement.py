@@ -9,7 +9,7 @@ from weightline.policy.planner import Lever, Spot, explain
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Report
+from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import Start, StartSpec
 
 
@@ -51,6 +51,21 @@ def test_steady_starts_leave_the_machines_that_are_stocked_for_a_burst(without, 
     bench = stocked_fleet(without=without)
     bench.start("steady:1", 60)
     assert sum("bursty:1" in bench.held(start.machine) for start in bench.start("bursty:1", 32)) == warm
+
+
+def test_a_new_leader_finds_the_same_reserve():
+    before, after = stocked_fleet(), Bench(lead=False)
+    for table in before.state.tables.values():
+        for record in table.values():
+            after.apply(record)
+    after.apply(before.planner.demand(before.now))
+    for name in after.state.machines:
+        after.planner.set_usable(name, True)
+    after.planner.lead(after.now)
+    after.step()
+    after.start("steady:1", 60)
+    for name in after.state.holders["bursty:1"]:
+        assert not after.state.starts_on[name]
 
 
 def test_a_part_used_machine_is_filled_even_in_the_reserve():
@@ -103,6 +118,17 @@ def test_a_fresh_copy_wins_only_where_rereading_takes_time():
             Report("m1", 1, 1, 0, 0, fresh=("a:1",), read_bytes_per_s=read_bytes_per_s), bench.now
         )
         assert bench.start("a:1")[0].machine == expected
+
+
+@pytest.mark.parametrize(("being_read", "expected"), [(("b:1",), "m0"), (("b:1", "c:1"), "m1")])
+def test_a_copy_behind_other_reads_is_used_only_if_that_beats_a_fetch(being_read, expected):
+    bench = Bench(2)
+    for version in ("a:1", "b:1", "c:1"):
+        bench.publish(version)
+        bench.hold("m0", version)
+    work = tuple(CopyWork(version, Phase.VERIFYING, 0, 0) for version in being_read)
+    bench.planner.heard(Report("m0", 1, 1, 0, 0, work=work, read_bytes_per_s=2.5 * GB), bench.now)
+    assert bench.start("a:1")[0].machine == expected
 
 
 def test_two_cold_versions_do_not_share_a_link_while_another_is_idle():

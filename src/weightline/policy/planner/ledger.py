@@ -61,6 +61,10 @@ class Ledger:
     def reread_s(self, stock: Stock) -> float:
         return stock.bytes / self.rates.read
 
+    def reading_s(self, host: Host) -> float:
+        """The longest that the re-reads under way on it can take yet."""
+        return sum([self.reread_s(self.stock(name)) for name in host.verifying])
+
     def set_version(self, stock: Stock, version: Version | None) -> None:
         first = stock.version is None
         stock.version = version

@@ -1,18 +1,20 @@
 """Chooses the machine for a start: soonest ready, out of the reserve's way, best fit, the emptiest rack."""
 
 from collections.abc import Iterator
+from itertools import islice
 from random import Random
 from typing import NamedTuple
 
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, any_member, lowest, prefer, shun, without
+from weightline.policy.planner.masks import Mask, any_member, lowest, members, prefer, shun, without
 from weightline.policy.planner.reserve import Reserve
 from weightline.records.base import Data
 
 NEGLIGIBLE_SHARE = 0.05
 """Times that differ by less than this share of a fetch are equal, and packing decides."""
 _SAMPLED_DISKS = 3
+_SAMPLED_BUSY_DISKS = 8
 
 
 class Spot(Data):
@@ -72,7 +74,9 @@ class SoonestReady:
         elif calm:
             yield reread_s, calm, "holds a copy"
         elif warm:
-            yield 2 * reread_s, warm, "holds a copy, although its disk is busy"
+            busy = (self._fleet.hosts[index] for index in islice(members(warm), _SAMPLED_BUSY_DISKS))
+            host = min(busy, key=ledger.reading_s)
+            yield ledger.reading_s(host) + reread_s, host.bit, "holds a copy, although its disk is busy"
         if arriving := without(candidates & stock.incoming, stock.slow):
             for ready_at, cohort in stock.cohorts:
                 if found := cohort & arriving:

@@ -214,8 +214,8 @@ class Planner:
                 choice = self._choose(
                     stock, gpus, without(candidates, avoided | stock.slow | fetch.host.bit), now
                 )
-                # Two estimates of progress are both noisy, so one must be far ahead of the other.
-                doubt = 1.0 if slow or (choice and stock in choice.host.held) else 2.0
+                # Both estimates are noisy, so one must be far ahead of the other.
+                doubt = 1.0 if slow else 2.0
                 if choice and choice.seconds * doubt + margin_s < remaining_s:
                     why = f"{choice.why}, so it should be ready before {fetch.host.name}"
                     yield start, self._spot(stock, gpus, choice._replace(why=why))

@@ -5,7 +5,7 @@ background warming stocks the highest. Each keeps the other true, and a new lead
 """
 
 from bisect import bisect_left
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from weightline.policy.planner.effort import Effort
 from weightline.policy.planner.entities import Host, Stock
@@ -23,16 +23,12 @@ class Reserve:
     def __init__(self, fleet: Fleet, effort: Effort) -> None:
         self._fleet = fleet
         self._effort = effort
-        self._worths: list[float] = []
-        """Of the machines appraised since the last ranking, in the fleet's order."""
+        self._sweeps = 0
         self._upper_tiers: list[Mask] = []
         """Lowest first. Any other machine, such as a new one, is in the tier below these."""
         self._ranked_up: Mask = 0
         self._free_shares: list[float] = []
         """The share of each tier's GPUs that is usually free."""
-
-    def _tiers(self) -> list[Mask]:
-        return [without(self._fleet.registered, self._ranked_up), *self._upper_tiers]
 
     def least_missed(self, machines: Mask, stock: Stock) -> Mask:
         """The lowest tier, unless that would break up an idle machine or crowd the version into a rack."""
@@ -56,22 +52,19 @@ class Reserve:
         if not self._upper_tiers:
             return count * self._fleet.free_share
         lowest, *upper = self._free_shares
-        return count * lowest + sum(
-            [
-                (machines & tier).bit_count() * (n - lowest)
-                for tier, n in zip(self._upper_tiers, upper, strict=True)
-            ]
-        )
+        tiers = zip(self._upper_tiers, upper, strict=True)
+        return count * lowest + sum([(machines & tier).bit_count() * (free - lowest) for tier, free in tiers])
 
-    def appraise(self, values: Mapping[Stock, float]) -> None:
-        """Looks at the next few machines, and ranks them all once it has seen them all."""
-        hosts, seen = self._fleet.hosts, len(self._worths)
-        for host in hosts[seen : seen + 1 + len(hosts) // _SWEEPS_PER_RANKING]:
-            self._worths.append(sum([values.get(stock, 0.0) * stock.bytes for stock in host.held]))
-            self._effort.spent += len(host.held) // 2
-        if len(self._worths) == len(hosts):
-            self._rank(dict(zip(hosts, self._worths, strict=True)))
-            self._worths = []
+    def appraise(self, values: Mapping[Stock, float]) -> Iterator[None]:
+        """Part of every sweep. It ranks in the first, and then now and again."""
+        if self._sweeps % _SWEEPS_PER_RANKING == 0:
+            worths = {}
+            for host in list(self._fleet.hosts):
+                yield
+                worths[host] = sum([values.get(stock, 0.0) * stock.bytes for stock in host.held])
+                self._effort.spent += 2 + len(host.held) // 2
+            self._rank(worths)
+        self._sweeps += 1
         self._follow_free_shares()
 
     def _rank(self, worths: dict[Host, float]) -> None:
@@ -88,7 +81,8 @@ class Reserve:
 
     def _follow_free_shares(self) -> None:
         fleet = self._fleet
-        now = [fleet.slots(tier, 1) / max(1.0, tier.bit_count() * fleet.gpus_each) for tier in self._tiers()]
+        tiers = without(fleet.registered, self._ranked_up), *self._upper_tiers
+        now = [fleet.slots(tier, 1) / max(1.0, tier.bit_count() * fleet.gpus_each) for tier in tiers]
         before = self._free_shares if len(self._free_shares) == len(now) else now
         self._free_shares = [
             old + _FREE_SHARE_STEP * (new - old) for old, new in zip(before, now, strict=True)

@@ -1,6 +1,7 @@
 """Keeps a version's ready slots ahead of its burst: spare receivers, fetching ahead and re-reading ahead."""
 
 import math
+from dataclasses import dataclass
 from random import Random
 
 from weightline.policy.planner.budget import Budget
@@ -32,6 +33,13 @@ _LEAST_CHANCE = 0.05
 _HIGHEST_PRICE = 1.0
 
 
+@dataclass(slots=True)
+class _Burst:
+    starts: int
+    chance_needed: float
+    """Settled at its outset, so that its own fetches do not price it out."""
+
+
 class Surges:
     def __init__(
         self,
@@ -54,8 +62,7 @@ class Surges:
         self._levers = levers
         self._rng = rng
         self._arrivals: dict[Stock, Arrivals] = {}
-        self._bursting: dict[Stock, int] = {}
-        """With the starts that each burst has had so far."""
+        self._bursting: dict[Stock, _Burst] = {}
         self.kept_fresh: dict[Stock, None] = {}
         """Versions so busy that one copy is always kept freshly verified."""
 
@@ -63,7 +70,7 @@ class Surges:
         if stock not in self._arrivals:
             self._arrivals[stock] = Arrivals()
         if stock in self._bursting:
-            self._bursting[stock] += count
+            self._bursting[stock].starts += count
         self._arrivals[stock].add(count, self._ledger.fetch_s(stock), now)
 
     def steer(self, stock: Stock, now: float) -> bool:
@@ -71,17 +78,19 @@ class Surges:
         fetch_s = self._ledger.fetch_s(stock)
         expected = self._forecast(stock, _HORIZON_FETCH_TIMES * fetch_s, now)
         if expected:
-            so_far = self._bursting.setdefault(stock, self._arrivals[stock].latest(3))
-            expected = min(
-                expected, self._popularity.burst_may_grow_by(so_far, self._chance_needed(stock, now))
-            )
+            if stock not in self._bursting:
+                self._bursting[stock] = _Burst(
+                    self._arrivals[stock].latest(3), self._chance_needed(stock, now)
+                )
+            burst = self._bursting[stock]
+            expected = min(expected, self._popularity.burst_may_grow_by(burst.starts, burst.chance_needed))
         # Arrivals are about Poisson, so one standard deviation is added.
         ahead = round(expected + math.sqrt(expected)) if Lever.AHEAD in self._levers else 0
         self._steer_fetches(stock, ahead, now)
         if Lever.REREAD in self._levers:
             self._steer_rereads(stock, now)
         if not expected and stock in self._bursting:
-            self._popularity.burst_ended(self._bursting.pop(stock))
+            self._popularity.burst_ended(self._bursting.pop(stock).starts)
         return bool(expected or stock.fetches)
 
     def _price(self, now: float) -> float:

@@ -83,7 +83,7 @@ class Sweeps:
             stock.value_until = 0.0
             gains[stock] = self._values.marginal(stock)
         if Lever.RESERVE in self._levers:
-            self._reserve.appraise(gains)
+            yield from self._reserve.appraise(gains)
         if Lever.STANDING not in self._levers:
             gains = {stock: gains[stock] for stock in releases if stock in gains}
         offers = self._standing.offers(gains, self._now)
