@@ -76,6 +76,19 @@ commit (a hold, a claim and the catalog, each a durable write that must follow t
 the bare upload's 7 ms. Local files of up to 8 MiB now skip the hint and write data and record together, which removes one
 round of writes. The gain is not shown: the only later run was under heavier load, at 6.1 (3.6-8.6, two runs).
 
+A later trace, on 11 cores of its own, took 52 ms: 5 to ask about the name, 6 to list, read, hash and look up, 13 to upload, 2 to list again and end the event loop, and
+25 for the `PUT`. With every disk in memory it still took 34 ms, so it is mostly a chain of some fifteen hand-overs between processes, and only partly syncs. Before overlapping
+any of them we measured the most that this could give, by leaving steps out of a scratch copy (200 versions, two alternating runs each):
+
+| Left out | Seconds | Over the bare upload |
+|---|---|---|
+| Nothing | 9.8, 11.2 | 3.3, 3.4 |
+| Asking about the name, the controller's barrier, a new event loop for each call | 8.0, 9.6 | 3.4, 3.1 |
+| Those, and the hold and the claim | 7.4, 6.9 | 2.9, 2.2 |
+
+So overlapping is worth 15-18% at the very most, and even giving up safety against purges and restores would not come near 1.3: the catalog's commit must follow the upload, and
+takes about as long. We changed nothing. The cost is fixed for each version, and vanishes beside any real model.
+
 The stand-in syncs after each part. Syncing only at the end gave 1.18 s against 1.48 s for one file, but 3.04 s against 2.02 s
 for four, and a run with `posix_fadvise` did not finish in the time allowed. The noise was as large as the differences, so this is
 not settled.
