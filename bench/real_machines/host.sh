@@ -11,7 +11,7 @@
 #   network AT                measure plain TCP at the Unix time AT
 #   arm NAME DRAW SECONDS     kill the leader and every 19th machine, from DRAW on, that far into the burst NAME
 #   burst NAME REPLICAS SIZE LINK    the origin's host publishes fresh data and times a burst
-#   torrent NAME REPLICAS SIZE AT SECONDS    the same with libtorrent, beginning at AT; SIZE is in bytes
+#   torrent NAME REPLICAS SIZE LINK AT SECONDS    the same with libtorrent, from AT on; SIZE and LINK are in bytes
 set -u
 bench=$(dirname "$(realpath "$0")")
 setup=$1 me=$3 work=$4 logs=$5 step=$6
@@ -78,7 +78,7 @@ burst() {
 
 torrent() {
   local swarm=("${machines[@]:0:$2}") folder=$work/torrent node=$bench/../torrent_node.py
-  local options=(--listen "$me:7000" --swarm "${swarm[@]/%/:7000}" --at "$4" --stay "$5")
+  local options=(--listen "$me:7000" --swarm "${swarm[@]/%/:7000}" --link "$4" --at "$5" --stay "$6")
   mkdir -p "$folder/shared"
   if [ "$role" = origin ]; then
     mkdir "$folder/model"

@@ -71,7 +71,7 @@ for case in "$@"; do
   name=$case$((run += 1)) at=$(($(date +%s) + 5 + count / 20))
   case $case in
     network) everywhere network "$at" ;;
-    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" "$at" $((9 * floor_s / 4)) ;;
+    torrent) everywhere torrent "$name" "$replicas" "${megabytes}000000" $((mbit * 125000)) "$at" $((9 * floor_s / 4)) ;;
     killed) everywhere arm "$name" $((RANDOM % 19)) $((floor_s / 2)) ;&
     clean) everywhere burst "$name" "$replicas" "${megabytes}MB" "${mbit}Mbit/s" ;;
   esac
