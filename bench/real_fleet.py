@@ -9,6 +9,7 @@ import argparse
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -74,13 +75,15 @@ def with_faults(workload: Workload, times_s: list[float], rng: Random) -> Worklo
 
 
 @contextmanager
-def probing(cluster: LocalCluster) -> Iterator[dict[str, float]]:
-    """Keeps asking for something that the leader has to commit, and watches the machines' states."""
-    worst = dict.fromkeys(("longest_answer_s", "errors", "silent", "dead", "process_ids"), 0.0)
-    over = threading.Event()
+def probing(cluster: LocalCluster, filling: bool) -> Iterator[list[Counter[str]]]:
+    """Keeps asking for something that the leader has to commit, and watches the machines' states.
+
+    Gives the worst figures. If disks are filled first, that time has figures of its own.
+    """
+    worst, over = [Counter[str]()], threading.Event()
 
     def note(name: str, value: float) -> None:
-        worst[name] = max(worst[name], round(value, 2))
+        worst[-1][name] = max(worst[-1][name], round(value, 2))
 
     def probe() -> None:
         with cluster.client() as client:
@@ -89,13 +92,16 @@ def probing(cluster: LocalCluster) -> Iterator[dict[str, float]]:
                 try:
                     client.manage("uncordon", ["m0"])
                 except WeightlineError:
-                    worst["errors"] += 1
+                    worst[-1]["errors"] += 1
                 note("longest_answer_s", time.monotonic() - began)
                 note("process_ids", int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2]))
                 with suppress(WeightlineError):
-                    machines = client.status().machines
+                    status = client.status()
                     for state in ("silent", "dead"):
-                        note(state, machines.get(state, 0))
+                        note(state, status.machines.get(state, 0))
+                    note("live_starts", live := sum(status.starts.values()))
+                    if filling and len(worst) == 1 and worst[0]["live_starts"] and not live:
+                        worst.append(Counter())
 
     thread = threading.Thread(target=probe)
     thread.start()
@@ -128,12 +134,12 @@ def main() -> None:
         cluster.up(**options_of_fleet(traffic.fleet))
         print(f"seed {options.seed}: up in {time.monotonic() - began:.0f} s, in {folder}", flush=True)
         for workload in chosen:
-            with probing(cluster) as worst:
+            with probing(cluster, workload.prepared_by_s > 0) as worst:
                 report = bench_existing_cluster(
                     workload, cluster.layout.cluster_file, options.dir, lambda _: None
                 )
             faults = [f"{e.kind} at {e.at_s:g} s" for e in workload.events if isinstance(e, FaultEvent)]
-            print(time.strftime("%T"), ", ".join(faults), worst, report.summary, sep="\n  ")
+            print(time.strftime("%T"), ", ".join(faults), *map(dict, worst), report.summary, sep="\n  ")
             print(" ", report.details.not_ready, report.details.violation_details, flush=True)
 
 
