@@ -77,11 +77,18 @@ replaced in the last 30 s, up to 12.8 s. Any other gets 0.8 s, as before.
 The next such run converged, but 23 refusals took 10 to 13 s to arrive. A controller that knew it had no catalog still held each call for
 6 s, and retries piled up behind it. After 3 s without a commit it now holds a call for 1 s.
 
+At 18 busy loops a core, a controller that woke from a pause of 14 s took 10.3 and 11.7 s over two calls. They had lain unread for about
+3.5 s before their 8 s began. A controller now takes its recent standstills, up to 5 s, off that deadline.
+
 ## One wrong clock
 
 A fault run started one controller with its clock days ahead. Once it led, it expired every key (so a retry made a second set of starts),
 deleted all ended starts, and set drains that ended days later. Controllers now go by the median of their clocks. That still trusts a
 majority, so history does not use it: it ages by a clock that each leader takes over from the last and advances by its own monotonic time.
+
+With 1,000 real agents filling their disks on 22 cores, controllers then logged nine jumps of a clock that never moved. Their peers'
+readings were arriving seconds late, for longer than the 2 s that a jump must last. A reading can only be late, never early, so the
+highest one is kept now. A clock that really is set back shows in the sender's own two clocks, and is believed at once.
 
 ## Where it ended
 

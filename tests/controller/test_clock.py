@@ -50,3 +50,25 @@ def test_it_follows_when_all_clocks_are_put_right(host):
     assert error_after(3, clock, host, [DAY_S, DAY_S]) == DAY_S
     host.error_s = 0.0
     assert error_after(3, clock, host, [0.0, 0.0]) == 0
+
+
+def test_readings_that_keep_arriving_late_do_not_move_it(host):
+    clock, sent_s = Clock(), 0.0
+    for _ in range(round(20 / TICK_S)):
+        host.elapsed_s += TICK_S
+        clock.tick()
+        # They come at half the pace at which they were sent, so each is later than the last.
+        sent_s += TICK_S / 2
+        for name in ("c1", "c2"):
+            clock.hear(name, TRUE_S + sent_s, 1000 + sent_s)
+        assert not clock.agree(at_once=False)
+
+
+def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
+    clock = Clock()
+    host.elapsed_s += 14
+    assert clock.lost_s == module.MAX_LOST_S
+    error_after(4, clock, host, [])
+    assert 2 < clock.lost_s < module.MAX_LOST_S
+    error_after(7, clock, host, [])
+    assert clock.lost_s == 0

@@ -3,22 +3,36 @@
 import logging
 import statistics
 import time
+from typing import NamedTuple
 
 TICK_S = 0.1
 MAX_TICK_S = 0.25
 STALL_S = 0.3
 TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
-"""Readings that were held up on their way look like a slow clock, until fresh ones follow."""
+DRIFT = 0.02
+"""Readings that were held up look like a slow clock, so a lower one is believed only at this rate."""
+MAX_LOST_S = 5.0
+FORGET_LOST = 0.5
+"""Seconds of a standstill that each second of work makes up for."""
 
 log = logging.getLogger(__name__)
+
+
+class _Reading(NamedTuple):
+    head_start_s: float
+    """How much longer than this controller the other has been running."""
+    offset: float
+    wall: float
+    awake_s: float
 
 
 class Clock:
     def __init__(self) -> None:
         self._wall_offset = time.time() - time.monotonic()
         self._ticked_at = time.monotonic()
-        self._others: dict[str, tuple[float, float]] = {}
+        self._others: dict[str, _Reading] = {}
+        self._lost_s = 0.0
         self._agreed_s = 0.0
         self.awake_s = 0.0
         """Stands still while this process is paused or starved, so that others are not blamed for it."""
@@ -31,20 +45,31 @@ class Clock:
         """Unix time as this machine has it."""
         return time.time()
 
+    @property
+    def lost_s(self) -> float:
+        """How long this process has lately stood still, so how long a call may have waited unread."""
+        gap_s = time.monotonic() - self._ticked_at
+        change_s = max(0.0, gap_s - MAX_TICK_S) - FORGET_LOST * min(gap_s, MAX_TICK_S)
+        return min(MAX_LOST_S, max(0.0, self._lost_s + change_s))
+
     def tick(self) -> None:
-        ticked_at = time.monotonic()
+        ticked_at, self._lost_s = time.monotonic(), self.lost_s
         self.awake_s += min(ticked_at - self._ticked_at, MAX_TICK_S)
         if (still_s := ticked_at - self._ticked_at - TICK_S) > STALL_S:
             log.warning("this controller stood still for %.1f s", still_s)
         self._ticked_at = ticked_at
 
     def hear(self, controller: str, wall: float, awake_s: float) -> None:
-        self._others[controller] = awake_s - self.awake_s, wall - time.monotonic()
+        offset, last = wall - time.monotonic(), self._others.get(controller)
+        # Its two clocks tell whether it was set back, whatever became of the reading on its way.
+        if last and 0 <= (elapsed_s := awake_s - last.awake_s) <= wall - last.wall + TOLERANCE_S / 2:
+            offset = max(offset, last.offset - DRIFT * elapsed_s)
+        self._others[controller] = _Reading(awake_s - self.awake_s, offset, wall, awake_s)
 
     def agree(self, at_once: bool) -> bool:
         """Jumps to the median of the controllers' clocks if that is far off, and says whether it did."""
         own = time.time() - time.monotonic()
-        votes = [(0.0, own), *self._others.values()]
+        votes = [(0.0, own), *((other.head_start_s, other.offset) for other in self._others.values())]
         if len(votes) % 2 == 0:
             # The longest-running controller breaks a tie.
             votes.append(max(votes))

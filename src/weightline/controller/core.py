@@ -111,6 +111,9 @@ class Core:
         states = self.replica.states().items()
         return {name: "down" if self._mesh.has_hung_up(name) else state for name, state in states}
 
+    def lost_s(self) -> float:
+        return self._clock.lost_s
+
     def agents(self) -> int:
         return len(self._hub)
 

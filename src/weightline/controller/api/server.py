@@ -161,7 +161,7 @@ class _Front:
         route = self._route_of[request.match_info.route]
         try:
             with self._places[route.lane].held_by(_caller(request)) as backlog:
-                async with asyncio.timeout(ANSWER_WITHIN_S) as deadline:
+                async with asyncio.timeout(ANSWER_WITHIN_S - self._api.core.lost_s()) as deadline:
                     arguments = await read_arguments(route, request)
                     if "backlog" in route.takes:
                         arguments["backlog"] = backlog
@@ -169,7 +169,7 @@ class _Front:
                         deadline.reschedule(None)
                     reply = await route.handler(self._api, **arguments)
         except TimeoutError:
-            message = f"no answer within {ANSWER_WITHIN_S:g} s, so the outcome is unknown; retry"
+            message = "no answer in time, so the outcome is unknown; retry"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
         if isinstance(reply, web.StreamResponse):
             return reply
