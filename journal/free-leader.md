@@ -24,7 +24,7 @@ Guesses that the logs ruled out: a full garbage collection, etcd's upkeep, and s
 Only a controller knows the counts, and only an agent knows whom it can reach. So the controller names a target in its echo of a
 heartbeat, and the agent hangs up once it has a connection there. An agent of 0.1.0 ignores the field. Closing connections would have
 been simpler, but the agent's standby is any other controller, so half to three quarters of such moves would go to the wrong one.
-An agent with an open question, such as a `verify` of hours, is not asked to move, since the asker gives up when it does.
+An agent with an open question, such as a `verify` of hours, is not asked to move, since it would have to begin again.
 
 Before, the five controllers had 910 to 2,909 agents each in the worst of three runs, for good. Now the four standbys are within 3% of
 each other 4 to 5 s after the last agent is in. Moving 4,788 agents off one controller took 37 s, and no machine went silent.

@@ -52,7 +52,7 @@ class _Session:
     versions_in_guidance: set[str] = field(default_factory=set)
     adopting: bool = False
     open_questions: int = 0
-    """The asker of one gives up when the agent changes controller."""
+    """A move would have them asked again, and some take hours."""
 
 
 class Hub:

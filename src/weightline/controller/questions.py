@@ -10,8 +10,11 @@ from weightline.controller.messages import Ask
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import Answer, Question, ReadLogs, VerifyCopies
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Presence
 
 CHECK_S = 0.5
+MAX_ASKINGS = 2
+"""An agent that changes controller drops the question."""
 LOGS_TIMEOUT_S = 5.0
 VERIFY_TIMEOUT_S = 4 * 3600.0
 
@@ -33,10 +36,14 @@ class Questions:
         answer: asyncio.Future[Answer] = loop.create_future()
         self._asked[question_id] = answer
         try:
-            home = next(iter(self._telemetry.homes(machine)), None)
-            if home:
-                self._mesh.send(home, Ask(question_id, machine, ask))
-            while not answer.done() and home in self._telemetry.homes(machine) and loop.time() < give_up_at:
+            asked: list[str] = []
+            while not answer.done() and self._may_answer(machine) and loop.time() < give_up_at:
+                homes = self._telemetry.homes(machine)
+                if homes and not (asked and asked[-1] in homes):
+                    if len(asked) == MAX_ASKINGS:
+                        break
+                    asked.append(homes[0])
+                    self._mesh.send(homes[0], Ask(question_id, machine, ask))
                 await asyncio.wait([answer], timeout=CHECK_S)
         finally:
             del self._asked[question_id]
@@ -54,6 +61,13 @@ class Questions:
     def answered(self, answer: Answer) -> None:
         if (waiting := self._asked.get(answer.id)) and not waiting.done():
             waiting.set_result(answer)
+
+    def _may_answer(self, machine: str) -> bool:
+        """It is heard, or between controllers. A forgotten machine has no report."""
+        presence = self._telemetry.presence(machine)
+        return presence is Presence.HEARD or (
+            presence is Presence.UNKNOWN and machine in self._telemetry.reports
+        )
 
     def _pass_back(self, machine: str, answer: Answer) -> None:
         if asker := self._passed_on.pop((machine, answer.id), None):

@@ -161,11 +161,13 @@ class Link:
                 replaced, self._standby = self._standby, _Connection(address, channel)
                 if replaced:
                     replaced.channel.close()
+                if address == self._invited_to:
+                    self._hang_up()
         finally:
             del self._dials[address]
 
     async def _converse(self, active: _Connection) -> None:
-        self._rejection, self._unanswered = None, 0
+        self._rejection, self._invited_to, self._unanswered = None, None, 0
         self._failures += 1
         active.channel.on_message = self._hear
         self._say_hello()
@@ -186,7 +188,8 @@ class Link:
             case Heartbeat():
                 self._unanswered, self._invited_to = 0, message.move_to
                 if message.move_to:
-                    self._move_to(message.move_to)
+                    # Afresh, since a standby connection from before that controller's fault may be dead.
+                    self._start_dialling(message.move_to)
             case Rejection():
                 self._rejection = message.reason
                 self._hang_up()
@@ -206,13 +209,6 @@ class Link:
         for connection in (self._standby, self._active):
             if connection and connection.channel.peer.name in self.barred:
                 connection.channel.close()
-
-    def _move_to(self, address: str) -> None:
-        """The old connection stays until the new one is made, so an unreachable controller costs nothing."""
-        if self._standby and self._has_standby() and self._standby.address == address:
-            self._hang_up()
-        else:
-            self._start_dialling(address)
 
     async def _beat(self) -> None:
         await asyncio.sleep(self._rng.uniform(0, HEARTBEAT_S))
