@@ -123,7 +123,7 @@ Hosts differ by a factor of two from hour to hour, so compare only within a grou
 | | With the newer OpenSSL | 2.95-2.98 | 1.83-1.92 | 3.49-3.81 | 1.36-1.41 |
 
 In an hour when the bare loop did 10.4 GB/s, the native loop alone gave 3.04, 3.64 and 3.45, the first under a profiler.
-The final figures are in `docs/performance.md`.
+The final figures, in `docs/performance.md`, are from another such hour: they meet both aims, which a slow host misses.
 
 Small chunks gained little. 33 machines of the standard burst, old and new side by side (shared), took 28.1 and 36.7 CPU-seconds before the
 native loop and 27.6 and 36.0 with it; the newer OpenSSL took off another 2-5% in three pairs. There Python is 38% of the CPU, spread over
@@ -137,8 +137,8 @@ some fifty small functions that run with cold caches.
 | BLAKE3 in the native loop | Saves two of the receiver's three turns, and is the next step. The `blake3` package offers no C interface, so it means a second implementation of the hash. Not built |
 | Chunks of 4 MiB | Released agents cannot re-read them, and 32 of them take too much of the memory |
 
-What limits it now is still the GIL, at 21 of 52 thread-seconds with 5.6 of the 8 cores busy, and then the kernel's copies. Unencrypted,
-the bare loop itself takes 0.43-0.49 of libtorrent's CPU, so half leaves a protocol next to nothing.
+What limits it now is still the GIL, at 21 of 52 thread-seconds with 5.6 of the 8 cores busy, and then the kernel's copies. Unencrypted, on the
+slow quiet host, the bare loop itself takes 0.43-0.49 of libtorrent's CPU, so half leaves a protocol next to nothing.
 
 ## A version of 20 GB
 
