@@ -45,8 +45,8 @@ only the command looked for that, by asking the absent itself. Moving the same p
 that is cut off is the one place from which nobody answers. (A local cluster would have hidden that, since its cut leaves the API open.)
 
 So the controller decides, from two witnesses. Its own probe has three outcomes: an answer, a refused connection, or silence. Silence proves nothing,
-and then the request must carry what the caller found. A plain HTTP call still works unchanged when the absent's hosts are up and say that nothing listens.
-A firewall that rejects instead of dropping looks like that too, which only a caller that probes can see through.
+and then the request must carry what the caller found. At first a refused connection was proof enough, but a firewall that rejects looks the same. It now
+counts only for a minority, which cannot be acknowledging writes.
 
 ## How it was tested
 

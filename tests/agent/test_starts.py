@@ -80,6 +80,17 @@ def test_an_inherited_pin_launches_nothing_on_a_copy_that_has_rotted():
     assert scene.agent.pins == {}
 
 
+def test_an_inherited_pin_launches_nothing_on_a_disk_from_another_cluster():
+    scene, elsewhere = Scene(), Scene()
+    elsewhere.cache(manifest_of("m:1", impostor=100 * MB))
+    start = pinned_and_placed_behind_its_back(scene)
+    scene.agent.disk = elsewhere.agent.disk
+    scene.crash()
+    scene.settle()
+    scene.wait(1)
+    assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
+
+
 @pytest.mark.parametrize("change", [{"attempt": 2}, {"incarnation": 99}, {"state": State.STOPPING}])
 def test_an_inherited_pin_serves_only_the_placement_that_it_was_granted_for(change):
     scene = Scene()

@@ -96,7 +96,7 @@ def test_a_controller_refuses_to_go_on_without_one_whose_api_it_can_reach() -> N
         ) as c0:
             eventually(lambda: c0.catalog().waiting_for == ("c1", "c2"))
             eventually(lambda: len(c0.ask_each(c0.catalog().replicas)) == 2)
-            request = ("POST", "/v1/catalog/accept-loss", dict, {"without": ["c1", "c2"]})
+            request = ("POST", "/v1/catalog/accept-loss", dict, {"without": ["c1", "c2"], "probed": True})
             with pytest.raises(WeightlineError, match=r"^c2 is running"):
                 c0.call(*request)
             cluster.stop("c2")

@@ -81,7 +81,10 @@ async def test_accepting_a_loss_goes_on_without_the_absent(replicas: Replicas, g
     with pytest.raises(WeightlineError, match="name exactly"):
         await operations.accept_loss(catalog, ["c1"])
 
-    await operations.accept_loss(catalog, gone)
+    if len(gone) == 2:
+        with pytest.raises(WeightlineError, match="cannot tell"):
+            await operations.accept_loss(catalog, gone)
+    await operations.accept_loss(catalog, gone, answered=() if len(gone) == 2 else None)
     await replicas.write(note("after"))
     # Their disks are of the old generation, so they must not win the next recovery.
     await replicas.kill(*replicas.catalogs)

@@ -9,6 +9,7 @@ from weightline.install.addresses import Site
 from weightline.install.initialise import initialise, member_at
 from weightline.install.renewal import renew_controller
 from weightline.install.replacement import add_replacement, update_cluster_file
+from weightline.install.rotation import prepare_step
 from weightline.protocol import config
 from weightline.protocol.authority import Authority
 from weightline.protocol.config import ControllerConfig
@@ -138,3 +139,15 @@ def test_renewals_disturb_no_handshake_on_other_threads(setup):
 
     with ThreadPoolExecutor(16) as pool:
         assert len(set(pool.map(connect, range(1000)))) > 1
+
+
+def test_each_step_of_replacing_the_authorities_can_be_repeated_and_none_skipped(setup):
+    members = config.load(setup / "c0/config.toml", ControllerConfig).members
+    with pytest.raises(WeightlineError, match="`trust` first"):
+        prepare_step(setup, "drop", members)
+    for step, count in (("trust", 2), ("sign", 2), ("drop", 1)):
+        first, second = (
+            (prepare_step(setup, step, members) / "c0/credentials/ca.pem").read_text() for _ in range(2)
+        )
+        assert first == second and first.count("BEGIN CERTIFICATE") == count
+    assert (setup / "c0/credentials/ca.pem").read_text() not in first

@@ -69,18 +69,24 @@ async def test_patterns(origin, tmp_path, patterns, expected):
         ({}, "ckpt/.metadata w", "'.aws', '.env', 'sub/.env'"),
         ({"include": ["*", "*.env"]}, "ckpt/.metadata w", "'.aws', '.env', 'sub/.env'"),
         ({"include": ["*", "sub/.env"], "exclude": ".aws"}, "ckpt/.metadata sub/.env w", "'.env'"),
-        ({"include": ["w", ".aws"]}, ".aws/keys w", "'.aws/.old', '.env', 'sub/.env'"),
-        ({"include": ["*", ".*"]}, ".aws/.old .aws/keys .env ckpt/.metadata sub/.env w", None),
+        ({"include": ["w", ".aws"]}, ".aws/keys .aws/region w", "'.aws/.old', '.env', 'sub/.env'"),
+        ({"include": ["*", ".*"]}, ".aws/.old .aws/keys .aws/region .env ckpt/.metadata sub/.env w", None),
+        ({"include": ["*", ".aws/region"]}, ".aws/region ckpt/.metadata w", "'.aws', '.env', 'sub/.env'"),
         ({"exclude": ".*"}, "w", None),
     ],
 )
 async def test_hidden_files_are_taken_only_by_name(origin, tmp_path, caplog, patterns, taken, told):
-    names = ".env .aws/keys .aws/.old sub/.env ckpt/.metadata w"
+    names = ".env .aws/keys .aws/region .aws/.old sub/.env ckpt/.metadata w"
     source = write_folder(tmp_path / "m", dict.fromkeys(names.split(), b"x"))
     assert await paths(origin, source, **patterns) == taken.split()
     assert [message.split(". To take")[0] for message in caplog.messages] == (
         [f"Left out as hidden: {told}"] if told else []
     )
+
+
+async def test_a_folder_is_hidden_even_if_a_model_might_have_a_file_of_its_name(origin, tmp_path):
+    source = write_folder(tmp_path / "m", {".metadata/passwords": b"x", "w": b"w"})
+    assert await paths(origin, source) == ["w"]
 
 
 async def test_naming_only_a_hidden_file_does_not_make_a_version_of_it_alone(origin, tmp_path):

@@ -18,7 +18,7 @@ _KNOCK_S = 2.0
 class Sign(Enum):
     RUNNING = auto()
     STOPPED = auto()
-    """Its host answers that nothing listens there."""
+    """Its host answers that nothing listens there, or else a firewall does."""
     NONE = auto()
     """A dead host and a broken network look the same from here."""
 
@@ -43,7 +43,9 @@ async def knock(config: ControllerConfig, members: Collection[MemberConfig]) -> 
         return dict(await asyncio.gather(*map(sign_of, members)))
 
 
-def check_gone(own_name: str, signs: dict[str, Sign], answered: Collection[str] | None) -> None:
+def check_gone(
+    own_name: str, controllers: int, signs: dict[str, Sign], answered: Collection[str] | None
+) -> None:
     """`answered` are those that the caller could reach, or None if it has not tried."""
     if running := [name for name, sign in signs.items() if sign is Sign.RUNNING or name in (answered or ())]:
         raise WeightlineError(
@@ -51,7 +53,11 @@ def check_gone(own_name: str, signs: dict[str, Sign], answered: Collection[str] 
             f"{', '.join(running)} is running, though {own_name} hears nothing from it; "
             "mend the network between the controllers, or stop it first",
         )
-    if answered is None and (unsure := [name for name, sign in signs.items() if sign is Sign.NONE]):
+    # A majority may be acknowledging writes at this moment, so nothing seen from here is enough.
+    majority = 2 * len(signs) > controllers
+    if answered is None and (
+        unsure := [name for name, sign in signs.items() if majority or sign is Sign.NONE]
+    ):
         raise WeightlineError(
             Code.CONFLICT,
             f"{own_name} cannot tell whether {', '.join(unsure)} is gone or only cut off from it; "

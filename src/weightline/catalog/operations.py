@@ -94,7 +94,8 @@ def _check_absent(
         heard = f"nothing from {', '.join(absent)}" if absent else "every controller"
         fix = "bring them back, or name exactly those with --without" if absent else "leave out --without"
         raise WeightlineError(Code.CONFLICT, f"{rejoin.name} hears {heard}; {fix}")
-    absence.check_gone(rejoin.name, {name: signs.get(name, absence.Sign.NONE) for name in absent}, answered)
+    of_absent = {name: signs.get(name, absence.Sign.NONE) for name in absent}
+    absence.check_gone(rejoin.name, len(rejoin.own.membership.members), of_absent, answered)
 
 
 async def _await_opening(catalog: Catalog, override: Override) -> None:

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from http.client import HTTPException
+from itertools import compress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from urllib.parse import urlencode
@@ -21,6 +22,8 @@ from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
 
 _PROBE_S = 2.0
+_REFUSALS = (Code.UNAUTHORIZED, Code.FORBIDDEN, Code.OVERLOADED)
+"""Only a controller that runs gives these."""
 
 
 class CatalogClient(Client):
@@ -87,8 +90,17 @@ class CatalogClient(Client):
 
     def _answering(self, names: Collection[str]) -> tuple[str, ...]:
         """A controller that is cut off cannot find this out for itself."""
+
+        def answers(replica: views.ReplicaView) -> bool:
+            try:
+                with self._client_of(replica.api) as client:
+                    return client.catalog().controller == replica.name
+            except WeightlineError as error:
+                return error.reason.code in _REFUSALS
+
         named = [replica for replica in self.catalog().replicas if replica.name in names]
-        return tuple(view.controller for view in self.ask_each(named))
+        with ThreadPoolExecutor() as pool:
+            return tuple(replica.name for replica in compress(named, pool.map(answers, named)))
 
     def _call_one(self, path: str, body: object) -> views.NewGeneration:
         self.catalog()

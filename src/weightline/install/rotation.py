@@ -16,36 +16,44 @@ from weightline.records.reasons import Code, WeightlineError
 Step = Literal["trust", "sign", "drop"]
 """Trust the new ones as well; sign with them; stop trusting the old ones."""
 _KINDS = ("nodes", "etcd")
+_DROPPED = "dropped"
 
 
 def prepare_step(folder: Path, step: Step, members: Sequence[MemberConfig]) -> Path:
     """Returns a folder with, for each node, the files to lay over its own. Safe to repeat."""
     template, coming = template_in(folder), folder / NEXT_AUTHORITIES
+    if step == "drop" and (template.parent / _DROPPED).exists() and not coming.exists():
+        return _write_update(folder, members, *(Authority(template.parent / kind) for kind in _KINDS))
     steps = get_args(Step)
     _check_order(coming, step, steps[: steps.index(step)])
     if step == "trust" and not (coming / step).exists():
         for kind in _KINDS:
             Authority.create(coming / kind)
     nodes, etcd = (_authority_at(step, template.parent / kind, coming / kind) for kind in _KINDS)
+    update = _write_update(folder, members, nodes, etcd)
+    if step == "drop":
+        nodes.copy_to(template.parent / "nodes")
+        etcd.copy_to(template.parent / "etcd")
+        write_secret(template.parent / _DROPPED, b"")
+    for made in (folder / "ca.pem", template.parent, *template.parent.rglob("*")):
+        sync(made)
+    if step == "drop":
+        # In one step, so that a crash leaves no half of it.
+        shutil.rmtree(coming.rename(update / "spent"))
+    else:
+        write_secret(coming / step, b"", durable=True)
+    return update
 
+
+def _write_update(folder: Path, members: Sequence[MemberConfig], nodes: Authority, etcd: Authority) -> Path:
     update = folder / "update"
     shutil.rmtree(update, ignore_errors=True)
     update.mkdir(mode=0o700)
     for member in members:
         certify_controller(update / member.name, member, nodes, etcd)
-    if (origin := tomllib.loads(template.read_text())["origin"]["url"]).startswith("https:"):
+    if (origin := tomllib.loads(template_in(folder).read_text())["origin"]["url"]).startswith("https:"):
         certify_origin(update / "origin", origin, nodes)
     write_secret(folder / "ca.pem", nodes.trusted)
-
-    if step == "drop":
-        nodes.copy_to(template.parent / "nodes")
-        etcd.copy_to(template.parent / "etcd")
-    for made in (folder / "ca.pem", template.parent, *template.parent.rglob("*")):
-        sync(made)
-    if step == "drop":
-        shutil.rmtree(coming.rename(update / "spent"))
-    else:
-        write_secret(coming / step, b"", durable=True)
     return update
 
 

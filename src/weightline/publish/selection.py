@@ -12,7 +12,7 @@ _PARTS_OF_MODELS = (
     ".zgroup",
     ".zmetadata",
 )
-"""Hidden by name only: a hub's repository, and PyTorch's and Zarr's checkpoints, are not whole without."""
+"""Files that are hidden by name only: a hub's repository, and PyTorch's and Zarr's checkpoints, need them."""
 
 
 class Selection:
@@ -23,8 +23,6 @@ class Selection:
     ) -> None:
         """`saved` are the paths that the version has already, so hiding them would protect nothing."""
         self._include, self._exclude = _patterns(include), _patterns(exclude)
-        ways = (above for pattern in self._include for above in _way_to(pattern))
-        self._revealed = [*_PARTS_OF_MODELS, *(way for way in ways if way.rpartition("/")[2].startswith("."))]
         self._saved = {above for path in saved for above in _way_to(path)}
 
     def wants(self, path: str) -> bool:
@@ -35,17 +33,28 @@ class Selection:
         return _matches(path, self._exclude)
 
     def hidden_at(self, path: str) -> str | None:
-        """The file or folder that hides this path. As in a shell, `*` does not reveal a dotted name."""
+        """What hides this file: itself, or a folder. As in a shell, `*` does not reveal a dotted name."""
         if path in self._saved:
             return None
-        for name, above in zip(path.split("/"), _way_to(path), strict=True):
-            # `.` and `..` hide nothing, and are refused later.
-            if name.startswith(".") and name not in (".", "..") and not self._reveals(name, above):
-                return above
-        return None
+        patterns = [pattern for pattern in self._include if _matches(path, [pattern])]
+        place = _first_hidden(path, patterns)
+        return None if place == path and path.rpartition("/")[2] in _PARTS_OF_MODELS else place
 
-    def _reveals(self, name: str, path: str) -> bool:
-        return any(_fits(path if "/" in pattern else name, pattern) for pattern in self._revealed)
+    def hides_folder(self, path: str) -> bool:
+        """Whether all that it may hold is hidden."""
+        return path not in self._saved and _first_hidden(path, self._include) is not None
+
+
+def _first_hidden(path: str, patterns: list[str]) -> str | None:
+    dotted = [
+        way for pattern in patterns for way in _way_to(pattern) if way.rpartition("/")[2].startswith(".")
+    ]
+    for name, above in zip(path.split("/"), _way_to(path), strict=True):
+        # `.` and `..` hide nothing, and are refused later.
+        hidden = name.startswith(".") and name not in (".", "..")
+        if hidden and not any(_fits(above if "/" in way else name, way) for way in dotted):
+            return above
+    return None
 
 
 def _patterns(given: Iterable[str] | str) -> list[str]:

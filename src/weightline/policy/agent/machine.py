@@ -163,8 +163,14 @@ class AgentState:
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
             ahead = self._manifests_of(wants.fetch)
-            needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, now >= self._guided_from)
+            unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
+            needs = Needs(
+                awaited, pinned, ahead, wants, self._guidance.plans, now >= self._guided_from, unlaunched
+            )
             self.store.advance(needs, now)
+            if not all(map(self.store.may_be_sound, pinned)):
+                # No report may show a pin on a copy that was just withdrawn.
+                self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
             self._reject_hopeless()
         self.inspector.advance(self._manifests_of(self.holdings.awaited()), wants.reread, now)
 

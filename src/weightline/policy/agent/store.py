@@ -44,6 +44,8 @@ class Needs(NamedTuple):
     plans: Mapping[str, FetchPlan]
     guided: bool = True
     """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
+    unlaunched: Mapping[str, Manifest] = {}
+    """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
 
 
 class Condition(Enum):
@@ -180,9 +182,10 @@ class Store:
         yield from (setback.work for setback in self._setbacks.values())
 
     def _release(self, needs: Needs) -> None:
+        known = {**needs.ahead, **needs.awaited, **needs.unlaunched}
         for copy in list(self.ledger.copies.values()):
             version = copy.version
-            saved = needs.awaited.get(version) or needs.ahead.get(version) or copy.manifest
+            saved = known.get(version, copy.manifest)
             if saved != copy.manifest and copy.has_folder and copy.stage is not Stage.WITHDRAWN:
                 self.withdraw(copy, "it has other files than the saved version, as from another cluster")
             if copy.stage is Stage.WITHDRAWN and version not in needs.pinned:

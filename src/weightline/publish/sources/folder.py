@@ -50,9 +50,9 @@ class Folder(Source):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:
                 yield SourceFile(path, 0, problem="is a link to a folder that holds it; remove or exclude it")
-            elif self._selection.hidden_at(path):
+            elif self._selection.hides_folder(path):
                 # It stands for all that it holds, which may be unreadable, or a whole virtual environment.
-                yield SourceFile(path, 0)
+                yield SourceFile(f"{path}/", 0)
             else:
                 for name in os.listdir(full):
                     inner = f"{path}/{name}" if path else name
