@@ -46,7 +46,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="+")
     parser.add_argument("--levers", nargs="*", choices=LEVERS, help="default: all")
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(1001, 1007))
+    parser.add_argument("--seeds", nargs="+", type=int, default=range(1001, 1013))
     parser.add_argument("--days", type=float, help="measured, after the warm-up")
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()

@@ -51,8 +51,8 @@ def test_we_pay_for_the_reread_unless_it_is_fresh():
     events = [StartEvent(at_s, "a:1", 1, 1) for at_s in (0, 30, 1000)]
     workload = small(*events, machines=1, disk_bytes_per_s=20 * MB, page_cache_bytes_per_s=100 * MB)
     without_rereads = PlannerSettings(without=frozenset({"reread"}))
-    assert waits(workload, without_rereads)[1:] == pytest.approx([1.1, 2.1], abs=0.11)
-    assert waits(workload, BASELINE)[1:] == pytest.approx([1.1, 1.1], abs=0.11)
+    assert waits(workload, without_rereads)[1:] == pytest.approx([1.04, 2.04], abs=0.11)
+    assert waits(workload, BASELINE)[1:] == pytest.approx([1.04, 1.04], abs=0.11)
 
 
 def test_a_start_waits_for_its_publish_and_refusals_are_counted():
@@ -99,7 +99,7 @@ def test_what_the_origin_has_lost_starts_only_if_a_machine_holds_it(kind, settin
 
 def test_a_version_published_after_the_origin_was_wiped_starts():
     events = FaultEvent(0, "wipe", "origin"), PublishEvent(10, "a:1"), StartEvent(20, "a:1", 2, 5)
-    assert waits(small(*events)) == pytest.approx([10.4, 10.4], abs=0.1)
+    assert waits(small(*events)) == pytest.approx([10.35, 10.35], abs=0.1)
 
 
 @pytest.mark.parametrize("name", ["standard-burst", "slow-machines", "killed-halfway", "three-bursts"])

@@ -23,8 +23,8 @@ from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
 
-LAUNCH_S = 0.1
-"""Commits, messages and the start of the server's process."""
+LAUNCH_S = 0.04
+"""Commits, messages and the start of the server's process, as `bench` measures them."""
 _SLOW_SHARE = 0.6
 _SLOW_NOTICED_S = 2.0
 _RUNTIME = "checksum"

@@ -18,7 +18,6 @@ from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
 _SPARE_SHARE = 0.1
-_SCARCE_SHARE = 0.25
 _NEARLY_DONE_SHARE = 0.25
 _HORIZON_FETCH_TIMES = 1.5
 _MEMORY_FETCH_TIMES = 2.0
@@ -122,10 +121,10 @@ class Surges:
         wanted = 0 if stuck else max(expected, late_spares)
         fitting = suited & fleet.with_free_gpus(stock.gpus)
         while supply < wanted and self._ledger.effort.left and self._budget.allows_burst(stock.bytes, now):
-            candidates = warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
-            # Idle machines give the most slots for a copy, but breaking up the last ones causes refusals.
-            scarce = fleet.free_share < _SCARCE_SHARE
-            candidates = fleet.tightest(candidates, stock.gpus) if scarce else fleet.emptiest(candidates)
+            # Idle machines give the most slots for a copy.
+            candidates = fleet.emptiest(
+                warmer.candidates(stock) & fitting or warmer.yielding(stock) & fitting
+            )
             for other in self._bursting:
                 candidates = shun(candidates, other.holders)
             host = warmer.begin(stock, candidates, Purpose.BURST, _BURST_WORTH, now)
