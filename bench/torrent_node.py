@@ -46,9 +46,10 @@ TUNED = {
 
 
 def swarm_settings(link_bytes_per_s: float) -> dict[str, int]:
-    """News of a piece queues behind data, so buffers hold only 20 ms of the link."""
-    buffer_bytes = round(0.02 * link_bytes_per_s)
+    """News of a piece queues behind data, so buffers hold only 20 ms of the link, or one piece."""
+    buffer_bytes = max(PIECE_BYTES, round(0.02 * link_bytes_per_s))
     return {
+        "inactivity_timeout": 600,
         "suggest_mode": 0,
         "initial_picker_threshold": 0,
         "request_queue_time": 1,

@@ -92,7 +92,7 @@ class Tracker(Planner):
         peers = [each.peer for each in receivers.values()] + list(holders.values())
         sizes = Counter(peer.rack for peer in peers)
         plans = {}
-        for index, (name, each) in enumerate(receivers.items()):
+        for index, (name, each) in enumerate(self.rng.sample(list(receivers.items()), len(receivers))):
             if each.work is None and (version.name, name) not in self._sent:
                 me, share = each.peer, self._uplink / sizes[each.peer.rack]
                 others = [peer for peer in peers if peer != me]
