@@ -54,19 +54,22 @@ def cordon_ignored(history: History) -> Iterator[Violation]:
 
 
 def _closures(history: History) -> list[Entry]:
-    openings = history.calls("POST /v1/fleet/uncordon")
-    first_tries = [min(tries, key=lambda call: call["sent"]) for tries in by(openings, "key").values()]
+    """An uncordon may take effect at any time from its first try until one is answered."""
+    openings = [
+        (tries[0]["body"]["machines"], min(call["sent"] for call in tries), _settled_at(tries))
+        for tries in by(history.calls("POST /v1/fleet/uncordon"), "key").values()
+    ]
     spans = []
     for action in ("cordon", "drain"):
         for tries in by(history.calls(f"POST /v1/fleet/{action}", 200), "key").values():
             (machine,), since = tries[0]["body"]["machines"], tries[0]["at"]
-            ends = [
-                call["sent"]
-                for call in first_tries
-                if machine in call["body"]["machines"] and call["at"] > tries[0]["sent"]
-            ]
+            ends = [sent for named, sent, done in openings if machine in named and done > tries[0]["sent"]]
             spans.append({"machine": machine, "from": since, "to": min(ends, default=float("inf"))})
     return spans
+
+
+def _settled_at(tries: list[Entry]) -> float:
+    return min((call["at"] for call in tries if call["status"] == 200), default=float("inf"))
 
 
 CHECKS = [server_dropped, retirement_ignored, cordon_ignored]

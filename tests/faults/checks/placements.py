@@ -209,7 +209,8 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         if end.state == "lost":
             causes = UNHEARD | {"declare-dead"}
         elif end.state == "failed":
-            if name in history.doubtful and (end.start["deployment"] or name in stop_sent):
+            asked = name in stop_sent or history.suffered(machine, asked_at, end.at, {"drain"})
+            if name in history.doubtful and (asked or end.start["deployment"]):
                 continue  # Its stop may have been carried out, and then forgotten.
             causes = RESTARTED
             if not any(one.state == "running" for one in sightings):
