@@ -26,6 +26,7 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "cut": storms.failover("cut", "heal"),
     "cut-in": storms.failover("cut-in", "heal"),
     "cut-out": storms.failover("cut-out", "heal"),
+    "cold-cut-in": storms.cold_cut_in,
     "half-cut": storms.half_cut,
     "reconnect": storms.reconnect,
     "restart": storms.restart,

@@ -109,8 +109,15 @@ def weeks(fleet: Fleet) -> Figures:
 
 def cold(fleet: Fleet) -> Figures:
     """The steady load, while three bursts fetch onto 1,000 machines each and report their progress."""
-    client, replicas = fleet.client, min(1000, fleet.machines // 4)
+    leader, slowest_ms = fleet.client.cluster().leader, begin_cold_bursts(fleet)
+    return steady(fleet) | {
+        "burst_answer_ms": slowest_ms,
+        "same_leader": fleet.client.cluster().leader == leader,
+    }
+
+
+def begin_cold_bursts(fleet: Fleet) -> float:
+    """Returns the slowest answer's milliseconds."""
+    replicas = min(1000, fleet.machines // 4)
     versions = fleet.rng.sample([name for name, size in fleet.sizes.items() if size > 100 * 10**9], 3)
-    leader = client.cluster().leader
-    slowest_ms = max(time_ms(partial(client.start, version, replicas, gpus=8)) for version in versions)
-    return steady(fleet) | {"burst_answer_ms": slowest_ms, "same_leader": client.cluster().leader == leader}
+    return max(time_ms(partial(fleet.client.start, version, replicas, gpus=8)) for version in versions)

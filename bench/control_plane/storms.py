@@ -8,6 +8,7 @@ from collections.abc import Callable
 from itertools import chain
 
 from bench.api_load import quantiles, run_hammer
+from bench.control_plane.calm import begin_cold_bursts
 from bench.control_plane.fleet import FIRST_RACK, WORKERS, Fleet
 from bench.control_plane.light_agent import LINK_BYTES_PER_S
 from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
@@ -36,6 +37,12 @@ def failover(action: str, undo: str) -> Callable[[Fleet], Figures]:
         return answers.summary() | silence | {"missing": missing, "back_s": round(back_s, 1)}
 
     return case
+
+
+def cold_cut_in(fleet: Fleet) -> Figures:
+    """The slowest failover, to a leader that has three fan-outs of 1,000 to take over."""
+    begin_cold_bursts(fleet)
+    return failover("cut-in", "heal")(fleet)
 
 
 def half_cut(fleet: Fleet) -> Figures:
