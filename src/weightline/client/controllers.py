@@ -1,6 +1,5 @@
 """Gets one answer from whichever controller gives it first."""
 
-import ipaddress
 import random
 import socket
 import ssl
@@ -16,6 +15,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from weightline.protocol.config import is_loopback
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 
@@ -228,15 +228,8 @@ def _address(url: str) -> tuple[str, int | None]:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise ValueError("write it like https://HOST:PORT")
-        if parts.scheme == "http" and not _is_loopback(parts.hostname):
+        if parts.scheme == "http" and not is_loopback(parts.hostname):
             raise ValueError("plain HTTP would expose the token; use https")
         return parts.hostname, parts.port
     except ValueError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"bad controller URL {url!r}: {error}") from None
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
