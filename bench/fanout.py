@@ -119,8 +119,8 @@ class Conductor:
 
     def __init__(self, workload: Workload, fleet: Fleet, options: argparse.Namespace) -> None:
         self.workload, self.fleet, self.options = workload, fleet, options
-        self.rng = Random(options.seed)
-        self.idle = self.rng.sample(list(fleet.peers), len(fleet.peers))
+        # Not the workload's own seed, which would draw exactly its slow or killed machines first.
+        self.idle = Random(f"receivers {options.seed}").sample(list(fleet.peers), len(fleet.peers))
         self.versions: dict[str, Version] = {}
         self.receivers: dict[str, dict[str, Receiver]] = defaultdict(dict)
         self.holders: dict[str, dict[str, Peer]] = defaultdict(dict)
@@ -137,10 +137,7 @@ class Conductor:
     def elect(self) -> None:
         rates = self.workload.fleet
         self.planner = pkgutil.resolve_name(self.options.planner)(
-            self.rng,
-            None if self.options.unknown_rates else rates.link_bytes_per_s,
-            rates.rack_bytes_per_s,
-            None,
+            None if self.options.unknown_rates else rates.link_bytes_per_s, rates.rack_bytes_per_s
         )
 
     def seed(self, version: Version, source: Path) -> None:

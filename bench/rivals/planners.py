@@ -1,7 +1,6 @@
 """Two simple ways to plan a burst. Both move their bytes with the shipped transfer service."""
 
 from collections.abc import Mapping
-from random import Random
 
 from weightline.policy.fanout import Receiver
 from weightline.records.plans import FetchPlan, Peer, Route
@@ -17,8 +16,7 @@ SETTLE_S = 2.0
 class Planner:
     """A design says what each plan should be, and only the changes are sent."""
 
-    def __init__(self, rng: Random, link_bytes_per_s: float | None, *_: float | None) -> None:
-        self.rng = rng
+    def __init__(self, link_bytes_per_s: float | None, rack_bytes_per_s: float | None) -> None:
         self.link_bytes_per_s = link_bytes_per_s or 0.0
         self._sent: dict[tuple[str, str], object] = {}
 

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Mapping
 from multiprocessing.connection import Connection
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -84,8 +85,9 @@ class Fleet(fanout.Fleet):
 class Tracker(Planner):
     """Introduces each machine once, to random others. Behind a narrow uplink, most are in its own rack."""
 
-    def __init__(self, rng, link_bytes_per_s, rack_bytes_per_s, *_) -> None:
-        super().__init__(rng, link_bytes_per_s)
+    def __init__(self, link_bytes_per_s, rack_bytes_per_s) -> None:
+        super().__init__(link_bytes_per_s, rack_bytes_per_s)
+        self.rng = Random(0)
         self._uplink = rack_bytes_per_s or 0
 
     def design(self, version, receivers, holders, now):

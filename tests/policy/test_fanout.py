@@ -29,7 +29,7 @@ class World:
     def __init__(self, racks: int = 10, version: Version | None = None, fanout: Fanout | None = None) -> None:
         self.version = version or version_of(128 * 2**20)
         self.stripes = stripe_count(self.version.manifest.bytes)
-        self.fanout = fanout or Fanout(Random(0), LINK)
+        self.fanout = fanout or Fanout(LINK)
         self.racks = racks
         self.peers: dict[str, Peer] = {}
         self.lacking: dict[str, list[float]] = {}
@@ -289,7 +289,7 @@ def test_deaths_move_few_connections(failover: bool) -> None:
     before = set(world.edges())
     world.remove(Random(2).sample(everyone, 10))
     if failover:
-        world.fanout = Fanout(Random(1), LINK)
+        world.fanout = Fanout(LINK)
     assert world.plan().keys() <= world.lacking.keys()
     world.check()
     assert len(set(world.edges()) - before) <= 10 * world.stripes
@@ -334,7 +334,7 @@ def test_starts_that_trickle_in_do_not_form_a_chain() -> None:
 
 
 def test_a_steady_ramp_does_not_choke_narrow_uplinks() -> None:
-    world = World(fanout=Fanout(Random(0), LINK, 4 * LINK))
+    world = World(fanout=Fanout(LINK, 4 * LINK))
     for _ in range(40):
         world.add(5)
         world.step()
@@ -384,7 +384,7 @@ def test_plans_stay_sound_under_any_churn(seed: int) -> None:
                 name = rng.choice(list(world.lacking))
                 world.up[name] = world.down[name] = LINK * rng.choice([0.1, 0.25, 0.6])
             case 4 if rng.random() < 0.3:
-                world.fanout = Fanout(rng, rng.choice([LINK, None]))
+                world.fanout = Fanout(rng.choice([LINK, None]))
         world.plan()
         world.check()
         world.step()

@@ -5,7 +5,6 @@ import os
 import time
 import tracemalloc
 from collections.abc import AsyncIterator
-from random import Random
 
 import pytest
 from msgspec import msgpack
@@ -74,7 +73,7 @@ async def test_a_planned_burst_takes_one_copy_from_the_origin(
 ) -> None:
     machines = [await rig.machine(rack=f"r{index % 3}") for index in range(10)]
     receivers = {machine.peer.name: Receiver(machine.peer, True) for machine in machines}
-    plans = Fanout(Random(0)).plan(Version("model:1", model.manifest, 1, 0.0), receivers, {}, 0.0)
+    plans = Fanout().plan(Version("model:1", model.manifest, 1, 0.0), receivers, {}, 0.0)
     before = await rig.origin_sent()
 
     async def follow(machine: Machine) -> None:

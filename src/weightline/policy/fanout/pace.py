@@ -108,7 +108,7 @@ class Pace:
                 if bar != STRAINED_PACE:
                     self.receivers.guilty.pop(name, None)
         self.receivers.update(blame.receivers, bar, now)
-        self.sources.update(blame.sources | blame.rack_senders | _deserted(members, now), bar, now)
+        self.sources.update(blame.sources | blame.rack_senders | _deserted(members), bar, now)
 
     def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
         """The fault may be the reader's own, such as a stale credential. If not, ever less often."""
@@ -137,7 +137,7 @@ def _measured(member: Member, now: float) -> list[StripeState]:
     return active
 
 
-def _deserted(members: Iterable[Member], now: float) -> dict[str, Shortfall]:
+def _deserted(members: Iterable[Member]) -> dict[str, Shortfall]:
     """Parents whose children have all gone elsewhere: they answer the controllers but not their peers."""
     left, stayed = set[str](), set[str]()
     for member in members:

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from functools import partial
-from random import Random
 
 from weightline.policy.fanout.burst import Burst
 from weightline.policy.fanout.members import Receiver
@@ -11,14 +10,8 @@ from weightline.records.versions import Version
 
 
 class Fanout:
-    def __init__(
-        self,
-        rng: Random,
-        link_bytes_per_s: float | None = None,
-        rack_bytes_per_s: float | None = None,
-        origin_bytes_per_s: float | None = None,
-    ) -> None:
-        """The rates are hints. The origin sends one copy of a version, however fast it is."""
+    def __init__(self, link_bytes_per_s: float | None = None, rack_bytes_per_s: float | None = None) -> None:
+        """The rates are hints."""
         self._link_bytes_per_s = link_bytes_per_s
         self._uplink_links = (
             rack_bytes_per_s / link_bytes_per_s if rack_bytes_per_s and link_bytes_per_s else None

@@ -85,12 +85,8 @@ class Scheduler:
     def lead(self, epoch: int, now: float) -> None:
         ledger, settings = self._ledger, self._settings
         ledger.now, ledger.epoch = now, epoch
-        rates = (
-            settings.planner.link_bytes_per_s,
-            settings.rack_bytes_per_s,
-            settings.planner.origin_bytes_per_s,
-        )
-        self._guide = Guide(ledger, self.planner, self.liveness, Fanout(self._rng, *rates), self._rng)
+        fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
+        self._guide = Guide(ledger, self.planner, self.liveness, fanout, self._rng)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_at = now + SAVE_DEMAND_S
         self.planner.lead(now)
