@@ -28,6 +28,9 @@ The launch overwrites the pin with the charter, so one record says either "never
 | After the launch | The keeper holds the charter, and the new agent adopts the server |
 | With the machine | No record and no server is left, and the start fails with `machine_restarted` |
 
+A review found what the shortcut had skipped: only waiting starts had their copy compared with the saved manifest, so a disk swapped under an inherited pin
+would have been launched. The comparison now covers every start that has no server yet.
+
 A crash in the few system calls between emptying the record and writing the charter still fails the start. It cannot launch it twice.
 
 ## Where the record of a running server lives
@@ -65,3 +68,13 @@ On a shared 32-core VM (`bench/agent_costs.py`, `bench/agent_fleet.py`):
 | Warm start of a small model, request to `running`, checksum server | p50 57 ms, p99 89 ms; the server alone 11 and 16 ms | 50-65 |
 | The same with a confined Python server | p50 76 ms, p99 241 ms; alone 29 and 37 ms | 50-65 |
 | 1,000 agents | up in 24 s; idle, each 0.17% of a core (at most 0.21%) and 33 MB | 95-140 |
+
+The 241 ms looked like a cost of confinement, and was not. The server alone had been timed in a separate series, at another moment's load. Alternating the two, 150
+times each on 11 cores of their own, with a one-file model:
+
+| | The server alone, p50 / p99 | Request to `running` | Of which until `placed` |
+|---|---|---|---|
+| Quiet | 16 / 23 ms | 38 / 55 ms | 10 / 22 ms |
+| With 22 busy loops on those cores | 120 / 281 ms | 212 / 288 ms | 50 / 99 ms |
+
+Under such load the tail is the server's own wait for a core. So nothing was changed; a keeper standing by on every idle machine would save its 19 ms at most, for a process each.
