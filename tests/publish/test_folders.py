@@ -84,6 +84,25 @@ async def test_hidden_files_are_taken_only_by_name(origin, tmp_path, caplog, pat
     )
 
 
+@pytest.mark.parametrize("source", ["m", "./m/", "~/m", "{home}/m"])
+@pytest.mark.parametrize("typed", ["m/sub/keys", "./m/sub/", "~/m/sub/k*", "{home}/m/sub/keys"])
+async def test_a_pattern_may_spell_out_the_way_to_the_source(origin, tmp_path, monkeypatch, source, typed):
+    write_folder(tmp_path / "m", {"sub/keys": b"x", "w": b"w"})
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    source, typed = source.format(home=tmp_path), typed.format(home=tmp_path)
+    assert await paths(origin, source, exclude=typed) == ["w"]
+    assert await paths(origin, source, include=typed) == ["sub/keys"]
+
+
+async def test_patterns_for_another_format_make_no_version_without_weights(origin, tmp_path):
+    source = write_folder(tmp_path / "m", {"config.json": b"{}", "model.bin": b"w"})
+    with pytest.raises(WeightlineError, match=r"'\*\.safetensors' matches nothing.*'model\.bin'"):
+        await paths(origin, source, include=["*.safetensors", "*.json"])
+    assert await paths(origin, source, include="*.json") == ["config.json"]
+    assert len(await paths(origin, source, include=["*.safetensors", "*.bin", "*.json"])) == 2
+
+
 async def test_a_folder_is_hidden_even_if_a_model_might_have_a_file_of_its_name(origin, tmp_path):
     source = write_folder(tmp_path / "m", {".metadata/passwords": b"x", "w": b"w"})
     assert await paths(origin, source) == ["w"]

@@ -13,7 +13,7 @@ from weightline.origin.tasks import in_parallel
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
 
-_WEIGHTS = (".safetensors", ".bin", ".gguf", ".pt", ".pth", ".ckpt", ".onnx", ".h5", ".msgpack")
+WEIGHTS = (".safetensors", ".bin", ".gguf", ".pt", ".pth", ".ckpt", ".onnx", ".h5", ".msgpack")
 _POINTER_SIZES = range(100, 300)
 _POINTER = re.compile(rb"version https://git-lfs\.github\.com/spec/v1\r?\n")
 _ERROR_PAGE = re.compile(rb'\s*(<!doctype html|<html|(<\?xml[^>]*>\s*)?<error>|\{\s*"error"\s*:)', re.I)
@@ -45,7 +45,7 @@ def _is_suspect(file: SourceFile) -> bool:
     return (
         file.path.endswith(".safetensors")
         or file.bytes in _POINTER_SIZES
-        or (file.path.endswith(_WEIGHTS) and 0 < file.bytes <= _MAX_PAGE_BYTES)
+        or (file.path.endswith(WEIGHTS) and 0 < file.bytes <= _MAX_PAGE_BYTES)
     )
 
 
@@ -56,7 +56,7 @@ async def _inspect_file(source: Source, file: SourceFile) -> set[str] | None:
     head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES)))
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
-    if file.path.endswith(_WEIGHTS) and _ERROR_PAGE.match(head):
+    if file.path.endswith(WEIGHTS) and _ERROR_PAGE.match(head):
         raise bad_file(file.path, "is an error page, not weights; download it again")
     header_end = 8 + int.from_bytes(head[:8], "little")
     if not file.path.endswith(".safetensors") or head[8:9] != b"{" or header_end > 8 + _MAX_HEADER_BYTES:

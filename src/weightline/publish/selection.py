@@ -1,7 +1,9 @@
 """Which of a source's files a version takes."""
 
-from collections.abc import Iterable
+import os
+from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
+from itertools import chain
 
 _PARTS_OF_MODELS = (
     ".gitattributes",
@@ -19,10 +21,16 @@ class Selection:
     """A pattern matches a path, a file's or folder's name, or a folder that holds the path. `*` spans `/`."""
 
     def __init__(
-        self, include: Iterable[str] | str = (), exclude: Iterable[str] | str = (), saved: Iterable[str] = ()
+        self,
+        source: str,
+        include: Iterable[str] | str = (),
+        exclude: Iterable[str] | str = (),
+        saved: Iterable[str] = (),
     ) -> None:
         """`saved` are the paths that the version has already, so hiding them would protect nothing."""
-        self._include, self._exclude = _patterns(include), _patterns(exclude)
+        self._include_words = _readings(include, source)
+        self._include = list(chain(*self._include_words.values()))
+        self._exclude = list(chain(*_readings(exclude, source).values()))
         self._saved = {above for path in saved for above in _way_to(path)}
 
     def wants(self, path: str) -> bool:
@@ -31,6 +39,13 @@ class Selection:
 
     def excludes(self, path: str) -> bool:
         return _matches(path, self._exclude)
+
+    def unmet_includes(self, paths: Sequence[str]) -> list[str]:
+        return [
+            word
+            for word, patterns in self._include_words.items()
+            if not any(_matches(path, patterns) for path in paths)
+        ]
 
     def hidden_at(self, path: str) -> str | None:
         """What hides this file: itself, or a folder. As in a shell, `*` does not reveal a dotted name."""
@@ -57,9 +72,19 @@ def _first_hidden(path: str, patterns: list[str]) -> str | None:
     return None
 
 
-def _patterns(given: Iterable[str] | str) -> list[str]:
-    words = [given] if isinstance(given, str) else given
-    return [word.removeprefix("./").removeprefix("**/").strip("/") for word in words]
+def _readings(given: Iterable[str] | str, source: str) -> dict[str, list[str]]:
+    """Each word as a pattern. One that begins with the source, as shells complete it, also means the rest."""
+    root = _absolute(source).rstrip("/") + "/"
+    readings = {}
+    for word in [given] if isinstance(given, str) else given:
+        readings[word] = [word.removeprefix("./").removeprefix("**/").strip("/")]
+        if "/" in word and (whole := _absolute(word)).startswith(root):
+            readings[word].append(whole.removeprefix(root))
+    return readings
+
+
+def _absolute(place: str) -> str:
+    return place.rstrip("/") if "://" in place else os.path.abspath(os.path.expanduser(place))
 
 
 def _way_to(path: str) -> list[str]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
-from weightline.publish.inspection import inspect
+from weightline.publish.inspection import WEIGHTS, inspect
 from weightline.publish.selection import Selection
 from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
@@ -45,12 +45,14 @@ async def upload(
 
     `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
     """
-    selection = Selection(include, exclude, [file.path for file in saved.files] if saved else ())
+    selection = Selection(source, include, exclude, [file.path for file in saved.files] if saved else ())
     opened = open_source(source, selection, origin.bucket.access)
     try:
         listed = await opened.files()
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
+        if saved is None:
+            _check_weights_taken(listed, files, selection)
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
@@ -92,6 +94,19 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
             raise bad_file(file.path, file.problem)
     check_paths([file.path for file in files])
     return files
+
+
+def _check_weights_taken(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:
+    """Patterns meant for another format would take the name, for good, for a version with no weights."""
+    if any(file.path.endswith(WEIGHTS) for file in files):
+        return
+    weights = [f.path for f in listed if f.path.endswith(WEIGHTS) and not selection.excludes(f.path)]
+    if weights and (unmet := selection.unmet_includes([file.path for file in listed])):
+        raise WeightlineError(
+            Code.BAD_SOURCE,
+            f"--include {shown(unmet[0])} matches nothing, so the version would have no weights; "
+            f"include the source's own, such as {shown(min(weights))}",
+        )
 
 
 async def _match(files: list[SourceFile], saved: VersionView, storing: Storing) -> list[SourceFile]:
