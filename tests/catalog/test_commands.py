@@ -24,7 +24,11 @@ def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up,
     publish(cluster, "early:1")
     starts = run_replicas(cluster, "early:1")
     weightline_json("catalog", "backup", backup, cluster=cluster)
+    weightline_json("catalog", "backup", backup, cluster=cluster)
     assert backup.stat().st_mode & 0o077 == 0
+    (other := tmp_path / "cluster.json").write_text("{}")
+    refused = weightline("catalog", "backup", other, cluster=cluster)
+    assert "is not a backup" in refused.stderr and other.read_text() == "{}"
     publish(cluster, "late:1", gpus=2)
     starts += run_replicas(cluster, "late:1")
     refused = weightline("catalog", "restore", backup, cluster=cluster)

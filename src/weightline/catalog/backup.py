@@ -4,6 +4,7 @@ The first frame is a `BackupInfo`. The others are lists of keys and values, as t
 """
 
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -35,6 +36,13 @@ async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIt
         hasher.update(frame)
         yield frame
     yield _frame(b"") + hasher.update(_frame(b"")).digest()
+
+
+def check_replaceable(path: Path) -> None:
+    """A new backup may take the place of an older one, and of nothing else."""
+    with suppress(FileNotFoundError), open(path, "rb") as file:
+        if file.read(len(_TITLE)) not in (_TITLE, b""):
+            raise WeightlineError(Code.BAD_REQUEST, f"{path} exists and is not a backup; name another file")
 
 
 def check_backup(path: Path) -> BackupInfo:

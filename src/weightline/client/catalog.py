@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from weightline.catalog.backup import BackupInfo, check_backup
+from weightline.catalog.backup import BackupInfo, check_backup, check_replaceable
 from weightline.client.calls import LONG_CALL_S, Client, _segment
 from weightline.client.controllers import Call
 from weightline.protocol.files import sync
@@ -49,6 +49,7 @@ class CatalogClient(Client):
 
     def back_up(self, path: Path) -> BackupInfo:
         """The file appears only once it is whole, checked and on disk."""
+        check_replaceable(path)
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
             answer = self._controllers.ask(Call("GET", "/v1/catalog/backup", None, self._headers, 30.0, True))
             try:
