@@ -13,6 +13,8 @@ from weightline.records.units import format_bytes, parse_bytes
         (" 3.8 tb ", 38 * 10**11),
         ("160Mi", 160 * 2**20),
         ("100Gbit/s", 125 * 10**8),
+        ("100 Gbps", 125 * 10**8),
+        ("125MBps", 125 * 10**6),
         ("1_000", 1000),
         ("1e9", 10**9),
         (4096, 4096),

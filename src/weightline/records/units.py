@@ -10,8 +10,9 @@ _QUANTITY = re.compile(
 
 
 def parse_bytes(text: str | int | float) -> int:
-    """Reads `4GB`, `128MiB`, `125MB/s`, `100Gbit/s` or a plain number of bytes."""
-    match = _QUANTITY.fullmatch(str(text).strip().replace("_", ""))
+    """Reads `4GB`, `128MiB`, `125MB/s`, `100Gbit/s`, `100Gbps` or a plain number of bytes."""
+    plain = str(text).strip().replace("_", "").replace("Bps", "B/s").replace("bps", "bit/s")
+    match = _QUANTITY.fullmatch(plain)
     if match is None:
         raise WeightlineError(
             Code.BAD_REQUEST, f"{text!r} is not a size or rate; write it like 4GB, 128MiB or 125MB/s"
