@@ -97,6 +97,22 @@ def test_a_rolling_upgrade(real):
     cold_start(real, "upgraded:v1")
 
 
+def test_a_store_with_servers_cannot_be_left(real, tmp_path):
+    with real.client() as client:
+        name = next(client.starts(deployment="demo", state="running")).machine
+    config, store = real.root / name / "config.toml", real.root / name / "store"
+    real.stop(name)
+    real.start("agent", name, "--store", tmp_path / "other")
+    assert f"servers still run from {store}" in real.failure(name)
+    edit(config, f'"{store}"', f'"{tmp_path}/other"')
+    real.start("agent", name)
+    assert f"servers still run from {store}" in real.failure(name)
+    real.start("agent", name, "--store", store, "--label", "store=kept")
+    with real.client() as client:
+        eventually(lambda: client.get_machine(name).labels == {"store": "kept"})
+    cold_start(real, "kept:v1")
+
+
 def test_rotating_the_admin_token(real, tmp_path):
     old, new = ClusterFile.load(real.setup).token, secrets.token_hex(24)
     stale = shutil.copytree(real.setup, tmp_path / "stale")

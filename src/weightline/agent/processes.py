@@ -143,6 +143,10 @@ def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], list[PinKeeper
     return keepers, pins, starts
 
 
+def has_servers(root: Path) -> bool:
+    return any(START_VARIABLE in environment for _, environment in _marked(root))
+
+
 async def kill_strays(root: Path, start_id: str) -> None:
     """For when a keeper was itself killed. Returns once no process of that start is left."""
 

@@ -1,13 +1,16 @@
 """A real machine's folder: `config.toml`, `credentials/`, and by default the weights."""
 
+import os
 import random
 import socket
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from weightline.agent.processes import has_servers
 from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
 from weightline.protocol import config
@@ -20,6 +23,7 @@ from weightline.protocol.known import KnownControllers
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 
+_LAST_STORE = "last-store"
 _UNTIL_ADMITTED = {"controllers": ["localhost:1"], "origin": {"url": "https://localhost"}}
 
 
@@ -43,6 +47,9 @@ def prepare(
     agent = config.convert(table, AgentConfig, home)
     check_name("machine", agent.name)
     check_name("rack", agent.rack)
+    store = Path(agent.dir).resolve()
+    if saved:
+        _check_store(home, saved, store)
     credentials = Credentials(agent.credentials)
     if saved and credentials.certificate.exists():
         if agent.name != saved.name:
@@ -69,6 +76,9 @@ def prepare(
         agent = _accept(agent, admission)
     if agent != saved:
         config.save(path, agent, durable=True)
+    if _last_store(home) != store:
+        with suppress(OSError):  # A full disk must not keep the agent from its servers.
+            write_secret(home / _LAST_STORE, bytes(store))
     # Servers run as the agent's user, and must not find a way to enrol.
     own_token.unlink(missing_ok=True)
     return agent
@@ -95,6 +105,23 @@ def _ask_to_renew(agent: AgentConfig) -> Admission:
             if error.reason.code is Code.UNAUTHORIZED:
                 raise
     return joining.renew(agent.name, credentials, urls[-1])
+
+
+def _check_store(home: Path, saved: AgentConfig, store: Path) -> None:
+    """An agent finds its servers by their store. On another one it would hand out their GPUs again."""
+    last = _last_store(home) or Path(saved.dir).resolve()
+    if last != store and has_servers(last):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"servers still run from {last}; start with --store {last}, "
+            f"and run `weightline drain {saved.name}` before changing it",
+        )
+
+
+def _last_store(home: Path) -> Path | None:
+    """Kept apart from the configuration, which may be edited by hand."""
+    path = home / _LAST_STORE
+    return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
 
 
 def _first_settings(given: dict[str, Any]) -> dict[str, Any]:
