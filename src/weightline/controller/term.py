@@ -147,6 +147,8 @@ class Term:
                 break
         step = self._scheduler.step(self._clock.now())
         self._send_guidance(step.guidance)
+        if step.unfinished:
+            self.wake()
         changes += step.changes
         return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
 

@@ -3,19 +3,21 @@
 from collections import Counter
 
 from tests.support.scheduling import Fleet
-from weightline.policy.fanout import Fanout
+from weightline.policy.fanout import Fanout, planner
 from weightline.policy.scheduler import guidance
+from weightline.records.commands import CreateStarts
+from weightline.records.starts import StartSpec
 
 
 def test_swarms_get_their_first_plan_at_once_and_then_take_turns_within_a_budget(monkeypatch):
     monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
-    planned, plan = Counter(), Fanout.plan
+    planned, plan = Counter(), Fanout.plan_in_steps
 
     def counting(self, version, *arguments):
         planned[version.name] += 1
         return plan(self, version, *arguments)
 
-    monkeypatch.setattr(Fanout, "plan", counting)
+    monkeypatch.setattr(Fanout, "plan_in_steps", counting)
     fleet = Fleet(30)
     fleet.stuck = set(fleet.catalog.machines)
     fleet.publish("a:1", "b:1", "c:1")
@@ -40,3 +42,25 @@ def test_a_new_leader_plans_one_large_swarm_a_step_and_sends_nobody_to_fetch_wit
     steps = [fleet.scheduler.step(fleet.now).guidance for _ in range(5)]
     assert [len(step) for step in steps] == [0, 10, 10, 10, 0]
     assert all(tuple(each.plans) == each.wants.fetch != () for step in steps for each in step.values())
+
+
+def test_a_large_swarm_is_planned_over_several_steps_and_told_all_at_once(monkeypatch):
+    monkeypatch.setattr(planner, "FEEDS_A_STEP", 20)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1")
+    fleet.start("a:1", 30)
+    steps = [fleet.scheduler.step(fleet.now) for _ in range(4)]
+    assert [(len(step.guidance), step.unfinished) for step in steps] == [(0, True)] * 3 + [(30, False)]
+    assert all("a:1" in each.plans for each in steps[-1].guidance.values())
+
+
+def test_a_large_swarm_that_keeps_growing_does_not_hold_up_another(monkeypatch):
+    monkeypatch.setattr(guidance, "FEEDS_A_STEP", 2)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1")
+    fleet.start("a:1", 10)
+    for version in ("b:1", "a:1"):
+        fleet.scheduler.submit(CreateStarts("key", StartSpec(version), 1), fleet.now)
+    assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now).guidance.values())

@@ -56,6 +56,8 @@ class Burst:
         self._orphans: list[Edge] = []
         self._paused: Collection[str] = ()
         self._routes: dict[Member, tuple[Route, ...]] = {}
+        self.unrouted: list[Member] = []
+        """Those whose routes `arrange` may have changed. `route` must see them before `new_plans`."""
         self._unsent: set[Member] = set()
         self._awaited = False
         self._last_tier = -1
@@ -133,7 +135,7 @@ class Burst:
             self._rewoven_at = now
         self._weave(moving, now)
         # A graft changes the stand-ins of everything around it.
-        self._route(self._receivers if orphans else moving)
+        self.unrouted += self._receivers if orphans else moving
 
     def new_plans(self) -> dict[str, FetchPlan]:
         awaited = any(member.urgent for member in self._receivers)
@@ -162,7 +164,7 @@ class Burst:
             for member in running:
                 member.tier, member.placed_at = 0, now
             self._orphans += adopt(running, self.members)
-            self._route(running)
+            self.unrouted += running
 
     @property
     def _tier_bytes(self) -> float:
@@ -282,7 +284,7 @@ class Burst:
         idle = {member: count for member, count in idle.items() if count > 0}
         return idle if sum(idle.values()) >= self.stripes else free
 
-    def _route(self, members: Iterable[Member]) -> None:
+    def route(self, members: Iterable[Member]) -> None:
         holders = [member for member in self.members.values() if member.holder]
         for member, routes in routes_for(members, holders).items():
             if routes != self._routes.get(member):

@@ -1,12 +1,15 @@
 """All the fan-outs under way."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 
 from weightline.policy.fanout.burst import Burst
 from weightline.policy.fanout.members import Receiver
 from weightline.records.plans import FetchPlan, Peer
 from weightline.records.versions import Version
+
+FEEDS_A_STEP = 2_000
+"""A feed is one stripe of one receiver. This many take some tens of milliseconds."""
 
 
 class Fanout:
@@ -23,6 +26,13 @@ class Fanout:
         self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
     ) -> dict[str, FetchPlan]:
         """The plans that are new or changed. Call it when either map changes, and four times a second."""
+        *_, plans = self.plan_in_steps(version, receivers, holders, now)
+        return plans or {}
+
+    def plan_in_steps(
+        self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
+    ) -> Iterator[dict[str, FetchPlan] | None]:
+        """Ends with what `plan` gives. A large fan-out first yields None after each part of the work."""
         burst = self._bursts.get(version.name)
         if burst is None:
             load_elsewhere = partial(self._load_apart_from, version.name)
@@ -31,8 +41,16 @@ class Fanout:
         spares = receivers.keys() - urgent
         paused = {name for others in self._urgent.values() for name in spares & others}
         burst.observe(receivers, holders, paused, now)
+        at_once = FEEDS_A_STEP // burst.stripes
+        if len(receivers) > at_once:
+            yield None
         burst.arrange(self._link_bytes_per_s or 0, now)
-        return burst.new_plans()
+        unrouted, burst.unrouted = list(dict.fromkeys(burst.unrouted)), []
+        for first in range(0, len(unrouted), at_once):
+            if len(receivers) > at_once:
+                yield None
+            burst.route(unrouted[first : first + at_once])
+        yield burst.new_plans()
 
     def end(self, version_name: str) -> None:
         self._bursts.pop(version_name, None)

@@ -1,9 +1,11 @@
 """Joining what the planner wants on each disk with the fan-out's plan for getting it there."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
 from weightline.policy.fanout import Fanout, Receiver
+from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.liveness import Liveness
@@ -15,10 +17,7 @@ from weightline.records.starts import State
 
 REPLAN_S = 0.25
 REST_S_A_FEED = 0.000_06
-"""A feed is one stripe of one receiver. Looking it over takes about 10 us, so routine replanning keeps to a
-sixth of the time."""
-FEEDS_A_STEP = 2_000
-"""Beyond this many, other swarms wait for the next step, so that commits go on in between."""
+"""Looking one over takes about 10 us, so routine replanning keeps to a sixth of the time."""
 REST_SAVED_S = 0.1
 """So several small swarms can share a step, and large ones take turns."""
 MIN_HOLDERS_OFFERED = 32
@@ -34,6 +33,14 @@ class _Swarm:
     """Kept until the fan-out has seen the machine leave, since it repeats none for one that comes back."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
+    replanning: Iterator[bool] | None = None
+    """Says after each step whether it has finished."""
+    last_step: int = 0
+    """The swarm that has waited longest goes first."""
+
+    @property
+    def owes_plans(self) -> bool:
+        return not self.replan_at or self.replanning is not None
 
 
 class Guide:
@@ -53,6 +60,10 @@ class Guide:
         self._unsent: dict[str, None] = {}
         self._sequence = 0
         self._rested_at = 0.0
+
+    @property
+    def unfinished(self) -> bool:
+        return any(swarm.owes_plans for swarm in self._swarms.values())
 
     def resend(self, machine: str) -> None:
         self._unsent[machine] = None
@@ -93,19 +104,21 @@ class Guide:
             self.review(machine)
         # A new leader first answers the calls that have waited for it.
         feeds_left = FEEDS_A_STEP if self._sequence else 0
-        for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].replan_at):
+        for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].last_step):
             if not swarm.receivers:
                 del self._swarms[version]
                 self._fanout.end(version)
                 self._planner.set_slow(version, set())
-            elif feeds_left > 0 and (
-                not swarm.replan_at or max(swarm.replan_at, self._rested_at) <= ledger.now
-            ):
+            elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= ledger.now):
                 feeds = len(swarm.receivers) * stripe_count(ledger.state.versions[version].manifest.bytes)
+                # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
-                if swarm.replan_at:
+                swarm.last_step = self._sequence
+                if not swarm.owes_plans:
                     self._rested_at = max(self._rested_at, ledger.now - REST_SAVED_S) + feeds * REST_S_A_FEED
-                self._replan(version, swarm)
+                swarm.replanning = swarm.replanning or self._replan(version, swarm)
+                if next(swarm.replanning):
+                    swarm.replanning = None
         self._sequence += 1
         return self._take_unsent()
 
@@ -114,7 +127,7 @@ class Guide:
         guidance = {}
         for name in list(self._unsent):
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
-            if all(name in swarm.plans or swarm.replan_at for swarm in swarms.values()):
+            if all(name in swarm.plans or not swarm.owes_plans for swarm in swarms.values()):
                 del self._unsent[name]
                 plans = {
                     version: swarm.plans[name] for version, swarm in swarms.items() if name in swarm.plans
@@ -123,7 +136,7 @@ class Guide:
                 guidance[name] = Guidance(self._ledger.epoch, self._sequence, wants, plans)
         return guidance
 
-    def _replan(self, version: str, swarm: _Swarm) -> None:
+    def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         ledger = self._ledger
         swarm.replan_at = ledger.now + REPLAN_S
         receivers = {
@@ -133,10 +146,13 @@ class Guide:
             for name in swarm.receivers
         }
         holders = {name: self._peer(name) for name in self._sources(version, swarm)}
-        changed = self._fanout.plan(ledger.state.versions[version], receivers, holders, ledger.now)
+        steps = self._fanout.plan_in_steps(ledger.state.versions[version], receivers, holders, ledger.now)
+        while (changed := next(steps)) is None:
+            yield False
         swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
         self._unsent |= dict.fromkeys(changed)
         self._planner.set_slow(version, self._fanout.slow(version))
+        yield True
 
     def _sources(self, version: str, swarm: _Swarm) -> list[str]:
         holders = self._ledger.state.holders[version]

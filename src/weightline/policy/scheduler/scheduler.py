@@ -39,6 +39,8 @@ class Step:
     """To commit whole, under the fence, before any outcome since the last step is passed on."""
     guidance: dict[str, Guidance]
     """May be sent at once."""
+    unfinished: bool
+    """The next step has work even without news."""
 
 
 class Scheduler:
@@ -148,7 +150,7 @@ class Scheduler:
             self._starts.attempt(start, spot)
         self._deployments.reconcile()
         guidance = self._guide.step()
-        return Step(ledger.take_batch(), guidance)
+        return Step(ledger.take_batch(), guidance, self._guide.unfinished)
 
     def _shunned_by(self, start: Start) -> list[str]:
         return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec)]
