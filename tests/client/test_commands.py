@@ -124,7 +124,7 @@ def test_scale_keeps_what_is_not_given(read):
     scaled = read("scale", "d", "--version", "m:1", "--replicas", 2)
     assert (scaled["runtime"], scaled["replicas"], scaled["drain_s"]) == ("talker", 2, 0)
     eventually(lambda: read("deployments", "d")["up_to_date"] == 2)
-    read("scale", "d", "--delete")
+    assert [start["deployment"] for start in read("scale", "d", "--delete")["items"]] == ["d", "d"]
     assert read("deployments")["items"] == []
 
 

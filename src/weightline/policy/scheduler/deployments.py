@@ -49,14 +49,14 @@ class Deployments:
         last_good = (known.last_good or running) if known else None
         ledger.write(Deployment(command.name, spec, command.replicas, command.limits, ledger.now, last_good))
 
-    def delete(self, command: DeleteDeployment) -> None:
+    def delete(self, command: DeleteDeployment) -> list[Start]:
         state = self._ledger.state
         deployment = state.deployments.get(command.name)
         if deployment is None:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"no deployment is named {command.name}")
         self._ledger.write(Deletion(Deployment, command.name))
-        for start in list(state.starts_of_deployment[command.name].values()):
-            self._starts.stop(start, deployment.limits.drain_s)
+        replicas = list(state.starts_of_deployment[command.name].values())
+        return [self._starts.stop(start, deployment.limits.drain_s) for start in replicas]
 
     def touch_machine(self, machine: str) -> None:
         for start in self._ledger.state.starts_on[machine].values():

@@ -173,7 +173,7 @@ class Scheduler:
             case commands.SetDeployment():
                 self._deployments.set(command)
             case commands.DeleteDeployment():
-                self._deployments.delete(command)
+                return self._deployments.delete(command)
             case commands.SetDuty():
                 machines.set_duty(ledger, command)
             case commands.DeclareDead():
