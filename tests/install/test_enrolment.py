@@ -1,5 +1,6 @@
 """Joining, against real controllers."""
 
+import os
 import random
 import shutil
 import socket
@@ -114,6 +115,17 @@ def test_a_machine_that_was_off_for_over_a_year_comes_back(real):
     real.start("agent", "sleeper", "--gpus", 5)
     with real.client() as client:
         eventually(lambda: client.get_machine("sleeper").gpus == 5)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_root_does_not_renew_for_another_user(real):
+    real.join("owned")
+    real.await_ready("owned")
+    real.stop("owned")
+    os.chown(certificate := Credentials(real.root / "owned/credentials").certificate, 65534, 65534)
+    real.start("agent", "owned", "--renew")
+    assert "sudo -u '#65534'" in real.failure("owned")
+    assert certificate.stat().st_uid == 65534
 
 
 def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):

@@ -138,6 +138,7 @@ def agent(
 
     home = _config_file(dir).parent
     if renew:
+        machine.check_owner(home)
         machine.renew(home)
         return
     if runtimes:

@@ -92,6 +92,15 @@ def renew(home: Path) -> None:
         config.save(home / CONFIG_NAME, renewed, durable=True)
 
 
+def check_owner(home: Path) -> None:
+    """A certificate that root wrote could not be read by an agent that runs as another user."""
+    owner = Credentials(config.load(home / CONFIG_NAME, AgentConfig).credentials).certificate.stat().st_uid
+    if owner != os.geteuid():
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`"
+        )
+
+
 def _ask_to_renew(agent: AgentConfig) -> Admission:
     """The running agent hears at once of a controller's replacement, and the configuration only here."""
     credentials = Credentials(agent.credentials)
