@@ -147,6 +147,18 @@ def test_runs_repeat_exactly():
     assert simulate(generate("mixed-lab"), OURS) == simulate(generate("mixed-lab"), OURS)
 
 
+FLEET, MODEL = msgspec.to_builtins((small().fleet, small().models[0]))
+
+
+def test_remarks_in_a_workload_are_named_and_ignored(tmp_path, capsys):
+    path = tmp_path / "workload.json"
+    workload = small(StartEvent(0, "a:1", 1, 5))
+    document = msgspec.to_builtins(workload) | {"description": "mine", "fleet": {**FLEET, "comment": ""}}
+    path.write_text(json.dumps(document))
+    assert load(path) == workload
+    assert capsys.readouterr().err.endswith(": comment, description\n")
+
+
 @pytest.mark.parametrize(
     ("change", "cause"),
     [
@@ -154,10 +166,10 @@ def test_runs_repeat_exactly():
         ({"events": [{"at_s": 0, "do": "fault", "kind": "kill", "target": "machine:9"}]}, "machine:9"),
         ({"events": [{"at_s": 0, "do": "dance"}]}, "dance"),
         ({"fleet": {"machines": 0}}, "machines"),
-        ({"measure_from": 5}, "unknown field `measure_from`"),
-        ({"fleet": {"rack_bytes_per_sec": 5}}, "unknown field `rack_bytes_per_sec`"),
-        ({"models": [{"warn": 0}]}, "unknown field `warn`"),
-        ({"events": [{"at_s": 0, "do": "fault", "for": 5}]}, "unknown field `for`"),
+        ({"measure_from": 5}, "`measure_from`; did you mean `measure_from_s`"),
+        ({"fleet": {**FLEET, "rack_bytes_per_sec": 5}}, "did you mean `rack_bytes_per_s`"),
+        ({"models": [{**MODEL, "warn": 0}]}, "did you mean `warm`"),
+        ({"events": [{"at_s": 0, "do": "fault", "kind": "cut", "target": "origin", "for": 5}]}, "`for_s`"),
     ],
 )
 def test_a_bad_workload_names_its_fault(tmp_path, change, cause):

@@ -16,16 +16,12 @@ Seconds = Annotated[float, Meta(ge=0)]
 Target = Annotated[str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin)$")]
 
 
-class _Written(Data, forbid_unknown_fields=True):
-    """People write these, and a misspelt optional key would silently change the result."""
-
-
-class SlowMachine(_Written):
+class SlowMachine(Data):
     machine: Index
     link_bytes_per_s: Rate
 
 
-class Fleet(_Written):
+class Fleet(Data):
     """Machine `i` is `m<i>`, in rack `r<i mod racks>`."""
 
     machines: Count
@@ -51,7 +47,7 @@ class Fleet(_Written):
         return next((s.link_bytes_per_s for s in self.slow if s.machine == machine), self.link_bytes_per_s)
 
 
-class ModelFile(_Written):
+class ModelFile(Data):
     """Files with the same content and size are the same file."""
 
     path: str
@@ -59,7 +55,7 @@ class ModelFile(_Written):
     content: int
 
 
-class Model(_Written):
+class Model(Data):
     version: str
     gpus: Count
     files: Annotated[tuple[ModelFile, ...], Meta(min_length=1)]
@@ -77,7 +73,7 @@ class Model(_Written):
         return {(file.content, file.bytes): file.bytes for file in self.files}
 
 
-class _Event(_Written, tag_field="do"):
+class _Event(Data, tag_field="do"):
     at_s: Seconds
 
 
@@ -106,7 +102,7 @@ class FaultEvent(_Event, tag="fault"):
 Event = PublishEvent | RetireEvent | StartEvent | FaultEvent
 
 
-class Workload(_Written):
+class Workload(Data):
     name: str
     fleet: Fleet
     models: tuple[Model, ...]
