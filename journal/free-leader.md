@@ -47,6 +47,11 @@ Those figures flattered both sides. Light agents reported no stripes, so the lea
 look at a swarm of 1,000 with 8 stripes takes about 70 ms, and replanning was back at 31% (shared; p99 243 ms). The budget now counts stripes.
 It leaves every burst of up to 4,000 feeds at four looks a second, and gives three full-size bursts of 1,000 one look each in 1.4 s.
 
+A budget does not shorten a step. Three more bursts right after the first three gave a p99 of 740 ms (shared), with single looks at a swarm of
+300 to 650 ms, much of it working out routes. A large swarm is now planned over several steps, 2,000 feeds at a time, with commits in between.
+Its plans still leave together: sent piecemeal, a child would call a parent that has not been told to fetch. The same pair of cases then gave 55
+and 63 ms, though on 4,000 machines and three controllers. Weaving the trees is still one piece.
+
 Not built:
 - Relaying progress less often. The fan-out compares parents with children, and reports of different ages would look like disorder.
 - Planning fan-outs on a thread. The loop would wait for the interpreter lock after every system call.
@@ -67,3 +72,7 @@ sends only changes. Plans are now kept until the fan-out has seen the machine go
 In `three-bursts` (330 real agents on 22 cores) the slowest warm start took 2.3 s. The leader's longest step used 14 ms of CPU. But calls that used
 2 ms of CPU took up to 350 ms, on all three controllers. The slow starts fell in the first 4 s, when 300 agents evict and connect,
 and in the second in which 300 servers launch: the one host's cores are full.
+
+To check, the same seed was played with the controllers, the player and the machine that takes the warm starts kept on 4 of the 22 cores.
+The slowest of the 48 warm starts then took 74 ms, and the bursts 1.07 times their floor against 1.10. Each was one run, half an hour
+apart, so the host's other load differed too.
