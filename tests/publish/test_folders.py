@@ -95,6 +95,13 @@ async def test_a_pattern_may_spell_out_the_way_to_the_source(origin, tmp_path, m
     assert await paths(origin, source, include=typed) == ["sub/keys"]
 
 
+async def test_a_subfolder_with_the_sources_name_is_not_the_source(origin, tmp_path, monkeypatch):
+    write_folder(tmp_path / "m", {"m/inner.bin": b"i", "outer.bin": b"o", "keys": b"x"})
+    monkeypatch.chdir(tmp_path)
+    assert await paths(origin, "m", include="m/*") == ["m/inner.bin"]
+    assert await paths(origin, "m", exclude=["m/*.bin", "m/keys"]) == ["outer.bin"]
+
+
 async def test_patterns_for_another_format_make_no_version_without_weights(origin, tmp_path):
     source = write_folder(tmp_path / "m", {"config.json": b"{}", "model.bin": b"w"})
     with pytest.raises(WeightlineError, match=r"'\*\.safetensors' matches nothing.*'model\.bin'"):

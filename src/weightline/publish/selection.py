@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
+from glob import glob
 from itertools import chain
 
 _PARTS_OF_MODELS = (
@@ -73,12 +74,17 @@ def _first_hidden(path: str, patterns: list[str]) -> str | None:
 
 
 def _readings(given: Iterable[str] | str, source: str) -> dict[str, list[str]]:
-    """Each word as a pattern. One that begins with the source, as shells complete it, also means the rest."""
+    """Each word as a pattern. One that begins with the source, as shells complete it, also means the rest.
+
+    Not if it names something as it stands: a folder `model` may hold another `model`.
+    """
     root = _absolute(source).rstrip("/") + "/"
     readings = {}
     for word in [given] if isinstance(given, str) else given:
-        readings[word] = [word.removeprefix("./").removeprefix("**/").strip("/")]
-        if "/" in word and (whole := _absolute(word)).startswith(root):
+        pattern = word.removeprefix("./").removeprefix("**/").strip("/")
+        readings[word] = [pattern]
+        whole = _absolute(word)
+        if "/" in word and whole.startswith(root) and not glob(pattern, root_dir=root, include_hidden=True):
             readings[word].append(whole.removeprefix(root))
     return readings
 
