@@ -28,6 +28,14 @@ another machine means that a peer accepted it.
 | Clock jump | libfaketime 0.9.10: with the monotonic clock left alone, `weightline fault` failed under it with EINVAL | A preloaded 40-line shim, `clock.c` |
 | Power loss | `kill` keeps the page cache | `--hosts`: an ext4 image a node, stopped by `EXT4_IOC_SHUTDOWN` without a flush |
 | Real partition | The lab's `cut` is enforced by the nodes themselves | `--hosts`: a wrong neighbour entry drops packets silently, one way or both |
+| Stalled disk | Not tried: a cgroup's cap on I/O, which needs a change to the host | `--hosts`: `fsfreeze` on the node's image, which blocks etcd's writes too |
+| Lossy link | `netem` is not in this kernel | `--hosts`: `tbf` with a 16 kB queue |
+
+**After a restore, excuse starts and not minutes.** `restore` and `accept-loss` give up promise 3, so the easy course is to judge nothing near them.
+Instead a start is in doubt only if it was live between the backup and the new generation, and only the checks on order spare it. It must still be
+launched once, on its own GPUs and on the right bytes. Six further starts, which no client stops, show whether servers are adopted.
+
+**A host's clock can be set only if the record has its own.** Servers and witnesses note the monotonic clock plus an offset that is saved once a boot.
 
 ## Every failure seen
 
@@ -41,10 +49,14 @@ All runs shared a 32-core machine with other work, at load averages from 30 to 5
 | The same | `no_convergence`: replicas stayed `stopping` for a minute | The end of a drain was the leader's wall time, compared with the agent's | Fixed: controllers use the median of their clocks |
 | Seed 3 | `stream_broken` x1 | A stop answered `stopping`, which a `declare-dead` in the same batch overwrote before the commit | Fixed: answers show the batch's final form |
 | Seed 11 | `running_unpinned` x1 | On a full disk the agent reported no copies for 5 s, under running servers | Fixed: pinned copies stay listed |
-| Seed 8, `--hosts`, at `nice` 10 and load 400 to 580 | `slow_answer` x257; `no_convergence` after a power loss of all five controllers | The client itself stalled for seconds, and the lead changed 7 times in 55 s | Fixed: standbys back off. The seed was then run without `nice`, so the fix is unproven at that degree of starvation |
-| Seeds 6, 16 and 8 (`--hosts`), at load 150 to 400 | `slow_answer` x1, x1 and x23: 503s after 10.0 to 12.9 s | A controller that knew it had no catalog still held each call for 6 s, which left too little slack when starved. The client's own stalls were up to 3.1 s | Fixed: 1 s once an outage outlasts a failover. The later runs met less load |
+| Seed 8, `--hosts`, at `nice` 10 and load 400 to 580 | `slow_answer` x257; `no_convergence` after a power loss of all five controllers | The client itself stalled for seconds, and the lead changed 7 times in 55 s | Fixed: standbys back off. See [Starvation](#starvation) for how far that holds |
+| Seeds 6, 16 and 8 (`--hosts`), at load 150 to 400 | `slow_answer` x1, x1 and x23: 503s after 10.0 to 12.9 s | A controller that knew it had no catalog still held each call for 6 s, which left too little slack when starved. The client's own stalls were up to 3.1 s | Fixed: 1 s once an outage outlasts a failover. |
+| Seed 202, `--hosts`, the first run with clock jumps on a cluster made by `init` | `no_convergence`: a controller stayed `down` | It started eight days ahead and signed itself a certificate that was not yet valid once the clock was right. The lab's nodes never renew, so its clock jumps had missed this | Fixed: certificates are valid from a year back, and are renewed when the clock is set |
+| Seed 204, `--hosts`, replacing controllers | `no_convergence`: a machine stayed `dead` | All three controllers were replaced within a minute, and the machine then lost its store, which held the only current list of them. Its renewals had already been failing on the old list | Fixed: the list is kept with the credentials |
+| Seed 206, full disks and crashes | `disk_over_cap` x2: up to 9,396,224 bytes | The traceback of a write that found no space kept a deleted file open | Fixed: it is closed when the fetch ends |
+| Seed 8, `--hosts`, 18 busy loops a core | `slow_answer` x2: 10.3 and 11.7 s | A controller woke from a 14 s pause, stood still for 3.5 s more, and only then began to count its 8 s | Fixed: recent stand-stills count against the deadline |
 
-The suite was wrong in these cases. Only the first and the last changed a check, and both had an independent review.
+The suite was wrong in these cases. Only the first and the last three changed a check, and each had an independent review.
 
 | Run | Reported | Cause | Change |
 |---|---|---|---|
@@ -55,6 +67,8 @@ The suite was wrong in these cases. Only the first and the last changed a check,
 | The same two | The suite crashed on an empty file at the origin | Its own mending of the origin was unsynced, and a power loss followed | It syncs |
 | Seed 8, `--hosts` | The suite crashed after 12 minutes | Most likely one host's power loss killed the `ip` command of another fault | One change at a time |
 | Seed 8, `--hosts`, the first run | `launch_without_placement` x2 | The run ended early, before any client could see those starts | Judged only after the final listing; an unfinished run fails anyway |
+| Seed 207, `--disasters` | `cordon_ignored` x19 | An uncordon that was still being retried landed after a later cordon | It may land until it is answered |
+| The same | `ended_without_cause` x2 | A drain's stop was carried out and then lost by `accept-loss`, so the exit looked unasked | Excused as a client's lost stop is |
 
 Wrong guesses: that copying a paused agent's disk was harmless (its leases hold each reader for 45 s, so the suite now copies a killed one), and that
 wall-clock jumps in a running process would be the dangerous ones. The damage came from processes that *started* with a wrong clock.
@@ -105,13 +119,48 @@ Commit 0843751, four new seeds side by side, each run once, with every kind of f
 
 One fix followed, c48f24f. Seed 105 ran on it for 180 s: 105 faults, 8,004 starts, 5,498 servers, no violation.
 
+### Replacement, restore and upgrade
+
+Each failed seed was run again only after its fix, and seed 207's record was judged again after the checks were corrected.
+
+| Seed and options | Commit | Faults | Starts | Servers | Procedures | Violations |
+|---|---|---|---|---|---|---|
+| 201, `--disasters`, with crashes only, 90 s | cdcedbc | 45 | 2,680 | 721 | 4 restores, 2 losses accepted | 0 |
+| 202, `--hosts`, the new faults only, 90 s | cdcedbc | 44 | 2,329 | 1,402 | | **1** |
+| 203, `--upgrade-from` 0.1.0, 110 s | cdcedbc | 79 | 2,620 | 1,339 | All 8 nodes upgraded | 0 |
+| 204, `--hosts`, five kinds, 170 s | 570f1a9 | 128 | 4,257 | 2,000 | 6 replacements | **1** |
+| 205, `--hosts --controllers 5 --disasters`, six kinds, 170 s | 570f1a9 | 79 | 2,908 | 772 | 4 restores, 5 losses accepted | 0 |
+| 206, four kinds, 170 s | 570f1a9 | 107 | 4,296 | 2,476 | | **2** |
+| 202 again | 50891bd | 58 | 2,500 | 1,531 | 5 replacements | 0 |
+| 204 again | 50891bd | 129 | 5,117 | 2,745 | 6 replacements | 0 |
+| 206 again | 50891bd | 111 | 4,743 | 2,732 | | 0 |
+| 207, `--hosts --controllers 5 --disasters`, 170 s | 50891bd | 92 | 3,621 | 1,401 | 1 restore, 3 losses accepted | **21**, all the suite's own |
+
+The kinds, each given with `--only`, on four machines: seed 202 `replace stall_disk bad_link clock_jump`; 204 `replace stall_disk bad_link crash wipe`;
+206 `crash kill_child clock_jump full_disk`.
+
+### Starvation
+
+Seed 8, `--hosts --controllers 5 --machines 6`, on 11 cores that it shared with nothing but `while :; do :; done` loops, which began with the load.
+The first failures came at 9 to 18 runnable processes a core.
+
+| Loops a core | The suite's `nice` | Code | Faults | Starts | Terms of leadership | The client's longest stall, s | Result |
+|---|---|---|---|---|---|---|---|
+| 15 | 0 | 0.1.0 | 140 | 2,664 | 9 | 3.2 | Clean, 240 s |
+| 18 | 0 | Before the deadline's fix | 158 | 2,986 | 7 | 1.9 | **`slow_answer` x2**, 330 s |
+| 18 | 0 | 50891bd | 175 | 4,537 | 10 | 2.2 | Clean, 330 s, with a power loss of all five controllers |
+| 15 | 10 | 0.1.0 | | | 38 in 6 minutes | 14.8 | **Did not finish** in 480 s |
+
+At `nice` 10 a thread gets about 0.7% of a core. The client stood still for 378 s of about 380, so it could neither time an answer nor finish a fault on a
+controller; 592 of its 854 calls got no answer. The lead still changed every ten seconds or so. **The 10 s promise does not hold there, and neither does a steady leader.**
+
 Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
 ## Not covered
 
-- Separate machines: none could be had for this suite. `--hosts` has real packet loss and loses unsynced writes, but one kernel and one clock.
-  `load` and `witness.py` have run only against a cluster on loopback, without faults.
-- Backup, restore, `accept-loss` and replacing a controller under this load; `tests/catalog` has its own.
+- Separate machines: none could be had for this suite, in five tries. `--hosts` has real packet loss and loses unsynced writes, but one kernel and one clock.
+  `host` and `load` were rehearsed once on loopback, without setting the clock: 56 faults, 1,848 starts, no violation.
 - Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
 - Wrong clocks on most controllers at once.
 - etcd reads the clock without libc, so it sees no jumps.
+- An upgrade that replaces the files beneath a running node, as `pip install --upgrade` does just before the restart.
