@@ -88,7 +88,8 @@ had read its authorities once.
 
 The list of controllers had the same flaw, which a fault run found: it lay with the weights, and in the configuration only from the next renewal. After all
 three were replaced within a minute, an agent that then lost its disk knew nobody, and one that kept it could never renew. Each welcome now carries the API's
-addresses too, and the agent saves both beside its key.
+addresses too, and the agent saves both beside its key. So do the controllers, since a later fault run: with every data folder emptied after a replacement, they fell back on
+their configurations, waited for the one that was gone, and could not be restored.
 
 ## Join tokens that expire
 
@@ -106,5 +107,5 @@ The standing token still enrols, since 0.1.0 handed it out and it is in fleets' 
   rotation means editing three to six files.
 - A join token has no limit on uses, and cannot be withdrawn alone.
 - A revoked machine keeps the origin's read token until that is rotated, and all machines may read all weights.
-- A restore from backup forgets revocations made after the backup, and onto empty disks also which controllers were replaced.
+- A restore from backup forgets revocations made after the backup.
 - The systemd units pass `systemd-analyze verify` but were never run under systemd. The tests stop nodes as the units would.

@@ -128,3 +128,25 @@ async def test_every_controller_is_replaced_under_load(replicas: Replicas) -> No
     replicas.wipe("n0")
     replicas.start("n0", "n1", "n2")
     assert acknowledged and acknowledged <= await replicas.notes("n0")
+
+
+async def test_a_restore_onto_empty_disks_knows_who_was_replaced(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill("c0")
+    await replicas.notes("c1")
+    catalog, new = replicas.catalogs["c1"], replicas.new_member("n0")
+    await retried(lambda: operations.replace_controller(catalog, "c0", new))
+    replicas.configure("n0", catalog.replica.describe().membership.members)
+    replicas.start("n0")
+    await until(lambda: all(each.replica.barred == ("c0",) for each in replicas.catalogs.values()))
+    await replicas.settled()
+    backup, names = await back_up(replicas), list(replicas.catalogs)
+
+    await replicas.kill(*names)
+    for name in names:
+        replicas.wipe(name)
+    replicas.start(*names)
+    catalog = replicas.catalogs["c1"]
+    await until(lambda: "catalog restore" in (catalog.replica.trouble() or ""))
+    await operations.restore(catalog, backup, None, ())
+    assert (await replicas.notes("n0"), catalog.replica.barred) == ({"w"}, ("c0",))

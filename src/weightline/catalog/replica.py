@@ -9,13 +9,13 @@ from pathlib import Path
 from time import monotonic, time
 from typing import Literal
 
-from weightline.catalog import codec, revocation, wal
+from weightline.catalog import codec, remembered, revocation, wal
 from weightline.catalog.binary import age_notice, find_etcd
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
 from weightline.catalog.founding import found
 from weightline.catalog.member import Member, WrongMemberError
-from weightline.catalog.news import EMPTY, Membership, Phase, Position, ReplicaNews
+from weightline.catalog.news import EMPTY, Phase, Position, ReplicaNews
 from weightline.catalog.process import EtcdProcess, listen_urls
 from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Promise, Rejoin, Stop, Survey
 from weightline.catalog.upkeep import Limits, keep_up
@@ -52,7 +52,7 @@ class Replica:
         self.disk = ReplicaDisk(Path(config.dir) / "catalog")
         self.rejoin = Rejoin(
             config.name,
-            Membership(0, config.members),
+            remembered.recall(config),
             _bootstrap_marker(config).exists(),
             lambda: secrets.token_hex(8),
         )
@@ -293,6 +293,8 @@ class Replica:
 
     def _tell(self) -> None:
         if self.rejoin.own != self._told:
+            if self.rejoin.own.membership != self._told.membership:
+                remembered.remember(self.config, self.rejoin.own.membership)
             self._told = self.rejoin.own
             self.on_news()
 
