@@ -1,7 +1,7 @@
 import pytest
 
 from weightline.records.plans import StripeState
-from weightline.transfer.share import HEADROOM, MAX_PAUSE_S, OriginShare
+from weightline.transfer.share import HEADROOM, MAX_PAUSE_S, LinkShare
 
 
 def stripe(source: str | None, bytes_per_s: int, starved: float) -> StripeState:
@@ -11,7 +11,7 @@ def stripe(source: str | None, bytes_per_s: int, starved: float) -> StripeState:
 IDLE = stripe(None, 0, 0.0)
 
 
-def steady_rate(share: OriginShare, others: list[StripeState]) -> float:
+def steady_rate(share: LinkShare, others: list[StripeState]) -> float:
     now = 100.0
     for _ in range(1000):
         now = max(now, share.reserve(100, IDLE, others, now))
@@ -20,19 +20,19 @@ def steady_rate(share: OriginShare, others: list[StripeState]) -> float:
 
 def test_it_keeps_to_the_fastest_other_stripe_while_the_link_holds_one_up() -> None:
     others = [stripe("a", 250, 0.0), stripe("b", 1000, 0.9), stripe("c", 0, 1.0)]
-    assert steady_rate(OriginShare(), others) == pytest.approx(HEADROOM * 1000, rel=0.01)
+    assert steady_rate(LinkShare(), others) == pytest.approx(HEADROOM * 1000, rel=0.01)
 
 
 @pytest.mark.parametrize("other", [stripe("a", 10, 0.9), stripe(None, 10, 0.0)])
 def test_starved_peers_and_other_reads_of_the_origin_hold_nothing_back(other: StripeState) -> None:
-    assert OriginShare().reserve(10**6, IDLE, [other] * 3, 100.0) == 100.0
+    assert LinkShare().reserve(10**6, IDLE, [other] * 3, 100.0) == 100.0
 
 
 def test_stalled_stripes_cannot_stop_it() -> None:
-    assert OriginShare().reserve(10**6, IDLE, [stripe("a", 0, 0.0)], 100.0) == 100.0 + MAX_PAUSE_S
+    assert LinkShare().reserve(10**6, IDLE, [stripe("a", 0, 0.0)], 100.0) == 100.0 + MAX_PAUSE_S
 
 
 def test_a_lull_in_the_other_stripes_leaves_it_an_even_share_of_the_link() -> None:
-    share = OriginShare()
+    share = LinkShare()
     share.reserve(0, stripe(None, 1000, 0.0), [stripe("a", 1000, 0.9)] * 3, 99.0)
     assert steady_rate(share, [stripe("a", 10, 0.0)] * 3) == pytest.approx(HEADROOM * 1000, rel=0.01)

@@ -22,7 +22,7 @@ from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer import pump
-from weightline.transfer.stream import Stream, Streams
+from weightline.transfer.stream import MAX_IN_FLIGHT_BYTES, MIN_IN_FLIGHT_BYTES, QUEUE_S, Stream, Streams
 
 PATIENCE_S = 30.0
 
@@ -256,3 +256,22 @@ async def test_a_plain_source_notices_a_file_that_it_cannot_send(
     await machine.get(model, via(bad, good))
     await until(lambda: bad.damaged == [model.digest("a.bin")])
     assert not good.damaged
+
+
+def test_a_receiver_limits_what_is_in_flight_until_its_link_proves_fast(site: Site) -> None:
+    receiver, sender = site.pair()
+    connection = receiver._socket
+
+    def window_at(bytes_per_s: float) -> int:
+        receiver.limit_in_flight(bytes_per_s)
+        return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+
+    with closing(receiver), closing(sender):
+        untouched = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+        assert window_at(1e9) == untouched
+        assert window_at(5e6) == pytest.approx(5e6 * QUEUE_S, rel=0.5)
+        assert window_at(1) == MIN_IN_FLIGHT_BYTES
+        data = Random(0).randbytes(20 * MIN_IN_FLIGHT_BYTES)
+        site.pool.submit(sender.write, data)
+        assert read(receiver, len(data)) == data
+        assert window_at(1e9) > MAX_IN_FLIGHT_BYTES

@@ -12,7 +12,7 @@ from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
-from weightline.transfer.share import OriginShare
+from weightline.transfer.share import LinkShare
 from weightline.transfer.sources import OriginSource, PeerSource, Source
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
@@ -68,14 +68,14 @@ class Feed:
         self._stop = stop
         self._outranked = outranked
         self._feeds = feeds
-        self._share = OriginShare()
+        self._share = LinkShare()
         self._wake = threading.Event()
         self._source: Source | None = None
         self._meter = copy.meters[stripe]
         self._asked: deque[Piece] = deque()
         self._asked_bytes = 0
         self._chunk_bytes = 0
-        self._advanced_at = self._help_at = 0.0
+        self._advanced_at = self._help_at = self._fit_at = 0.0
         self._help_window = 1
         self._origin_wrongs = 0
         self._turn_s = TURN_S[0]
@@ -188,6 +188,7 @@ class Feed:
                     or self._turn_is_over()
                 ):
                     return
+                self._fit_to_link(source)
                 self._ask(source, helping=peer is not None)
                 if self._asked:
                     self._receive(source, peer)
@@ -201,6 +202,14 @@ class Feed:
             source.close()
             while self._asked:
                 self._give_back(self._take_asked())
+
+    def _fit_to_link(self, source: Source) -> None:
+        """An agent that caps itself keeps the network's queues short anyway."""
+        now = time.monotonic()
+        if now >= self._fit_at and not self._station.config.link_bytes_per_s:
+            self._fit_at = now + IDLE_S
+            if bytes_per_s := self._share.even_share([feed.state(now) for feed in self._feeds]):
+                source.expect(bytes_per_s)
 
     def _ask(self, source: Source, helping: bool) -> None:
         now = time.monotonic()

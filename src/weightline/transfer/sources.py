@@ -37,6 +37,9 @@ class Source(Protocol):
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask, at that rate."""
 
+    def expect(self, bytes_per_s: float) -> None:
+        """Tells it its share of the link, several times a second."""
+
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
     def receive(self, piece: Piece) -> Reply:
@@ -85,6 +88,9 @@ class PeerSource:
     def window_bytes(self, bytes_per_s: float) -> float:
         return min(bytes_per_s * 0.05, 16 * MIB)
 
+    def expect(self, bytes_per_s: float) -> None:
+        self._wire.stream.limit_in_flight(bytes_per_s)
+
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         # This peer was chosen for one stripe. For any other it may be waiting on us.
         wants = (
@@ -128,6 +134,9 @@ class OriginSource:
         # would leave nothing to forward for seconds, so the rate since the start decides.
         steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)
         return min(steady, 2 * AHEAD_S * bytes_per_s, self._station.read_ahead.share_bytes)
+
+    def expect(self, bytes_per_s: float) -> None:
+        """Its connections belong to the origin's client."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += runs(pieces, min(window_bytes / 4, 8 * MIB))

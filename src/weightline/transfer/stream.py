@@ -2,6 +2,7 @@
 
 import select
 import socket
+import struct
 import time
 from contextlib import suppress
 
@@ -13,6 +14,16 @@ from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Credentials, Identity, Renewing, Role
 from weightline.transfer.tls import Session, load_context
 
+QUEUE_S = 0.08
+"""Less starves a connection whose acknowledgements wait behind data that goes the other way."""
+MIN_IN_FLIGHT_BYTES = 128 * 1024
+"""Two of the largest packets, or each would wait for a delayed acknowledgement."""
+MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
+"""A link that could use more is left to the kernel's own tuning."""
+_NO_CLAMP = 1 << 30
+_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
+"""`tcpi_min_rtt` of Linux's `tcp_info`."""
+
 
 class Stream:
     """Every failure is an OSError; silence for longer than the timeout is a TimeoutError."""
@@ -23,7 +34,7 @@ class Stream:
     def __init__(self, connection: socket.socket, gate: Gate, timeout_s: float) -> None:
         self._socket = connection
         self._gate = gate
-        self._aborted = False
+        self._aborted = self._limited = False
         self._timeout_s = timeout_s
 
     def authenticate(self, context: Context, *, client: bool) -> None:
@@ -53,6 +64,20 @@ class Stream:
     def set_timeout(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s
         self._session.set_timeout(timeout_s)
+
+    def limit_in_flight(self, bytes_per_s: float) -> None:
+        """Lets the peer fill the path at twice that rate, but put only QUEUE_S of it into queues.
+
+        A machine's senders would otherwise overflow its link's queue together, and each loss holds up a whole
+        subtree. The kernel widens the window again by itself, so this must be repeated.
+        """
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP_US.size)
+        round_trip_s = _LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6
+        window = max(round(bytes_per_s * (2 * round_trip_s + QUEUE_S)), MIN_IN_FLIGHT_BYTES)
+        was_limited, self._limited = self._limited, window < MAX_IN_FLIGHT_BYTES
+        if self._limited or was_limited:
+            clamp = window if self._limited else _NO_CLAMP
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp)
 
     def read_into(self, view: memoryview) -> None:
         """Fills the whole view."""
