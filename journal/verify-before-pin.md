@@ -23,6 +23,10 @@ other design would do every time. The checksum server reads its shards in parall
 The 1.60x is unexplained; an earlier run showed 3.1x in the same cell. That earlier run, with the thread-only re-read described
 below and a luckier 2.04 s by hand, had the serial server at 1.32x for re-reading.
 
+A later series on 11 cores of its own repeated both: at 1 GB/s the serial server took 1.84 s by hand, 2.45 s after a re-read (1.33x) and 3.48 s
+trusting (1.89x), each within 0.15 s over three runs. So 0.88x was a slow run by hand, the target of 1.2x is missed there, and the slow trusting runs are no noise. They
+are still unexplained.
+
 With an empty cache the re-read takes the place of the server's own disk read, and what it adds is the server's pass over cached
 pages. With a full cache it adds about 0.1 s for 2 GB. The sum is disk time plus the server's cached time, so a server that is
 about as slow as the disk loses most: up to 2x in theory, where by hand the two would overlap. A model larger than memory is
