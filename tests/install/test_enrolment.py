@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from tests.support.clusters import eventually
+from tests.support.clusters import eventually, write_model
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 from weightline.install import joining
@@ -126,6 +126,16 @@ def test_root_does_not_renew_for_another_user(real):
     real.start("agent", "owned", "--renew")
     assert "sudo -u '#65534'" in real.failure("owned")
     assert certificate.stat().st_uid == 65534
+
+
+def test_a_store_with_only_a_pin_cannot_be_left(real, tmp_path):
+    real.join("pinner", label="kind=pinner")
+    real.await_ready("pinner")
+    real.run("publish", "pinned:1", write_model(tmp_path / "model", {"w.bin": 1000}, "pinned:1"))
+    real.run("start", "pinned:1", "--runtime", "pin", "--label", "kind=pinner")
+    real.stop("pinner")
+    real.start("agent", "pinner", "--store", tmp_path / "other")
+    assert "servers still run from" in real.failure("pinner")
 
 
 def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):

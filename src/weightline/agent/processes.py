@@ -144,7 +144,9 @@ def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], list[PinKeeper
 
 
 def has_servers(root: Path) -> bool:
-    return any(START_VARIABLE in environment for _, environment in _marked(root))
+    """Keepers count too: a start of the `pin` runtime has no other process."""
+    keepers, _, starts = survivors(root)
+    return bool(keepers or starts)
 
 
 async def kill_strays(root: Path, start_id: str) -> None:
