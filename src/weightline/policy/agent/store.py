@@ -173,7 +173,7 @@ class Store:
             else:
                 self._release(needs)
                 self._reserve_all(needs, now)
-                self._fetch_all(needs, now)
+                self._fetch_all(needs)
 
     def work(self) -> Iterator[CopyWork]:
         for copy in self.ledger.copies.values():
@@ -279,7 +279,7 @@ class Store:
             self._agenda.add(Withdraw(tuple(eviction.digests)))
             self._agenda.on_disk(durable.remove(folders, eviction.digests))
 
-    def _fetch_all(self, needs: Needs, now: float) -> None:
+    def _fetch_all(self, needs: Needs) -> None:
         for copy in sorted(self.ledger.copies.values(), key=lambda copy: copy.version not in needs.awaited):
             steering = (needs.plans.get(copy.version, copy.steering[0]), copy.version in needs.awaited)
             if copy.stage is Stage.RESERVED:
