@@ -78,7 +78,8 @@ The next such run converged, but 23 refusals took 10 to 13 s to arrive. A contro
 6 s, and retries piled up behind it. After 3 s without a commit it now holds a call for 1 s.
 
 At 18 busy loops a core, a controller that woke from a pause of 14 s took 10.3 and 11.7 s over two calls. They had lain unread for about
-3.5 s before their 8 s began. A controller now takes its recent standstills, up to 5 s, off that deadline.
+3.5 s before their 8 s began. A controller now takes its recent standstills, up to 4 s, off that deadline. Starved harder still, in standstills too
+short to count, 15 of 6,628 calls got that deadline's own refusal after 10.1 to 11.6 s, so it is now 6 s.
 
 ## One wrong clock
 

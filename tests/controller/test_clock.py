@@ -69,6 +69,6 @@ def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
     host.elapsed_s += 14
     assert clock.lost_s == module.MAX_LOST_S
     error_after(4, clock, host, [])
-    assert 2 < clock.lost_s < module.MAX_LOST_S
+    assert 1 < clock.lost_s < module.MAX_LOST_S
     error_after(7, clock, host, [])
     assert clock.lost_s == 0

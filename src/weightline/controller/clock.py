@@ -12,7 +12,7 @@ TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
 DRIFT = 0.02
 """Readings that were held up look like a slow clock, so a lower one is believed only at this rate."""
-MAX_LOST_S = 5.0
+MAX_LOST_S = 4.0
 FORGET_LOST = 0.5
 """Seconds of a standstill that each second of work makes up for."""
 

@@ -40,7 +40,8 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 
 log = logging.getLogger(__name__)
 
-ANSWER_WITHIN_S = 8.0
+ANSWER_WITHIN_S = 6.0
+"""Of the 10 s that are promised. On a starved machine the call and its answer can take the rest."""
 MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
 """For one caller. All together may have twice as many."""
 OPEN_PATHS = ("/v1/enrolment", "/console")
