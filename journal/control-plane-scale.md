@@ -106,7 +106,8 @@ to dialling and the switch. The runs at 100 and 1,000 shared the machine with ea
 | `status`, ms | 8 | 7 | 13 | 8, 9 |
 | Largest controller with its porters, after the placements, MB | 458 | 539 | 637 | 1,207 to 1,313 |
 
-Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so little of it is the agents. Three other things were wrong
+Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so little of it is the agents. A later run of 33.5 s
+at 10,000 showed why: replicas rejoin one after another, 6.2 s each, and the catalog opens with the fourth. Three other things were wrong
 at that point, and [keeping the leader free](free-leader.md) follows them up: a controller that lost its agents, a leader whose core was
 full, and failovers of over 3 s.
 

@@ -76,3 +76,11 @@ and in the second in which 300 servers launch: the one host's cores are full.
 To check, the same seed was played with the controllers, the player and the machine that takes the warm starts kept on 4 of the 22 cores.
 The slowest of the 48 warm starts then took 74 ms, and the bursts 1.07 times their floor against 1.10. Each was one run, half an hour
 apart, so the host's other load differed too.
+
+## 1,000 real agents
+
+`python -m bench.real_fleet` plays mixed traffic and two bursts on one cluster, and kills, pauses and cuts off the leader during each.
+No promise was broken and no start failed. The hardest part was not a fault but the preparation: three bursts of 1,000 at once fill the
+disks, and on 22 cores that starved the controllers. The lead changed ten times in 100 s, one answer took 6.2 s and up to 494 machines
+were silent at once. That is where the false clock jumps in [the scale journal](control-plane-scale.md) showed up. The probe did not
+yet tell filling from faults in that run, but the controllers logged no silent machine between the filling and the last of those faults.
