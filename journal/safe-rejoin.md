@@ -118,4 +118,13 @@ passed with 3.5.1, as did `tests/catalog`.
 
 Reading etcd's change log for what we rely on found one fault that touches a promise: a paused member could answer a linearizable read with old data
 (issue 20418, fixed in 3.5.28 and 3.6.9). Its cause is a read index that is asked for again under the same id. The 3.4.16 program does not have that retry's log
-message, and 3.5.1 has, so our earlier advice of "3.5 or later" could make things worse. The notice now names the fixed releases.
+message, and 3.5.1 has, so our earlier advice of "3.5 or later" could make things worse. Debian 12's 3.4.23 has it too.
+
+| Option | Verdict |
+|---|---|
+| A notice that names the fixed releases | Our first answer. It leaves the wrong answer in place, on the etcd that most people would install |
+| Refuse those releases | It would stop clusters that run today |
+| Send every barrier through the log | The simplest, but sound releases would pay a commit (1.9 ms) and an fsync for each batch of reads |
+| Do so only where the member's release is not known to be sound | Shipped. The path existed already, for reads that are lost in an election |
+
+We did not reproduce the stale read itself, so the list of releases rests on the change log and on that log message.

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from weightline.catalog.binary import age_notice, find_etcd
+from weightline.catalog.binary import age_notice, find_etcd, reads_soundly
 from weightline.records.reasons import WeightlineError
 
 
@@ -24,10 +24,7 @@ def test_a_missing_program_is_named(tmp_path: Path) -> None:
         find_etcd(str(tmp_path / "absent"))
 
 
-@pytest.mark.parametrize(
-    ("version", "aged"),
-    [("3.4.23", True), ("3.5.16", True), ("3.5.28", False), ("3.6.1", True), ("3.7.0", False)],
-)
+@pytest.mark.parametrize(("version", "aged"), [("3.4.23", True), ("3.5.16", False), ("3.7.0", False)])
 def test_etcd_on_the_path_is_used_and_its_age_noticed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str, aged: bool
 ) -> None:
@@ -35,3 +32,8 @@ def test_etcd_on_the_path_is_used_and_its_age_noticed(
     monkeypatch.setenv("PATH", str(tmp_path))
     assert find_etcd(None) == path
     assert (age_notice(path) is not None) == aged
+
+
+def test_releases_whose_reads_can_be_stale_are_not_trusted() -> None:
+    assert all(map(reads_soundly, ["3.4.16", "3.5.28", "3.6.9", "3.7.0-alpha.0"]))
+    assert not any(map(reads_soundly, ["3.4.23", "3.5.1", "3.5.27", "3.6.0", "3.6.8", ""]))

@@ -130,3 +130,18 @@ async def test_ten_quotas_of_writes_leave_the_catalog_writable(tmp_path: Path) -
             await replicas.write(Demand("big", i, {"x" * 400_000: 0.0}))
         await replicas.notes("c0")
         assert replicas.catalogs["c0"].state.demand["big"].at == 199
+
+
+async def test_a_barrier_goes_through_the_log_where_reads_can_be_stale(
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.catalog.etcd.reads_soundly", lambda release: False)
+    catalog = replicas.catalogs["c1"]
+    revision = await replicas.write(note("n"))
+    await retried(catalog.barrier)
+    before = await retried(catalog.connection().status)
+    for _ in range(20):
+        await retried(catalog.barrier)
+    after = await retried(catalog.connection().status)
+    assert after.raftIndex >= before.raftIndex + 20
+    assert catalog.revision == revision

@@ -15,8 +15,8 @@ from weightline.records.reasons import Code, WeightlineError
 # Earlier releases cannot found a cluster from a log that mentions a learner.
 OLDEST_USABLE = (3, 4, 14)
 OLDEST_MAINTAINED = (3, 5, 0)
-# Earlier ones of each series can answer a linearizable read with old data after a pause (etcd issue 20418).
-OLDEST_SOUND = ((3, 5, 28), (3, 6, 9))
+# From each first release to before the second, a pause can make a linearizable read stale (etcd issue 20418).
+_STALE_READERS = (((3, 4, 17), (3, 5, 28)), ((3, 6, 0), (3, 6, 9)))
 _INSTALL_TIMEOUT_S = 300
 _BY_HAND = "install a current etcd on PATH, or set `etcd_binary` in the controller's configuration"
 
@@ -34,10 +34,13 @@ def age_notice(binary: Path) -> str | None:
     version = etcd_version(binary)
     if version < OLDEST_MAINTAINED:
         return f"etcd {_dotted(version)} is past its end of life and gets no security fixes; {_BY_HAND}"
-    for sound in OLDEST_SOUND:
-        if sound[:2] == version[:2] and version < sound:
-            return f"etcd {_dotted(version)} can give stale reads; upgrade to {_dotted(sound)} or later"
     return None
+
+
+def reads_soundly(release: str) -> bool:
+    """Whether this release's linearizable reads can be trusted."""
+    version = tuple(map(int, re.findall(r"\d+", release)[:3]))
+    return len(version) == 3 and not any(first <= version < fixed for first, fixed in _STALE_READERS)
 
 
 @cache

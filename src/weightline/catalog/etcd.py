@@ -10,6 +10,7 @@ import grpc
 from aetcd import rpc
 
 from weightline.catalog import codec
+from weightline.catalog.binary import reads_soundly
 from weightline.protocol.channel import split_address
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.identity import Credentials
@@ -62,6 +63,7 @@ class Etcd:
         self.revision = 0
         """The member's revision when it was last asked."""
         self._leader = (0, 0)
+        self._reads_soundly = False
         self._elected: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def close(self) -> None:
@@ -101,6 +103,7 @@ class Etcd:
     async def status(self) -> Any:
         status = await self.call(self.maintenance.Status, rpc.StatusRequest())
         self.revision = status.header.revision
+        self._reads_soundly = reads_soundly(status.version)
         if status.leader and (status.leader, status.raftTerm) != self._leader:
             self._leader = (status.leader, status.raftTerm)
             self._elected.set_result(None)
@@ -109,6 +112,8 @@ class Etcd:
 
     async def latest_revision(self, timeout_s: float) -> int:
         """Linearizable. The member has applied that revision when this returns."""
+        if not self._reads_soundly:
+            return await self.flush(timeout_s)
         try:
             reply = await self.call(self.kv.Range, rpc.RangeRequest(key=_UNUSED_KEY), _READ_INDEX_S)
         except UnavailableError:
