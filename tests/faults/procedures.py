@@ -9,13 +9,12 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from random import Random
 
+from tests.faults.checks.history import ADOPTION_S
 from tests.faults.hosts import Hosts
 from tests.faults.load import Load
 from tests.faults.local import Local
 from tests.faults.record import Entry
 from tests.faults.scenario import all_controllers_vote, expecting, until
-
-ADOPTION_S = 20
 
 
 async def replace(hosts: Hosts, load: Load, rng: Random) -> None:

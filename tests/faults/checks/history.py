@@ -31,6 +31,7 @@ UNHEARD |= {"upgrade", "stall-disk"}
 SETTLING_S = 5
 # A start whose answer was lost with the catalog comes to light within this time, once its agent is heard.
 UNTOLD_FOR_S = 60
+ADOPTION_S = 20
 
 
 @dataclass(frozen=True)
@@ -134,6 +135,11 @@ class History:
         )
         ended = next((one.at for one in sightings if one.stage == ENDED), math.inf)
         return any(born < loss["reopened"] and loss["began"] < ended for loss in self.of["loss"])
+
+    def settling(self, at: float) -> set[str]:
+        """The starts whose records may not yet agree with their machines, just after a loss."""
+        recent = any(loss["closed"] < at < loss["reopened"] + ADOPTION_S for loss in self.of["loss"])
+        return self.doubtful if recent else set()
 
     def may_be_undone(self, acknowledged: float, read: float) -> bool:
         return any(

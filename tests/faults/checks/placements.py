@@ -116,25 +116,27 @@ def gpu_used_twice(history: History) -> Iterator[Violation]:
 def gpu_booked_twice(history: History) -> Iterator[Violation]:
     """In any one list, and after each transaction of the event stream."""
     for call in history.answers(LIVE):
-        yield from _clashes(starts_in(call), f"in a list at {call['sent']:.2f}")
+        yield from _clashes(history, starts_in(call), call["at"], f"in a list at {call['sent']:.2f}")
     live: dict[str, Entry] = {}
     stream = sorted(history.of["event"] + history.of["stream_began"], key=lambda entry: entry["at"])
     for transaction, events in itertools.groupby(stream, lambda one: one.get("id", "").rpartition("-")[0]):
         if not transaction:
             live.clear()
             continue
-        live |= {event["start"]["id"]: event["start"] for event in events}
+        for event in events:
+            live[event["start"]["id"]] = event["start"]
         live = {name: start for name, start in live.items() if start["state"] in HOLDING}
-        yield from _clashes(list(live.values()), f"after event {transaction}")
+        yield from _clashes(history, list(live.values()), event["at"], f"after event {transaction}")
 
 
-def _clashes(starts: list[Entry], when: str) -> Iterator[Violation]:
+def _clashes(history: History, starts: list[Entry], at: float, when: str) -> Iterator[Violation]:
     holders = defaultdict(list)
     for start in starts:
         for gpu in start["gpus"] if start["state"] in HOLDING else []:
             holders[start["machine"], gpu].append(start["id"])
     for gpu, ids in holders.items():
-        if len(ids) > 1:
+        # A restored record may be stale, and an adopted one comes late. `gpu_used_twice` spares neither.
+        if len(ids) > 1 and len(set(ids) - history.settling(at)) > 1:
             yield Violation("gpu_booked_twice", f"{gpu} is held by {ids} {when}")
 
 
@@ -166,7 +168,8 @@ def _asked_at(sightings: list[Sighting]) -> float:
 def stop_ignored(history: History) -> Iterator[Violation]:
     for call in history.calls("DELETE /v1/starts/", 200) + history.calls("POST /v1/stops", 200):
         for start in starts_in(call):
-            if start["state"] in ("queued", "placed", "running"):
+            discarded = history.may_be_undone(call["sent"], call["at"])
+            if start["state"] in ("queued", "placed", "running") and not discarded:
                 yield Violation("stop_ignored", str(call))
 
 
