@@ -67,6 +67,14 @@ the next verdict. Now orphans are grafted onto freed slots, and the standard is 
 run had no verdict and no new plan. Weaving afresh
 remains as the fallback. A new leader adopts the trees that the reports show, for the same reason.
 
+**When stripes have drifted apart.** A machine that leaves frees a slot on its parent in the other stripe, which is a leaf in
+this one and may be seconds behind. The graft then failed, and the reweave gave every machine the worse of both stripes. Now
+an orphan that feeds others takes the slot of a leaf, and only that leaf waits. If no slot is left at all, later tiers give up
+theirs before the orphan's own tier is touched. A tier counts as disordered only if a parent is behind in the stripe that it
+gives, and a weave deals each spare slot to the stripe in which its owner is ahead. Moving a chain of siblings up, as in a heap,
+would keep trees shallower but costs a connection for each level; it was not built.
+[real-machines.md](real-machines.md) has the figures.
+
 **Silence.** A sender with nothing to send says so, and passes on whom it waits for and why. That one message tells a
 dead source from a starved one, exposes loops, and keeps an origin outage from sending everyone to the origin.
 Two mistakes here: asking a silent peer again cost a timeout each time (p99 1.87 with 10% frozen and no planner at all;
@@ -85,6 +93,14 @@ at 80% after several.
 | A source starved under 40% of the time is ready | With machines at two-thirds speed, up to 74 healthy ones were blamed (model) | The rate is corrected for starvation |
 | Sources and receivers deserve the same patience | A healthy parent of two slow children was moved among the slow: 1.77x (model) | Sources get longer, so moving the receivers clears them first. A second verdict sinks a machine further |
 | If many are blamed, the whole fleet is slow | With 15% slow, some at the roots, nobody was moved: 2.0-2.4x (model) | Three standards, each laxer than the last: 1.06-1.19x |
+| One patience suits all | On real links healthy machines have lulls; 34 to 54 of 310 were blamed (model with lulls) | Each second at a healthy pace adds 0.15 s of patience, up to 2 s. A machine that is slow from the start earns none |
+| A slow rack shows in what enters it | One that was slow only outbound held the others to 1.9-4x (model) | A rack is also judged by the feeds that leave it: 1.02-1.07x |
+
+Slow machines hide below slow machines, since a starved machine shows nothing of its link. Each layer takes another second or
+so to find: 0.8 s of meter, half a report and the patience. With 5% slow on 220 machines the last was found after about 7 s in the two runs that we read, and
+the burst took 1.20, 1.19 and 1.17. Timing each chunk from its first byte to its last might show a slow link while it is
+starved; that was not built. `bench/fanout.py` drew its receivers with the workload's own seed until commit `5a30a89`, which put
+every slow or killed machine first among the receivers, so its earlier figures for those cases are a worst case.
 
 A false verdict is still dear: a healthy machine among slow ones cannot show its speed until a holder feeds it.
 

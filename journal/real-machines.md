@@ -29,15 +29,15 @@ that a first packet to a new peer would take seconds; the slowest of those conne
 
 Every replica became ready, and `bench` found no violation. A death is SIGKILL, so peers get a reset and not silence.
 
-**The target of 1.25 is missed unless agents are told their link.** Left alone, the median machine receives 10.5 to 11 MB/s,
+**The target of 1.25 was missed unless agents are told their link.** Left alone, the median machine receives 10.5 to 11 MB/s,
 and every ten seconds or so the whole fleet dips to 7 or 8. With a cap just under the link's there are no such dips, and
 all 300 finish within about a second. That points to full queues, where one connection's lull holds up its subtree and no
 spare capacity is left to catch up; but it is one run, and the dips were not traced to their source. Cubic was no better,
-so it is not BBR's probing. Size is not the cause either: 7 replicas of 200 MB took 1.45. The design to try next is for
-agents to learn that cap from the rates they see, and probe above it now and then.
+so it is not BBR's probing. Size is not the cause either: 7 replicas of 200 MB took 1.45. The causes were
+[found later](#looking-for-the-pace-and-finding-three-other-faults).
 
-**The lead over libtorrent is all in its first ten seconds,** in which its seed sent nothing, in each run, for a reason that
-we did not find. From then on it took about 54 s, which is less than our 58 to 61.
+**The lead over libtorrent is all in its first ten seconds,** in which its seed sent nothing, in each run, because it was
+super-seeding. From then on it took about 54 s, which is less than our 58 to 61.
 
 | During a burst | Weightline | libtorrent |
 |---|---|---|
@@ -93,19 +93,118 @@ MTU 9000, data in memory. Plain TCP got 2.45 MB/s of 2.5 (median). Every run is 
 
 With 16 replicas libtorrent is ahead: 1.17 against 1.33, in one run of 60 MB at 50 Mbit/s.
 
+## Looking for the pace, and finding three other faults
+
+The plan was for agents to learn their link and pace just under it. Before building that, we tried each way of pacing with
+the rate simply given, and traced every stripe and connection twice a second. Unless marked, figures are the p99 over the
+floor of 24 replicas of 200 MB on 27 namespaces at 100 Mbit/s, with the virtual machines' MTU of 60,000, three clusters at a
+time on 11 cores. The knobs were a scratch patch, and in this first batch a few connections kept the previous run's setting.
+
+| Pacing, on the code of 0.1.0 | One run each |
+|---|---|
+| None | 1.20, 1.38 |
+| Every agent caps itself at 11.8 MB/s | 1.13 |
+| Every peer connection is paced at 6.0 MB/s | 1.18 |
+| Only the two readers of the origin, at 5.9 MB/s | 1.11 |
+| Both of those | 1.11, 1.13 |
+| None, with Cubic | 1.12 |
+
+Pacing two machines did as well as pacing all. And the traces showed the median machine receiving 12.3 MB/s of 12.5 with no
+pacing at all, whenever the top of its trees had something to send. Full queues were not the loss; what they set off was.
+
+### The origin's reader starved its own tree
+
+It kept 0.4 s of ranges in flight, at the rate of the last 0.8 s, and forwarded a range once it was whole.
+
+- At the start its first five ranges ended together, which read as twice the link or more. It then asked for 8 to 14 MB in
+  up to ten ranges, and these too ended together, up to 1.7 s later. Sometimes it was judged slow and replaced meanwhile.
+- Behind full queues a range took 0.2 to 0.6 s. With a window of 0.4 s the rate and the window shrank each other.
+
+| Window, with the planner already mended as below | Runs |
+|---|---|
+| 0.4 s, as it was | 1.10, 1.14, 1.17 |
+| The same, and its peer feeds yield to it | 1.11, 1.16, 1.16 |
+| The same, and a reader that is done reads the end of a late stripe | 1.11, 1.15, with 1.05 copies from the origin |
+| 0.4 s, growing only as bytes arrive | 1.14, 1.15, 1.21, 1.23, 1.24 |
+| That, and its uploads paced at 6.0 MB/s | 1.12, 1.14, 1.16 |
+| 0.8 s of the recent rate | 1.07, 1.08, 1.10 |
+| That, and its uploads paced | 1.16, 1.17, 1.17 |
+| 1.2 s of the recent rate, in four ranges or three | 1.08, 1.09, 1.10, 1.12, 1.16, 1.40 |
+| **0.8 s of the rate since the start** | 1.08, 1.08, 1.09, 1.09, 1.12, 1.14 |
+
+The 1.40 was a window that fed on its own bursts, until single ranges took 8 s. A rate since the start cannot pass the link's,
+so that ships. Once the reader was mended, pacing only cost time, and the learning pacer was never built. This probably also
+explains the 1.45 of 7 replicas on the virtual machines.
+
+### A lull drew a verdict, and the verdict a reweave
+
+The virtual machines' counters, read again, show more than dips. In one run the median machine fell to 1.2 MB/s, 27 s in, and
+a tenth received nothing; in the two others that we read, a few machines received nothing for seconds on end. That looks like
+verdicts and a reweave, though no plans were logged. The ten-second dips are in the capped run too, and under Cubic, so they are probably the tunnels' own.
+
+The fluid model got lulls: a feed slows to 30-90% for 0.5 s on average every 25 s, and a machine to 20-70% for 0.7 s every
+170 s. 310 machines, a floor of 40 s, six seeds:
+
+| Model | 0.1.0 | Now |
+|---|---|---|
+| Healthy machines judged slow | 34-54 | 1-5 |
+| Feeds moved | 1,369-3,170 | 3-28 |
+| Time over the floor | 1.12-1.16 | 1.09-1.12 |
+| The same with five machines at 60-80% | 1.19-1.26 | 1.09-1.13 |
+
+The model charges nothing for a new connection, so it understates the gain. The changes are in [fan-out.md](fan-out.md).
+
+### Four senders overflow one queue
+
+With an MTU of 60,000, BBR kept 12 to 16 packets in flight on each connection, and a 50 Mbit/s queue holds seven. Two stripes
+live with that. With four or eight, as every version from 512 MiB has, losses and time-outs took over. The receiver now clamps
+each connection's window to twice the least round trip plus 80 ms, at an even share of the best total that it has seen.
+
+All with `LULL_S=0.3`, at 50 Mbit/s, on shared cores:
+
+| Machines, MTU, stripes | No clamp | 25 or 40 ms | 65 to 100 ms |
+|---|---|---|---|
+| 33, 60,000, 2 | 1.22, 1.24, 1.26 | 1.30, 1.31, 1.35 | 1.20, 1.22, 1.26 |
+| 33, 60,000, 4 | 1.39, 1.44 | 1.19, 1.21, 1.22 | 1.22 |
+| 33, 9,000, 2 | 1.20, 1.21, 1.22 | 1.26 | 1.18, 1.20, 1.23 |
+| 33, 9,000, 4 | 1.20, 1.21 | 1.17 | 1.19 |
+| 99, 60,000, 2 | 1.24-1.33, five runs | | 1.28 |
+| 99, 60,000, 4 | 1.53, 1.67, 1.68 | | 1.33 |
+| 99, 60,000, 8 | 1.62, 1.64 | | 1.38 |
+
+At 100 Mbit/s on 22 machines it made no difference that one run could show (1.18, 1.19 and 1.25 with, 1.16 and 1.17 without). So it
+helps only where queues hold few packets, and 80 ms was chosen on queues of 50 ms; other depths were not tried. Too small a
+window starves a connection whose acknowledgements wait behind data going the other way. The first form also set the clamp on
+fast links, where `bench/relay.py` lost up to 7%. Those are now left alone: 3.68-3.71 GB/s against 3.47-3.82 without the change.
+
+### Where it stands
+
+Both attempts to start virtual machines for the new code were refused, so the 1.45 has not been measured again. In namespaces,
+at commit `f7046c1`, with 11 cores to themselves, 300 replicas of 50 MB on 330 machines at 20 Mbit/s and an MTU of 9,000:
+
+| Case | p99 over the floor | Copies from the origin |
+|---|---|---|
+| Clean | 1.16, 1.19, 1.18 | 1.00 |
+| 5% of machines and the leader killed halfway | 1.26, 1.24, 1.24 | 1.19, 1.05, 1.00 |
+| libtorrent, without its idle ten seconds | 1.28, 1.30, 1.27 | 3.9-4.0 |
+| Clean, with `LULL_S=0.3` | 1.21, 1.22, 1.27 | 1.00 |
+| libtorrent, with those lulls | 1.30, 1.43, 1.31 | 4.1-4.2 |
+
 ### What is still wrong
 
-- **Healthy machines get judged slow.** One TCP connection in a lull, with the machine's other stripes waiting on their
-  sources, looks like a slow receiver. It happened about once a run among 28 machines. Four times the patience removed the
-  verdicts but did not clearly help (1.20-1.26 against 1.23-1.27) and would delay true ones, so it was not shipped.
-- **Weaving a whole tier afresh is dear when stripes are uneven.** Members are ordered by their total progress, so a child
-  can land under a parent that is behind it in that one stripe, and then waits with all its subtree; one such wait lasted
-  8 s. The three worst small runs that were traced (1.55, 1.60, 1.83) each followed such a weave. The slow runs at 330
-  machines were not traced. Testing for disorder stripe by stripe did not help, since a failed graft also ends in a weave.
-  The next thing to try is to weave by each stripe's own progress.
+**Lulls add up along a tree.** `LULL_S=0.3` takes about 2% of each link. On 99 machines with two stripes it left the burst at
+1.24, 1.29 and 1.27, and 1.28 and 1.26 with deaths; 0.1.0 beside it took 1.31, 1.26, 1.26, 1.49 and 1.30. No link has anything to
+spare, so a machine ends as late as the unluckiest sequence of lulls above it, and pacing cannot shorten that (1.23, one run, with agents
+capped at 96%). The tunnels' dips look much the same, so we expect the virtual machines near 1.25, on either side. Taking a late
+chunk from a second source, as a swarm does, is the design to try next.
 
 ## Wrong guesses
 
 - That the request window of 50 ms was too short for a queueing link. It is never under five chunks, which is far more.
 - That the first figures, 1.6 to 2.3 times the floor, were the network's. The kernel shares CPU out by session, and all the
   nodes were in one. Agents that capped themselves were as slow, which gave it away. Each node now gets its own session.
+- That full queues themselves cost the time, and that agents must learn to pace. The capped run was probably faster because it spared
+  the origin's reader and drew no verdicts.
+- That start-up, the final sync or the servers made the capped run 1.22. Its logs give 0.2 s until the last fetch began, and
+  0.4 s from a machine's last chunk to a ready server. The rest was 1.5 s to fill the trees, and 10.9 MB/s where 11.8 was allowed.
+- That more stripes, being shallower, would ride out lulls better. They were worse until the clamp, and no better after it.
