@@ -2,11 +2,16 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tests.support.api import Http
 from tests.support.clusters import eventually, publish, run_replicas, sha256_of_files
+from weightline.controller.api.starts import stop_start
+from weightline.records.commands import Outcome
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
 
 
 @pytest.fixture(scope="module")
@@ -117,3 +122,14 @@ def test_a_bulk_stop_with_an_unknown_id_stops_nothing(cluster, controllers):
     stopped = http("POST", "/v1/stops", {"version": "b:1"}).body["items"]
     assert sorted(ids(stopped)) == made
     assert {start["state"] for start in stopped} <= {"stopping", "stopped"}
+
+
+@pytest.mark.parametrize("adopted", [False, True])
+async def test_a_stop_that_a_restore_overtook_is_not_acknowledged(adopted):
+    running = Start("s-1", StartSpec("m:1"), State.RUNNING, 0.0)
+    api = AsyncMock()
+    api.read_starts.side_effect = [[running], [running] if adopted else []]
+    api.core.submit.return_value = Outcome()
+    with pytest.raises(WeightlineError, match="restored") as raised:
+        await stop_start(api, running.name)
+    assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE

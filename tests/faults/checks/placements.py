@@ -168,8 +168,7 @@ def _asked_at(sightings: list[Sighting]) -> float:
 def stop_ignored(history: History) -> Iterator[Violation]:
     for call in history.calls("DELETE /v1/starts/", 200) + history.calls("POST /v1/stops", 200):
         for start in starts_in(call):
-            discarded = history.may_be_undone(call["sent"], call["at"])
-            if start["state"] in ("queued", "placed", "running") and not discarded:
+            if start["state"] in ("queued", "placed", "running"):
                 yield Violation("stop_ignored", str(call))
 
 

@@ -28,6 +28,7 @@ EXPLAINED_REASONS = 50
 EXPLAINED_MACHINES = 20
 
 _STATE_NAMES = {**{state.value: (state,) for state in State}, "live": LIVE_STATES, "ended": (*ENDED_STATES,)}
+_STOPPED_OR_STOPPING = {State.STOPPING, *ENDED_STATES}
 
 routes = Routes()
 
@@ -103,6 +104,9 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
     outcome = await api.core.submit(StopStarts(live, body.version), key if body.version else None)
     latest = {start.name: start for start in outcome.starts}
     latest.update((s.name, s) for s in await api.read_starts([id for id in live if id not in latest]))
+    # The leader passes over a start that a restored catalog lacks, although its server may be running.
+    if any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in live):
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
     return await _rendered(api, ({start.name: start for start in listed} | latest).values())
 
 
