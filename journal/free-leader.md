@@ -83,4 +83,4 @@ apart, so the host's other load differed too.
 No promise was broken and no start failed. The hardest part was not a fault but the preparation: three bursts of 1,000 at once fill the
 disks, and on 22 cores that starved the controllers. The lead changed ten times in 100 s, one answer took 6.2 s and up to 494 machines
 were silent at once. That is where the false clock jumps in [the scale journal](control-plane-scale.md) showed up. The probe did not
-yet tell filling from faults in that run, but the controllers logged no silent machine between the filling and the last of those faults.
+yet tell filling from faults in that run, but during the faults only the controller that was cut off logged silent machines.
