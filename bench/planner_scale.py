@@ -8,6 +8,7 @@ import sys
 import time
 from collections import defaultdict, deque
 from itertools import accumulate
+from operator import itemgetter
 from random import Random
 
 from msgspec.structs import replace
@@ -34,10 +35,17 @@ now = 1e6
 
 
 def timed(label, action, *arguments):
-    began = time.thread_time()
+    """Garbage collection strikes in any call, so it is timed apart."""
+    began, collections = time.thread_time(), timings["garbage collection"]
+    earlier = len(collections)
     result = action(*arguments)
-    timings[label].append(time.thread_time() - began)
+    timings[label].append(time.thread_time() - began - sum(collections[earlier:]))
     return result
+
+
+def time_collection(phase, info):
+    collections = timings["garbage collection"]
+    collections.append(time.thread_time() - (collections.pop() if phase == "stop" else 0.0))
 
 
 def apply(change):
@@ -78,7 +86,10 @@ names = [f"model-{index}:1" for index in range(VERSIONS)]
 weights = list(accumulate(1 / (rank + 1) for rank in range(VERSIONS)))
 live, fetches, latest = deque(), {}, {}
 timed("load everything", load)
+# As in a controller.
 gc.freeze()
+gc.set_threshold(50_000, 20, 100)
+gc.callbacks.append(time_collection)
 timed("lead", planner.lead, now)
 for batch in range(BATCHES_PER_S * int(sys.argv[1] if len(sys.argv) > 1 else 150)):
     now += 1 / BATCHES_PER_S
@@ -103,8 +114,9 @@ for batch in range(BATCHES_PER_S * int(sys.argv[1] if len(sys.argv) > 1 else 150
         for version in wants.fetch:
             fetches.setdefault((machine, version), now + FETCH_S)
 timed("demand", planner.demand, now)
+gc.disable()
 
 print(f"{'CPU microseconds':22}{'calls':>8}{'mean':>10}{'p99':>10}{'max':>10}")
-for label, seconds in timings.items():
+for label, seconds in filter(itemgetter(1), timings.items()):
     figures = sum(seconds) / len(seconds), percentile(seconds, 0.99), max(seconds)
     print(f"{label:22}{len(seconds):8}" + "".join(f"{1e6 * figure:10.0f}" for figure in figures))
