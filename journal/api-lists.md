@@ -46,4 +46,5 @@ The whole controller process held 484 MB. `status`, `explain` and filters on mac
 catalog and so has no index. They work in slices of about 1 ms, and only one such slice runs in each turn of the loop however many callers
 there are. `explain` stalled the loop for 18 ms until it was sliced too, and for 3 ms afterwards.
 
-Formatting 40,100 rows took 175 ms of CPU a cell at a time, and takes 120 a column at a time (shared). Commands print plain columns, and import rich only to draw progress on a terminal.
+Formatting 40,100 rows took 175 ms of CPU a cell at a time, and takes 120 a column at a time (shared). The whole command still takes 309 ms
+at best, over its 300. Commands print plain columns, and import rich only to draw progress on a terminal.

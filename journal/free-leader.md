@@ -50,7 +50,8 @@ It leaves every burst of up to 4,000 feeds at four looks a second, and gives thr
 A budget does not shorten a step. Three more bursts right after the first three gave a p99 of 740 ms (shared), with single looks at a swarm of
 300 to 650 ms, much of it working out routes. A large swarm is now planned over several steps, 2,000 feeds at a time, with commits in between.
 Its plans still leave together: sent piecemeal, a child would call a parent that has not been told to fetch. The same pair of cases then gave 55
-and 63 ms, though on 4,000 machines and three controllers. Weaving the trees is still one piece.
+and 63 ms, though on 4,000 machines and three controllers. At 10,000 the first three bursts then gave 49 to 58 ms in three runs,
+and 94 ms with three controllers; the second three were not repeated there. Weaving the trees is still one piece.
 
 Not built:
 - Relaying progress less often. The fan-out compares parents with children, and reports of different ages would look like disorder.
