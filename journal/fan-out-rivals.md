@@ -11,11 +11,13 @@ transfer only, one process a machine, every file hashed again afterwards.
 | Origin only | The shipped service, with every machine told to read the origin |
 | Doubling | The shipped service. A whole copy feeds one machine at a time, and the origin feeds four. A slow source is replaced once nobody waits |
 | Swarm | Our stream, caps and chunk checks. A regular graph of 8 neighbours in the rack and 2 outside, rarest first, news carried on replies, one copy brought in by 12 readers, and second requests at the end |
-| libtorrent 2.1.1 | Unencrypted, under its own limiter, with a seed at the origin's rate. `high_performance_seed`, TCP only, mapped files, 128 KiB pieces, 12 random peers, super-seeding to 30, a request queue of 8, 10 ms ticks. No DHT, tracker or peer exchange |
+| libtorrent 2.1.1 | Unencrypted, under its own limiter, with a seed at the origin's rate. `high_performance_seed`, TCP only, mapped files, 128 KiB pieces, 12 random peers, 10 ms ticks, and the settings found [below](#showing-libtorrent-at-its-best). No DHT, tracker or peer exchange |
 
 Cells are the p99 of starts over the floor. "Shared" marks a machine under heavy other load.
 
-## Results
+## First results
+
+libtorrent was super-seeding in all of these, which cost it 10 s.
 
 330 machines, 128 MiB, links of 6.25 MB/s, on a 32-core virtual machine that ran nothing else; one run each. In the runs
 marked *, its host withheld an eighth to a fifth of the CPU, which hurts every design.
@@ -67,9 +69,54 @@ At 330 machines the swarm still wins the slow case, 1.19 against 1.27. The trees
 never waits on a slow machine for more than a piece. With three bursts on a starved host the two tie at p99, and the swarm's
 median is better (1.22 against 1.41).
 
+## Showing libtorrent at its best
+
+For a long time libtorrent stood at 1.50 to 1.71 here, and on real machines its seed sent nothing for the first 10 s. Its peer log
+showed why. A super-seed should announce a first piece as soon as a peer connects, but 2.1.1 sends only HAVE_NONE. The first HAVE came
+10.07 s later, and the peer asked for the piece at once. So every earlier figure for libtorrent holds 10 s of idling, which is
+0.47 of the standard burst's floor, and our lead over it was mostly that pause. We had blamed its design for "a fixed lag of 8-10 s".
+
+The standard burst, quiet, one run each, at `f12ba0e` with these settings changed. "Eager" is no piece suggestions, rarest first from the
+first piece, and a request queue of 1 s.
+
+| Seed | Other settings | p99 | Copies from the seed | CPU-s |
+|---|---|---|---|---|
+| Super-seeding to 30 | As before | 1.68, or 1.22 less the 10 s | 2.5 | 738 |
+| Super-seeding to 100 | Eager (the host withheld an eighth of the CPU) | 1.72 | 3.4 | 728 |
+| Ordinary, to 30 | | 1.31; some spare machines never finished | 4.9 | 786 |
+| Ordinary, to 8 | | Most never finished | 5.0 | 797 |
+| Ordinary, to 12 | Accepts 8 requests from a peer | 1.55; some spare machines never finished | 4.3 | 925 |
+| The same | Eager | 1.21 | 4.8 | 778 |
+| The same | Eager, 6 peers | 1.23 | 4.9 | 704 |
+| The same | Eager, 4 peers, 64 KiB pieces (CPU withheld, as above) | 1.34 | 4.4 | 612 |
+| The same | Eager, 32 KiB pieces | 1.27 | 4.4 | 827 |
+| The same | Eager, 256 KiB pieces | Over 1% never finished | 4.7 | 772 |
+| **The same** | **Eager, send buffers of 128 KiB in place of 3 MiB** | **1.20** | 4.7 | 747 |
+
+The last row is what `bench/` now uses. Short buffers also brought the p99 of all healthy machines from 1.51 to 1.35. We think
+that news of a piece queues behind data, and that this caused the stalls too; we did not trace one. Connecting a super-seed 10 s before
+the clock starts would give about the same time with half the seed's traffic, but no real burst gives that warning.
+
+## Three runs a cell
+
+docs/performance.md has every run. The ranges, quiet, at `64f2292`:
+
+| Design | Clean | 5% slow | 5% killed | Three bursts | CPU-s, clean |
+|---|---|---|---|---|---|
+| Trees | 1.03-1.08 | 1.23-1.30 | 1.06-1.10 | 1.03-1.07 | 341-657 |
+| Swarm | 1.11-1.13 | 1.11-1.17 | 1.11-1.13 | 1.35-1.37, and over 2.2 on a starved host | 478-569 |
+| libtorrent | 1.19-1.20 | Over 2.2 | 1.20-1.22 | 1.62-1.66 | 746-759 |
+
+- The slow column was the harness's doing. It drew the receivers' order and the slow machines from one random sequence, so the first sixteen
+  receivers were the slow ones, and libtorrent's seed talked only to them. With random peers it took 1.22, and 1.17 three times on 110
+  machines. The trees had slow machines at their tops for the same reason; from request to server, they take 1.09 to 1.11.
+- With three bursts libtorrent's seed is the limit: it sends each model twice, which takes 1.5 floors at the origin's rate.
+- On `thousand` libtorrent did not finish in two floors, with buffers of 25 KB. With at least a piece, and no dropping of idle peers, 200
+  machines took 1.32. The full size was not run again.
+
 ## The choice
 
-The trees ship. They win the clean and the killed cases, and send about one copy into a rack where the swarm sends two
+The trees ship. They win the clean, the killed and the overlapping cases, and send about one copy into a rack where the swarm sends two
 to four.
 The swarm's strength is that it cannot misjudge anyone. It lacks resuming, priorities and serving from whole copies, so its
 300 lines are not a fair measure of what it would cost.
