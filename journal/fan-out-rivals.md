@@ -110,6 +110,8 @@ docs/performance.md has every run. The ranges, quiet, at `64f2292`:
 - The slow column was the harness's doing. It drew the receivers' order and the slow machines from one random sequence, so the first sixteen
   receivers were the slow ones, and libtorrent's seed talked only to them. With random peers it took 1.22, and 1.17 three times on 110
   machines. The trees had slow machines at their tops for the same reason; from request to server, they take 1.09 to 1.11.
+  Run again with the flaw mended (`a3db5df`, three seeds), the trees took 1.05-1.07, the swarm 1.06-1.07 and libtorrent 1.21-1.22. So the swarm wins only
+  when the slow machines happen to be at the top of the trees.
 - With three bursts libtorrent's seed is the limit: it sends each model twice, which takes 1.5 floors at the origin's rate.
 - On `thousand` libtorrent did not finish in two floors, with buffers of 25 KB. With at least a piece, and no dropping of idle peers, 200
   machines took 1.32. The full size was not run again.
