@@ -12,7 +12,7 @@ from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.relay import Relay
-from weightline.policy.orders import orders_for, orphans_in
+from weightline.policy.orders import adoption_for, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.channel import HEARTBEAT, Channel, frame
 from weightline.protocol.messages import (
@@ -270,9 +270,9 @@ class Hub:
                 self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, str(error)))
             session.adopting = False
 
-        if session.orders and not session.adopting and (orphans := orphans_in(report, session.orders)):
+        if session.orders and not session.adopting and (adoption := adoption_for(report, session.orders)):
             session.adopting = True
-            self._spawn(adopt(AdoptServers(session.name, orphans)))
+            self._spawn(adopt(adoption))
 
     def _reject(self, session: _Session, reason: Reason) -> None:
         if reason.code not in (Code.NAME_IN_USE, Code.UNAUTHORIZED):

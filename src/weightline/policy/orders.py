@@ -1,22 +1,27 @@
 """An agent's orders, and what it holds beyond them."""
 
 from weightline.policy.state import CatalogState
+from weightline.records.commands import AdoptServers
 from weightline.records.machines import Machine
 from weightline.records.orders import Orders
-from weightline.records.reports import Holding, Phase, Report
+from weightline.records.reports import Phase, Report
 
 
 def orders_for(state: CatalogState, machine: Machine, generation: int, revision: int) -> Orders:
     return Orders(generation, revision, machine, tuple(state.starts_on[machine.name].values()))
 
 
-def orphans_in(report: Report, orders: Orders) -> tuple[Holding, ...]:
-    """Servers that run although the orders, which the agent has seen, don't mention them."""
+def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:
+    """Of the servers that run although the orders, which the agent has seen, don't mention them."""
     # An agent that is ahead of these orders, from another controller, may be running a start made since.
     if (report.generation, report.revision) != (orders.generation, orders.revision):
-        return ()
+        return None
     running = [held for held in report.holdings if held.phase in (Phase.STARTING, Phase.READY)]
     if not running:
-        return ()
+        return None
     known = {start.name for start in orders.starts}.union(orders.machine.lost)
-    return tuple(held for held in running if held.start_id not in known)
+    orphans = tuple(held for held in running if held.start_id not in known)
+    if not orphans:
+        return None
+    exited = tuple(held for held in report.holdings if held.phase is Phase.EXITED)
+    return AdoptServers(report.machine, orphans, exited)

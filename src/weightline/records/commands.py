@@ -90,6 +90,8 @@ class AdoptServers(Data, tag=True):
 
     machine: str
     holdings: tuple[Holding, ...]
+    exited: tuple[Holding, ...] = ()
+    """From the same report. A restored catalog may still have these on the same GPUs."""
 
 
 Command = (

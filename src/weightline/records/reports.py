@@ -22,6 +22,9 @@ class Phase(StrEnum):
     """This machine cannot serve the attempt, which was never pinned or has been unpinned."""
 
 
+ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
+
+
 class Holding(Data):
     """One attempt of one start, as the agent sees it."""
 

@@ -120,3 +120,12 @@ def test_an_adopted_server_takes_its_gpu_from_a_queued_start():
     fleet.run(1)
     assert [start.name for start in fleet.running()] == ["s-old"]
     assert fleet.latest(queued).reason.code is Code.NO_CAPACITY
+
+
+def test_one_commit_ends_a_stale_start_and_adopts_the_server_on_its_gpu():
+    fleet = published(1)
+    (stale,) = fleet.start("a:1")
+    fleet.run(1)
+    orphan = Holding("s-newer", 1, StartSpec("a:1", 1), (0,), Phase.READY)
+    fleet.submit(commands.AdoptServers("m0", (orphan,), (holding(stale, Phase.EXITED),)))
+    assert list(fleet.catalog.starts) == ["s-newer"]

@@ -21,10 +21,9 @@ from weightline.policy.agent.actions import (
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import CopyWork, Holding, Phase
+from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
 
-ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
 PINNING = ALIVE | {Phase.PINNED}
 UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
 GPU_WAIT_S = 60.0

@@ -9,7 +9,7 @@ from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Phase
+from weightline.records.reports import ALIVE, Holding, Phase
 from weightline.records.starts import Start, State
 
 DRAIN_S = 5.0
@@ -27,12 +27,13 @@ class Lifecycle:
         ledger = self._ledger
         live = ledger.state.starts_on[machine.name]
         report = None if machine.dead else ledger.report_of(machine)
-        for holding in report.holdings if report else ():
+        holdings = report.holdings if report else ()
+        for holding in holdings:
             start = live.get(holding.start_id)
             if start is None or start.attempt != holding.attempt:
                 continue
             if start.state is State.QUEUED:
-                self._follow_queued(machine, start, holding)
+                self._follow_queued(machine, start, holding, holdings)
             else:
                 self._follow_placed(machine, start, holding)
         for start in list(live.values()):
@@ -44,12 +45,20 @@ class Lifecycle:
     def adopt(self, command: AdoptServers) -> None:
         ledger = self._ledger
         (machine,) = ledger.machines((command.machine,))
+        live = ledger.state.starts_on[machine.name]
+        for held in command.exited:
+            start = live.get(held.start_id)
+            if start and start.attempt == held.attempt and start.state is not State.QUEUED:
+                self._follow_placed(machine, start, held)
         for held in command.holdings:
             if held.start_id in ledger.state.starts or held.start_id in machine.lost or machine.dead:
                 continue
-            for rival in list(ledger.state.starts_on[machine.name].values()):
-                if rival.state is State.QUEUED and set(rival.gpus) & set(held.gpus):
-                    self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
+            rivals = [start for start in live.values() if set(start.gpus) & set(held.gpus)]
+            if any(rival.state is not State.QUEUED for rival in rivals):
+                # The command is late: no start is placed until the server before it has gone.
+                continue
+            for rival in rivals:
+                self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
             ledger.write(
                 Start(
                     held.start_id,
@@ -64,9 +73,14 @@ class Lifecycle:
                 )
             )
 
-    def _follow_queued(self, machine: Machine, start: Start, holding: Holding) -> None:
+    def _follow_queued(
+        self, machine: Machine, start: Start, holding: Holding, neighbours: tuple[Holding, ...]
+    ) -> None:
         now = self._ledger.now
         if holding.phase is Phase.PINNED and machine.duty is not Duty.DRAINING:
+            # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
+            if any(held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours):
+                return
             self._ledger.write(
                 replace(
                     start,
