@@ -3,19 +3,42 @@
 import asyncio
 from contextlib import ExitStack
 
-from weightline.controller.api.admission import REFUSALS_A_TURN, Places, Turnstile
+import pytest
+
+from weightline.controller.api.admission import REFUSALS_A_TURN, Caller, Places, Turnstile
 
 
-def test_flooding_callers_share_alike_and_leave_room_for_a_newcomer():
-    places, held = Places(120), dict.fromkeys("abc", 0)
+def flood(places: Places, calls: ExitStack, callers: list[Caller]) -> list[tuple[Caller, int]]:
+    """Those that got a place, each with its backlog."""
+    return [
+        (each, calls.enter_context(places.held_by(each))) for each in callers if places.has_room_for(each)
+    ]
+
+
+def test_flooding_sources_share_alike_and_leave_room_for_a_newcomer():
+    places, callers = Places(120), [Caller(source, "curl") for source in "abc"]
     with ExitStack() as calls:
-        for caller in "abc" * 200:
-            if places.has_room_for(caller):
-                calls.enter_context(places.held_by(caller))
-                held[caller] += 1
-        assert held == dict.fromkeys("abc", 30)
-        assert places.has_room_for("newcomer")
-    assert places.taken == 0 and places.has_room_for("a")
+        admitted = [caller for caller, _ in flood(places, calls, callers * 200)]
+        assert list(map(admitted.count, callers)) == [30, 30, 30]
+        assert places.has_room_for(Caller("newcomer", "curl"))
+    assert places.taken == 0 and places.has_room_for(callers[0])
+
+
+@pytest.mark.parametrize("programs", [1, 7, 30, 600])
+def test_posing_as_many_programs_gains_no_places_and_no_precedence(programs):
+    places = Places(120)
+    with ExitStack() as calls:
+        admitted = flood(places, calls, [Caller("a", number % programs) for number in range(600)])
+        assert 50 <= len(admitted) <= 60
+        assert all(backlog >= earlier for earlier, (_, backlog) in enumerate(admitted))
+        assert flood(places, calls, [Caller("b", 0)]) == [(Caller("b", 0), 0)]
+
+
+def test_a_modest_program_passes_a_flood_from_its_own_source():
+    places, modest = Places(120), Caller("a", "modest")
+    with ExitStack() as calls:
+        flood(places, calls, [Caller("a", "runaway")] * 600)
+        assert flood(places, calls, [modest]) == [(modest, 1)]
 
 
 async def test_refusals_pass_in_order_a_few_in_each_turn_also_when_callers_hang_up():

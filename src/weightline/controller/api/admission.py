@@ -4,36 +4,55 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 REFUSALS_A_TURN = 256
 
 
-class Places:
-    """A limit on calls in progress, of which each caller may hold only as many as are still free.
+class Caller(NamedTuple):
+    source: Hashable
+    """What a caller cannot vary at will."""
+    program: Hashable
 
-    So one flooding caller gets half of the places, two get a third each, and a modest one always finds room.
+
+class Places:
+    """A limit on calls in progress, of which each source may hold only as many as are still free.
+
+    So one flooding source gets half of the places, two get a third each, and a modest one always finds room.
+    The programs at one source divide its share, so posing as many gains nothing.
     """
 
     def __init__(self, count: int) -> None:
         self.taken = 0
         self._count = count
-        self._held: Counter[Hashable] = Counter()
+        self._held: dict[Hashable, Counter[Hashable]] = {}
 
-    def has_room_for(self, caller: Hashable) -> bool:
-        return self._held[caller] < self._count - self.taken
+    def has_room_for(self, caller: Caller) -> bool:
+        return self._backlog(caller) < self._count - self.taken
 
     @contextmanager
-    def held_by(self, caller: Hashable) -> Iterator[int]:
-        """Gives the number of that caller's other calls."""
+    def held_by(self, caller: Caller) -> Iterator[int]:
+        """Gives the caller's backlog, which is its other calls if it is alone at its source."""
+        backlog = self._backlog(caller)
+        programs = self._held.setdefault(caller.source, Counter())
         self.taken += 1
-        self._held[caller] += 1
+        programs[caller.program] += 1
         try:
-            yield self._held[caller] - 1
+            yield backlog
         finally:
             self.taken -= 1
-            self._held[caller] -= 1
-            if not self._held[caller]:
-                del self._held[caller]
+            programs[caller.program] -= 1
+            if not programs[caller.program]:
+                del programs[caller.program]
+            if not programs:
+                del self._held[caller.source]
+
+    def _backlog(self, caller: Caller) -> int:
+        """What its source would hold besides this call, if each program there held as many as this one."""
+        if programs := self._held.get(caller.source):
+            held = programs[caller.program]
+            return (held + 1) * (len(programs) + (not held)) - 1
+        return 0
 
 
 class Turnstile:

@@ -60,8 +60,8 @@ class Api:
             self._indexing.cancel()
 
     def role_of(self, request: web.Request) -> Role | None:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        role = self._tokens.role_of(token.strip()) if scheme.lower() == "bearer" else None
+        token = token_of(request)
+        role = None if token is None else self._tokens.role_of(token)
         return None if role == "join" else role
 
     async def catch_up(self) -> None:
@@ -200,6 +200,11 @@ class Api:
     def _index_live(self, id: str) -> None:
         if start := self.state.starts.get(id):
             self.starts.put(start)
+
+
+def token_of(request: web.Request) -> str | None:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else None
 
 
 def _starts_among(records: Sequence[Record]) -> list[Start]:

@@ -24,8 +24,8 @@ from weightline.controller.api import (
     starts,
     versions,
 )
-from weightline.controller.api.admission import Places, Turnstile
-from weightline.controller.api.context import Api
+from weightline.controller.api.admission import Caller, Places, Turnstile
+from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
@@ -177,6 +177,6 @@ class _Front:
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
 
-def _caller(request: web.Request) -> tuple[str | None, ...]:
+def _caller(request: web.Request) -> Caller:
     """Tells programs apart, for fairness. Only a token's holder gets as far as holding a place."""
-    return request.remote, request.headers.get("Authorization"), request.headers.get("User-Agent")
+    return Caller((request.remote, token_of(request)), request.headers.get("User-Agent"))
