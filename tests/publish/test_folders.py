@@ -110,6 +110,33 @@ async def test_patterns_for_another_format_make_no_version_without_weights(origi
     assert len(await paths(origin, source, include=["*.safetensors", "*.bin", "*.json"])) == 2
 
 
+MODEL = "config.json model.bin model.pth onnx/model.onnx private/keys.txt shard-2.dat"
+
+
+@pytest.mark.parametrize(
+    ("typed", "meant"),
+    [
+        *((slip, "private/keys.txt") for slip in ("privte", "privates", "pirvate", "prevate/*", "Private")),
+        *((other, "private/keys.txt") for other in ("private\\keys.txt", "runs,private", "'private'")),
+        *((other, "model.bin") for other in (".bin", "*.{h5,bin}", "*.h5 *.bin", "*.BIN")),
+        ("onxx", "onnx/model.onnx"),
+    ],
+)
+async def test_a_mistyped_pattern_publishes_nothing(origin, tmp_path, typed, meant):
+    source = write_folder(tmp_path / "m", dict.fromkeys(MODEL.split(), b"x"))
+    with pytest.raises(WeightlineError, match=f"matches nothing, so '{meant}' would be published"):
+        await paths(origin, source, exclude=typed)
+    with pytest.raises(WeightlineError, match=f"matches nothing, so '{meant}' would be left out"):
+        await paths(origin, source, include=["*.pth", typed])
+
+
+async def test_patterns_that_serve_other_models_are_only_mentioned(origin, tmp_path, caplog):
+    source = write_folder(tmp_path / "m", dict.fromkeys(MODEL.split(), b"x"))
+    others = ["runs", "*.pt", "tf_model.h5", "shard-3.dat"]
+    assert await paths(origin, source, exclude=[*others, ".git"]) == MODEL.split()
+    assert caplog.messages == [f"Nothing in the source matches --exclude {', '.join(map(repr, others))}."]
+
+
 async def test_a_folder_is_hidden_even_if_a_model_might_have_a_file_of_its_name(origin, tmp_path):
     source = write_folder(tmp_path / "m", {".metadata/passwords": b"x", "w": b"w"})
     assert await paths(origin, source) == ["w"]

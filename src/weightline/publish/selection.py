@@ -6,6 +6,8 @@ from fnmatch import fnmatchcase
 from glob import glob
 from itertools import chain
 
+from weightline.publish.typos import near_misses
+
 _PARTS_OF_MODELS = (
     ".gitattributes",
     ".metadata",
@@ -31,7 +33,8 @@ class Selection:
         """`saved` are the paths that the version has already, so hiding them would protect nothing."""
         self._include_words = _readings(include, source)
         self._include = list(chain(*self._include_words.values()))
-        self._exclude = list(chain(*_readings(exclude, source).values()))
+        self._exclude_words = _readings(exclude, source)
+        self._exclude = list(chain(*self._exclude_words.values()))
         self._saved = {above for path in saved for above in _way_to(path)}
 
     def wants(self, path: str) -> bool:
@@ -42,11 +45,18 @@ class Selection:
         return _matches(path, self._exclude)
 
     def unmet_includes(self, paths: Sequence[str]) -> list[str]:
-        return [
-            word
-            for word, patterns in self._include_words.items()
-            if not any(_matches(path, patterns) for path in paths)
-        ]
+        return _unmet(self._include_words, paths)
+
+    def unmet_excludes(self, paths: Sequence[str]) -> list[str]:
+        return _unmet(self._exclude_words, paths)
+
+    def probably_meant(self, word: str, paths: Iterable[str]) -> str | None:
+        """A path that this word of an include or exclude all but matches."""
+        guesses = [near_misses(pattern) for pattern in (self._include_words | self._exclude_words)[word]]
+        return next(
+            (path for path in paths if any(guess.match(name) for guess in guesses for name in _names(path))),
+            None,
+        )
 
     def hidden_at(self, path: str) -> str | None:
         """What hides this file: itself, or a folder. As in a shell, `*` does not reveal a dotted name."""
@@ -59,6 +69,10 @@ class Selection:
     def hides_folder(self, path: str) -> bool:
         """Whether all that it may hold is hidden."""
         return path not in self._saved and _first_hidden(path, self._include) is not None
+
+
+def _unmet(words: dict[str, list[str]], paths: Sequence[str]) -> list[str]:
+    return [word for word, patterns in words.items() if not any(_matches(path, patterns) for path in paths)]
 
 
 def _first_hidden(path: str, patterns: list[str]) -> str | None:
@@ -101,8 +115,11 @@ def _way_to(path: str) -> list[str]:
 def _matches(path: str, patterns: list[str]) -> bool:
     if not patterns:
         return False
-    names = {*path.split("/"), *_way_to(path)}
-    return any(_fits(name, pattern) for pattern in patterns for name in names)
+    return any(_fits(name, pattern) for name in _names(path) for pattern in patterns)
+
+
+def _names(path: str) -> set[str]:
+    return {*path.split("/"), *_way_to(path)}
 
 
 def _fits(name: str, pattern: str) -> bool:

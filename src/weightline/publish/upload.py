@@ -53,6 +53,7 @@ async def upload(
         files = _select(listed, selection)
         if saved is None:
             _check_weights_taken(listed, files, selection)
+            _check_unmet_patterns(listed, files, selection)
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
@@ -107,6 +108,26 @@ def _check_weights_taken(listed: list[SourceFile], files: list[SourceFile], sele
             f"--include {shown(unmet[0])} matches nothing, so the version would have no weights; "
             f"include the source's own, such as {shown(min(weights))}",
         )
+
+
+def _check_unmet_patterns(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:
+    """A slip would publish a file, or lack one, for good. But one list of patterns may serve many models."""
+    paths, taken = [file.path for file in listed], [file.path for file in files]
+    missed = [path for path in sorted(set(paths).difference(taken)) if not selection.excludes(path)]
+    for flag, unmet, candidates, fate in (
+        ("--exclude", selection.unmet_excludes(paths), taken, "published"),
+        ("--include", selection.unmet_includes(paths), missed, "left out"),
+    ):
+        for word in unmet:
+            if meant := selection.probably_meant(word, candidates):
+                raise WeightlineError(
+                    Code.BAD_SOURCE,
+                    f"{flag} {shown(word)} matches nothing, so {shown(meant)} would be {fate}; "
+                    f"correct the pattern (one for each {flag}), or drop it",
+                )
+        # .git and .cache are never listed.
+        if told := [word for word in unmet if not word.startswith((".git", ".cache"))]:
+            log.warning("Nothing in the source matches %s %s.", flag, ", ".join(map(shown, told)))
 
 
 async def _match(files: list[SourceFile], saved: VersionView, storing: Storing) -> list[SourceFile]:

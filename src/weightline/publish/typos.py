@@ -1,0 +1,36 @@
+"""What a pattern that matches nothing may have been meant to match."""
+
+import re
+from collections.abc import Iterator
+from fnmatch import translate
+
+_FEWEST_LETTERS = 4
+"""Shorter words are one slip from too many others: `*.pt` and `*.pth` are both meant."""
+_LONGEST_PATTERN = 200
+
+
+def near_misses(pattern: str) -> re.Pattern[str]:
+    """Matches the names that it would, but for case, one slip of the finger or another tool's syntax."""
+    guesses = [guess for part in _listed(pattern.replace("\\", "/")) for guess in (part, *_slips(part))]
+    return re.compile("|".join(map(translate, [pattern, *guesses])), re.IGNORECASE)
+
+
+def _listed(pattern: str) -> list[str]:
+    """`a,b`, `a b` and `*.{a,b}` as two patterns each, and `.bin` as an extension."""
+    braces = re.fullmatch(r"(.*)\{(.*)\}(.*)", pattern)
+    before, inside, after = braces.groups() if braces else ("", pattern, "")
+    parts = [f"{before}{part}{after}".strip("/") for part in re.split(r"""[\s,;|'"]+""", inside) if part]
+    return [pattern, *parts, *(f"*{part}" for part in parts if part.startswith("."))]
+
+
+def _slips(pattern: str) -> Iterator[str]:
+    """Another digit is another shard or precision, and no slip."""
+    if sum(map(str.isalnum, pattern)) < _FEWEST_LETTERS or len(pattern) > _LONGEST_PATTERN:
+        return
+    for at in range(len(pattern) + 1):
+        before, letter, after = pattern[:at], pattern[at : at + 1], pattern[at + 1 :]
+        yield f"{before}[!0-9]{letter}{after}"
+        if letter.isalpha() or letter in ("-", "_"):
+            yield f"{before}{after}"
+            yield f"{before}[!0-9]{after}"
+            yield f"{before}{after[:1]}{letter}{after[1:]}"
