@@ -1,14 +1,19 @@
 """Taking possession of an agent's directory."""
 
 import fcntl
+import logging
 import os
 import re
+import shutil
 import time
 from pathlib import Path
 
 from weightline.policy.agent import layout
 from weightline.protocol.files import sync, write_secret
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import format_bytes
+
+log = logging.getLogger(__name__)
 
 FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
 """Empty: a name cannot be torn or rot."""
@@ -32,6 +37,23 @@ def claim(path: str) -> Path:
         message = f"cannot keep weights in {path}: {error.strerror}; set `dir` to a writable folder"
         raise WeightlineError(Code.BAD_CONFIG, message) from None
     return root
+
+
+def cap_that_fits(root: Path, cap_bytes: int) -> int:
+    """The scheduler books disks by their caps, so none may promise more than its file system can hold."""
+    usage = shutil.disk_usage(root)
+    # This leaves out what is reserved for root. A file system without a size gives 0.
+    room = usage.used + usage.free
+    if not 0 < room < cap_bytes:
+        return cap_bytes
+    log.warning(
+        "--disk is %s, but the file system under %s holds only %s, so that is the cap; "
+        "mount the disk that is meant for weights, or lower --disk",
+        format_bytes(cap_bytes),
+        root,
+        format_bytes(room),
+    )
+    return room
 
 
 def make_folders(root: Path) -> None:

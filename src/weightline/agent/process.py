@@ -9,6 +9,8 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
 
+from msgspec.structs import replace
+
 from weightline.agent import directory, metrics
 from weightline.agent.charters import Drafter
 from weightline.agent.disk import Disk
@@ -45,6 +47,7 @@ async def _serve(config: AgentConfig, config_file: Path | None) -> None:
         message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
         raise WeightlineError(Code.BAD_CONFIG, message)
     root = directory.claim(config.dir)
+    config = replace(config, disk_bytes=directory.cap_that_fits(root, config.disk_bytes))
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         await Agent(config, root, config_file, watcher, tasks).start(cleanup)
