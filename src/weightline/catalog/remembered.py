@@ -1,6 +1,7 @@
 """The list of controllers, kept beside the credentials as well: a restore begins with every disk empty."""
 
 import logging
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import json
@@ -10,6 +11,9 @@ from weightline.protocol.config import ControllerConfig
 from weightline.protocol.files import write_secret
 
 log = logging.getLogger(__name__)
+
+_writer = ThreadPoolExecutor(1, "remember")
+"""One thread, so that an older list never replaces a newer one."""
 
 
 def recall(config: ControllerConfig) -> Membership:
@@ -23,7 +27,12 @@ def recall(config: ControllerConfig) -> Membership:
     return Membership(0, config.members)
 
 
-def remember(config: ControllerConfig, membership: Membership) -> None:
+def remember(config: ControllerConfig, membership: Membership) -> Future[None]:
+    """Returns at once. If a crash loses the write, the next start learns the list again and repeats it."""
+    return _writer.submit(_write, config, membership)
+
+
+def _write(config: ControllerConfig, membership: Membership) -> None:
     try:
         write_secret(_path(config), json.encode(membership), durable=True)
     except OSError as error:
