@@ -104,6 +104,15 @@ def test_bad_flags_claim_no_name(real, flags, said):
     assert not (real.root / "careless/credentials").exists()
 
 
+def test_a_machine_offers_no_more_disk_than_its_file_system_has(real):
+    real.join("boastful", disk="900000TB")
+    real.await_ready("boastful")
+    with real.client() as client:
+        assert 0 < client.get_machine("boastful").disk_bytes <= shutil.disk_usage(real.root).total
+    assert "lower --disk" in real.log("boastful")
+    assert "lower --disk" not in real.log("first")
+
+
 def test_a_machine_that_was_off_for_over_a_year_comes_back(real):
     real.join("sleeper")
     real.await_ready("sleeper")
@@ -183,6 +192,9 @@ def test_a_join_token_expires_and_is_withdrawn_with_the_standing_one(real, tmp_p
     file = real.root / "c1/tokens.toml"
     tokens = config.load(file, config.Tokens)
     assert join_with(tokens.join[0], "standing")
+    assert [name for name in ("punctual", "standing") if f"{name} joins with" in real.log("c1")] == [
+        "standing"
+    ]
     config.save(file, replace(tokens, join=(tokens.join[0][:-4] + "else",)))
     with pytest.raises(WeightlineError, match="withdrawn"):
         join_with(lasting, "unwanted")

@@ -50,7 +50,13 @@ class _Desk:
         return web.Response(body=msgspec.json.encode(admission), content_type="application/json")
 
     async def _enrol(self, name: str, credential: str, token: str) -> None:
-        if self._tokens.role_of(token) != "join":
+        if self._tokens.role_of(token) == "join":
+            log.warning(
+                "%s joins with an entry of tokens.toml, which never expires; "
+                "hand out tokens from `weightline join-token`, and then replace that entry",
+                name,
+            )
+        else:
             self._check_unexpired(token)
         await self._core.submit(EnrolMachine(name, credential))
         log.info("enrolled a machine", extra={"machine": name, "credential": credential})
