@@ -129,3 +129,14 @@ def test_one_commit_ends_a_stale_start_and_adopts_the_server_on_its_gpu():
     orphan = Holding("s-newer", 1, StartSpec("a:1", 1), (0,), Phase.READY)
     fleet.submit(commands.AdoptServers("m0", (orphan,), (holding(stale, Phase.EXITED),)))
     assert list(fleet.catalog.starts) == ["s-newer"]
+
+
+def test_a_full_queue_refuses_whole_requests_until_it_drains(monkeypatch):
+    monkeypatch.setattr("weightline.policy.scheduler.scheduler.MAX_QUEUED_STARTS", 3)
+    fleet = published(5)
+    waiting = fleet.start("a:1", 2)
+    outcome = fleet.submit(commands.CreateStarts("key", StartSpec("a:1"), 2))
+    assert (outcome.refusal.code, outcome.starts) == (Code.OVERLOADED, ())
+    assert (tuple(fleet.catalog.starts.values()), fleet.ended) == (waiting, {})
+    fleet.run(1)
+    assert [start.state for start in fleet.start("a:1", 3)] == 3 * [State.QUEUED]
