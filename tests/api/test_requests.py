@@ -76,6 +76,8 @@ def test_a_token_can_be_added_and_withdrawn_without_a_restart(cluster):
         ("GET /v1/starts/%ff%00", None, 400, "bad_request", "URL"),
         ("GET /v1/starts?state=runing", None, 400, "bad_request", "running"),
         ("GET /v1/starts?verison=m:1", None, 400, "bad_request", "did you mean `version`"),
+        ("GET /v1/starts?verison=", None, 400, "bad_request", "did you mean `version`"),
+        ("GET /v1/machines?state=redy", None, 400, "bad_request", "use ready, "),
         ("GET /v1/starts?limit=5001", None, 400, "bad_request", "limit"),
         ("GET /v1/starts?limit=1&limit=2", None, 400, "bad_request", "twice"),
         ("GET /v1/machines?cursor=m0", None, 400, "bad_request", "cursor"),
@@ -134,3 +136,24 @@ def test_metrics_parse_and_count_machines(http):
     }
     assert sum(sample.value for sample in families["weightline_machines"].samples) == 3
     assert families["weightline_api_requests"].samples
+
+
+@pytest.mark.parametrize(
+    ("path", "notice"),
+    [
+        ("starts?version=m:2", "there is no version called 'm:2'"),
+        ("starts?machine=m9&deployment=d", "no machine called 'm9'; there is no deployment called 'd'"),
+        ("copies?version=m", "it has no tag"),
+        ("copies?machine=m0,m1", "there is no machine called 'm0,m1'"),
+        ("machines?rack=R0", "there is no rack called 'R0'"),
+    ],
+)
+def test_an_empty_list_says_which_filter_names_nothing(http, path, notice):
+    reply = http("GET", f"/v1/{path}")
+    assert (reply.status, reply.body["items"]) == (200, [])
+    assert notice in reply.body["notice"]
+
+
+@pytest.mark.parametrize("path", ["starts?version=m:1&machine=m0&state=lost", "machines?rack=r0&state=dead"])
+def test_a_list_that_is_merely_empty_has_no_notice(http, path):
+    assert http("GET", f"/v1/{path}").body == {"items": [], "next": None}

@@ -80,6 +80,8 @@ def test_start_look_and_stop(run, read):
         ("strat", "start"),
         ("cordon", "MACHINE"),
         ("cordon m9", "m9"),
+        ("machines m0 --state redy", "use ready, "),
+        ("starts --version=", "leave it out"),
         ("scale new --replicas 1", "--version"),
         ("status --cluster /nowhere", "/nowhere"),
     ],
@@ -90,6 +92,13 @@ def test_a_failure_is_one_line_with_the_cause(run, words, cause):
     [line] = result.stderr.splitlines()
     assert cause in line
     assert "\x1b" not in result.stdout + result.stderr
+
+
+def test_a_filter_that_names_nothing_is_pointed_out_once(run):
+    for words in (("starts", "--machine", "m9"), ("copies", "m:9", "--json"), ("machines", "--rack", "r9")):
+        result = run(*words)
+        [line] = result.stderr.splitlines()
+        assert result.returncode == 0 and "there is no" in line and "9'" in line
 
 
 def test_the_overview_describes_the_commands(run):

@@ -46,8 +46,10 @@ def machines(
         rack: Only this rack's.
     """
     client = Client.from_file(cluster)
-    found = map(client.get_machine, names) if names else client.machines(state=state, rack=rack)
-    _print([each for each in found if state in (None, each.state) and rack in (None, each.rack)], json)
+    found = list(map(client.get_machine, names))
+    if not names or (state, rack) != (None, None):
+        found = [each for each in client.machines(state=state, rack=rack) if not names or each.name in names]
+    _print(found, json)
 
 
 def cordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:

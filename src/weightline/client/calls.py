@@ -1,5 +1,6 @@
 """One method for each call of the HTTP API."""
 
+import logging
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -31,6 +32,8 @@ MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
 LONG_CALL_S = 3600.0
 """For calls that read or delete whole models."""
 
+log = logging.getLogger(__name__)
+
 
 class Client:
     """Talks to any controller that answers. Safe to share between threads.
@@ -50,6 +53,7 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}", "User-Agent": f"weightline (pid {os.getpid()})"}
         self._timeout_s = timeout_s
         self._described: ClusterFile | None = None
+        self._last_notice = ""
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
@@ -343,8 +347,16 @@ class Client:
         self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]
     ) -> Iterator[Reply]:
         query = {name: value for name, value in filters.items() if value is not None}
+        # The API takes an empty filter for none, so an unset shell variable would list everything.
+        if empty := [name for name, value in query.items() if not value]:
+            raise WeightlineError(
+                Code.BAD_REQUEST, f"the {empty[0]} to list is empty; to list all, leave it out"
+            )
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
+            if reply.notice and reply.notice != self._last_notice:
+                self._last_notice = reply.notice
+                log.warning("Nothing is listed: %s", reply.notice)
             yield from reply.items
             if reply.next is None:
                 return

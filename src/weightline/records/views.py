@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import Annotated, Generic, TypeVar, dataclass_transform
 
-from msgspec import Meta, Struct, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
 from weightline.records.reasons import Reason
@@ -35,6 +35,8 @@ class Failure(View):
 class Page(View, Generic[Item]):
     items: list[Item]
     next: str | None = None
+    notice: str | UnsetType = UNSET
+    """Sent only with an empty list, if a filter names something that does not exist."""
 
 
 class ProgressView(View):

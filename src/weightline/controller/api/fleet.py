@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable, Iterator
 
 from weightline.controller.api.context import Api
+from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
@@ -33,7 +34,8 @@ async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
     if query.state and query.state is not MachineState.READY:
         names = sorted(name for name in (await api.tally()).machines[query.state] if name > after)
     machines = _rendered(api, names, query)
-    return await api.pacer.page(machines, query.limit, lambda machine: machine.name)
+    page = await api.pacer.page(machines, query.limit, lambda machine: machine.name)
+    return with_notice(api, page, rack=query.rack)
 
 
 @routes("GET /v1/machines/{name}", "read", Lane.READ)

@@ -2,7 +2,7 @@
 
 import re
 from difflib import get_close_matches
-from typing import Any
+from typing import Any, get_args, get_type_hints
 
 import msgspec
 from aiohttp import web
@@ -36,7 +36,9 @@ async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
 
 
 def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
-    given = {name: value for name, value in request.query.items() if value}
+    given = {
+        name: value for name, value in request.query.items() if value or name not in kind.__struct_fields__
+    }
     if len(set(request.query)) < len(request.query):
         raise WeightlineError(Code.BAD_REQUEST, "a query parameter is given twice")
     try:
@@ -70,4 +72,7 @@ def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struc
         return WeightlineError(
             Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}"
         )
+    if wrong := re.fullmatch(r"Invalid enum value .* - at `(\w+)`", message):
+        expected = get_type_hints(kind)[wrong[1]]
+        message += f"; use {', '.join((*get_args(expected), expected)[0])}"
     return WeightlineError(Code.BAD_REQUEST, f"bad {part}: {message}")

@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from weightline.controller.api.context import Api, check_could_exist
+from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
@@ -67,7 +68,8 @@ async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
     await api.catch_up()
     ids = await api.find_starts(states, terms, after, query.limit + 1, query.newest_first)
     page = await _rendered(api, await api.read_starts(ids[: query.limit]))
-    return Page(page.items, cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None)
+    cursor = cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None
+    return with_notice(api, Page(page.items, cursor), **fields)
 
 
 @routes("GET /v1/starts/{id}", "read", Lane.READ)

@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from weightline.controller.api.context import Api
+from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
 from weightline.origin.store import name_taken
@@ -136,7 +137,8 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
             api.render.copies(name, query.version, last_version if name == last_machine else ""), [None]
         )
     )
-    return await api.pacer.page(copies, query.limit, lambda copy: f"{copy.machine} {copy.version}")
+    page = await api.pacer.page(copies, query.limit, lambda copy: f"{copy.machine} {copy.version}")
+    return with_notice(api, page, version=query.version, machine=query.machine)
 
 
 @routes("POST /v1/verifications", "admin", Lane.LONG)
