@@ -34,6 +34,7 @@ def run(
     only: list[str] = [],  # noqa: B006
     hosts: bool = False,
     disasters: bool = False,
+    overlaps: bool = False,
     upgrade_from: Path | None = None,
     dir: Path | None = None,
 ) -> int:
@@ -44,6 +45,7 @@ def run(
         only: Draw only this kind of fault, as nemesis.py names it. Repeats.
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
         disasters: Also restore backups and accept losses.
+        overlaps: Also give a node a second fault during the first, or while it recovers.
         upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
@@ -65,7 +67,7 @@ def run(
         try:
             await local.up()
             faults = functools.partial(
-                disturb, local, seed=seed, seconds=seconds, only=only, disasters=disasters
+                disturb, local, seed=seed, seconds=seconds, only=only, disasters=disasters, overlaps=overlaps
             )
             await play(local.cluster_file, folder, seed, faults, local.inspect)
         finally:

@@ -17,8 +17,9 @@ from pathlib import Path
 import psutil
 
 from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import DISK_BYTES
-from tests.faults.local import DEAD_AFTER_S, Local, must
+from tests.faults.local import Local, must
 from tests.faults.models import runtimes_toml
 from tests.faults.record import Recorder
 from tests.faults.scenario import RECOVERY_S, until
@@ -106,6 +107,8 @@ class Hosts(Local):
         """These file systems also hold a journal and credentials, so their use says nothing of the cap."""
 
     def process(self, node: str) -> psutil.Process:
+        if self._processes[node].poll() is not None:
+            raise RuntimeError(f"{node} has exited by itself; see its log")
         return psutil.Process(self._processes[node].pid)
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:

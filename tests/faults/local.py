@@ -13,13 +13,13 @@ from pathlib import Path
 import psutil
 
 from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import DISK_BYTES, Load
 from tests.faults.models import runtimes_toml
 from tests.faults.record import Recorder
 from tests.faults.scenario import expecting, until
 
 ROOMY = "8g"
-DEAD_AFTER_S = 8
 
 
 async def must(*command: object, env: dict[str, str] | None = None) -> None:

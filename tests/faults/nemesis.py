@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import mmap
 import os
@@ -14,8 +15,9 @@ from random import Random
 import psutil
 
 from tests.faults import procedures
+from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
-from tests.faults.local import DEAD_AFTER_S, ROOMY, Local, must
+from tests.faults.local import ROOMY, Local, must
 from tests.faults.scenario import all_controllers_vote
 
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
@@ -32,6 +34,10 @@ CONTROLLER = (
 )
 # These give up some writes, so they are drawn only on request.
 DISASTERS = {"restore": 8, "accept_loss": 8}
+# `overlap` does one of the second kind to a node that is suffering one of the first.
+LASTING = ["cut", "cut_in", "cut_out", "full_disk", "bad_link"]
+MEANWHILE = ["kill", "crash", "wipe", "kill_child", "pause"]
+OVERLAPS = {"overlap": 12, "relapse": 6}
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
 
 
@@ -47,6 +53,7 @@ class Lane:
         self.kinds = kinds
         self.rng = rng
         self._noted = load.caller.recorder.fault
+        self._meanwhile: Callable[[], Awaitable[None]] | None = None
 
     async def run(self, deadline: float, rest_s: float) -> None:
         while time.monotonic() < deadline:
@@ -55,6 +62,8 @@ class Lane:
             kind = self.rng.choices(list(self.kinds), list(self.kinds.values()))[0]
             fault: Callable[[str], Awaitable[None]] = getattr(self, kind)
             node = self.rng.choice(self.nodes)
+            # This raises if the node has exited by itself, which a restart would hide.
+            await asyncio.to_thread(self.local.process, node)
             if node in self.local.controllers:
                 await fault(await self._leader() if self.rng.random() < 0.5 else node)
                 await all_controllers_vote(self.load.caller)
@@ -84,6 +93,19 @@ class Lane:
 
     async def stall_disk(self, node: str) -> None:
         await self._break("stall-disk", "wake-disk", node)
+
+    async def overlap(self, node: str) -> None:
+        """Such as a restart on a full disk, or behind a cut."""
+        lasting = self.rng.choice([kind for kind in LASTING if kind not in self.local.CANNOT])
+        self._meanwhile = functools.partial(getattr(self, self.rng.choice(MEANWHILE)), node)
+        await getattr(self, lasting)(node)
+
+    async def relapse(self, node: str) -> None:
+        """It fails again and again while it is still recovering."""
+        for _ in range(3):
+            async with self._killed("kill", node):
+                pass
+            await asyncio.sleep(self.rng.uniform(0.2, 2))
 
     async def replace(self, _: str) -> None:
         await procedures.replace(self.local, self.load, self.rng)
@@ -186,7 +208,10 @@ class Lane:
         env = os.environ | {"LD_PRELOAD": str(self.local.clock_library), "FAULT_CLOCK_FILE": str(clock)}
         with self._noted("clock_jump", node, jump_s=jump, from_start=from_start):
             set_clock(clock, jump if from_start else 0)
+            began = time.time()
             await self.local.act("restart", node, env=env)
+            # The restart excuses what any crash does. The wrong clock excuses nothing.
+            self.load.caller.recorder.note("operation", action="crash", nodes=[node], began=began)
             await asyncio.sleep(2)
             set_clock(clock, jump)
             await self._a_while()
@@ -276,6 +301,9 @@ class Lane:
             await self.local.act("resume", node)
 
     async def _a_while(self) -> None:
+        meanwhile, self._meanwhile = self._meanwhile, None
+        if meanwhile:
+            await meanwhile()
         await asyncio.sleep(a_while_s(self.rng))
 
     async def _leader(self) -> str:
@@ -315,13 +343,14 @@ def flip_byte(path: Path, offset: int, quietly: bool) -> str:
 
 
 async def disturb(
-    local: Local, load: Load, seed: int, seconds: float, only: list[str], disasters: bool
+    local: Local, load: Load, seed: int, seconds: float, only: list[str], disasters: bool, overlaps: bool
 ) -> None:
     deadline = time.monotonic() + seconds
+    extra = OVERLAPS if overlaps else {}
     lanes = [
-        (local.controllers, CONTROLLER | (DISASTERS if disasters else {}), 3.0),
-        (local.machines[0::2], AGENT, 1.5),
-        (local.machines[1::2], AGENT, 1.5),
+        (local.controllers, CONTROLLER | extra | (DISASTERS if disasters else {}), 3.0),
+        (local.machines[0::2], AGENT | extra, 1.5),
+        (local.machines[1::2], AGENT | extra, 1.5),
         (["origin"], ORIGIN, 8.0),
     ]
     async with asyncio.TaskGroup() as tasks:

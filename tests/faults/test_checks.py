@@ -80,8 +80,8 @@ def deploy(at: float, replicas: int) -> Entry:
     return call(at, "PUT /v1/deployments/d", body={"version": "v:1", "replicas": replicas}, key=str(at))
 
 
-def fault(began: float, at: float, action: str) -> Entry:
-    return {"kind": "fault", "began": began, "at": at, "action": action, "nodes": ["m0"]}
+def fault(began: float, at: float, action: str, node: str = "m0") -> Entry:
+    return {"kind": "fault", "began": began, "at": at, "action": action, "nodes": [node]}
 
 
 def loss(began: float, at: float) -> Entry:
@@ -112,9 +112,18 @@ def queued_for(seconds: int, shown: Callable[[int], Entry]) -> list[Entry]:
 
 
 BAD_READ = server(130.5, "read", files={"a": "bad"})
+LATER_BAD_READ = server(136, "read", files={"a": "bad"})
 FAILED = event(139, start("failed", reason={"code": "machine_restarted"}))
 RETIRED = call(50, "POST /v1/versions/v:1/retire", reply={"version": "v:1"})
 UNADOPTED = {"kind": "adoption", "at": 137, "wanted": ["s"], "adopted": []}
+LOST = event(139, start("lost", reason={"code": "machine_dead"}))
+UNPINNED = call(135, "GET /v1/copies", {"machine": "m0", "pins": []})
+CLUSTER = {"controllers": [{"name": f"c{index}", "state": "voting"} for index in range(3)]}
+NO_WRITES = [
+    call(5, "GET /v1/cluster", reply=CLUSTER),
+    *(error(at, "POST /v1/stops", 503, "catalog_unavailable", body={"ids": []}) for at in range(10, 25)),
+]
+PLACED_FOR_LONG = [call(at, LIVE, start("placed")) for at in (105, 125)]
 BROKEN = [
     ("wrong_bytes", [BAD_READ]),
     ("wrong_bytes", [BAD_READ, damage(99, "flip", "m0")]),
@@ -123,7 +132,9 @@ BROKEN = [
     ("pinned_copy_changed", [server(135, "read", files={})]),
     ("launch_without_placement", [call(131, LIVE, start("queued"))]),
     ("running_without_server", [call(120, LIVE, start("running"))]),
-    ("running_unpinned", [call(135, "GET /v1/copies", {"machine": "m0", "pins": []})]),
+    ("running_unpinned", [UNPINNED]),
+    ("running_unpinned", [UNPINNED, fault(133, 134, "flip"), server(136, "read", files={"a": "1" * 16})]),
+    ("pinned_copy_changed", [BAD_READ, damage(130.2, "flip", "m0")]),
     ("freed_while_alive", [server(150, "read", files={"a": "1" * 16})]),
     ("disk_over_cap", [{"kind": "disks", "at": 5, "cap": 9, "used": {"m0": 10}}]),
     ("version_changed", [publish(3, OTHER_FILES)]),
@@ -143,12 +154,22 @@ BROKEN = [
         [deploy(5, 1), deploy(6, 2), call(7, "GET /v1/deployments", {"name": "d", **deploy(5, 1)["body"]})],
     ),
     ("ended_without_cause", [server(135, "sigterm")]),
+    ("ended_without_cause", [FAILED, fault(110, 111, "kill")]),
+    ("ended_without_cause", [event(5, start("stopped", id="t", placed_at=None))]),
+    ("false_reason", [event(5, start("failed", id="t", reason={"code": "origin_changed"}))]),
+    ("false_reason", [event(5, start("refused", id="t", reason={"code": "version_retired"}))]),
+    ("needless_outage", [*NO_WRITES, fault(9, 30, "cut", "c0")]),
+    ("stuck_start", PLACED_FOR_LONG),
+    ("stuck_start", [call(at, LIVE, start("stopping", id="t")) for at in (150, 180)]),
+    ("slow_answer", [error(20, LIVE, 503, "catalog_unavailable", sent=9), fault(10, 10.1, "pause", "c0")]),
+    ("server_dropped", [loss(133, 134), server(135, "sigterm"), fault(134, 134.5, "crash")]),
     ("server_dropped", [loss(133, 134), UNADOPTED]),
     ("server_dropped", [loss(133, 134), server(135, "sigterm")]),
     ("start_lost", [loss(150, 160), error(170, "GET /v1/starts/s", 404, "unknown_start")]),
     ("start_lost", [loss(50, 60), call(135, LIVE)]),
     ("gpu_used_twice", [loss(133, 134), launch(135, start="t", clashes=["s"])]),
-    ("gpu_booked_twice", [loss(101, 110), event(133, start("running")), event(134, start("placed", id="t"))]),
+    ("gpu_booked_twice", [event(133, start("running")), event(134, start("queued", id="t"))]),
+    ("gpu_booked_twice", [loss(101, 132), event(133, start("running")), event(134, start("placed", id="t"))]),
     ("stop_ignored", [loss(133, 134), call(135, "DELETE /v1/starts/s", start("running"))]),
     ("stop_ignored", [loss(133, 134), call(135, "DELETE /v1/starts/s", start("running"), sent=133.5)]),
     ("launched_twice", [loss(133, 134), launch(135)]),
@@ -168,12 +189,15 @@ SOUND = [
     [],
     [loss(133, 134), call(135, LIVE)],
     [loss(133, 134), UNADOPTED, fault(135, 136, "cut")],
-    [loss(101, 125), event(133, start("running")), event(134, start("placed", id="t"))],
+    [error(20, LIVE, 503, "catalog_unavailable", sent=9), fault(10, 12, "pause", "c0")],
+    [*NO_WRITES, fault(9, 30, "cut", "c0"), fault(9, 30, "pause", "c1")],
+    [*PLACED_FOR_LONG, fault(105, 120, "cut")],
+    [UNPINNED, damage(133, "flip", "m0"), fault(133, 134, "flip"), LATER_BAD_READ],
     [RETIRED, loss(40, 60)],
     [fleet(50, "cordon"), fleet(90, "uncordon")],
     [fleet(49, "uncordon") | {"status": None}, fleet(50, "cordon"), fleet(51, "uncordon")],
-    [BAD_READ, damage(130.2, "flip", "m0")],
-    [BAD_READ, damage(80, "lie", "m0")],
+    [LATER_BAD_READ, damage(130.2, "flip", "m0")],
+    [LATER_BAD_READ, damage(80, "lie", "m0")],
     queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
     queued_for(20, lambda second: start("queued", progress={"done_bytes": second // 8})),
 ]
@@ -197,6 +221,20 @@ def test_a_sound_record_passes(extra):
 @pytest.mark.parametrize(("action", "excuses"), [("kill", True), ("crash", False), ("upgrade", False)])
 def test_a_running_server_must_outlast_its_agent(action, excuses):
     assert ("ended_without_cause" not in reported([FAILED, fault(133, 134, action)])) == excuses
+
+
+@pytest.mark.parametrize(
+    ("faults", "excuse"),
+    [
+        ([fault(120, 135, "cut")], True),
+        ([fault(130, 131, "pause"), fault(134, 135, "crash")], True),
+        ([fault(133, 134, "pause")], False),
+        ([fault(120, 135, "full_disk")], False),
+        ([fault(120, 135, "clock_jump")], False),
+    ],
+)
+def test_only_a_long_silence_loses_a_start(faults, excuse):
+    assert ("ended_without_cause" not in reported([LOST, *faults])) == excuse
 
 
 def test_a_fault_that_a_power_loss_cut_short_lasts_until_the_boot():

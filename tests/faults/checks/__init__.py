@@ -5,11 +5,12 @@ import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from tests.faults.checks import answers, operations, pins, placements, versions
+from tests.faults.checks import answers, delays, endings, operations, pins, placements, versions
 from tests.faults.checks.history import History, Violation
 from tests.faults.record import Entry
 
-CHECKS = pins.CHECKS + versions.CHECKS + placements.CHECKS + answers.CHECKS + operations.CHECKS
+PARTS = (pins, versions, placements, endings, answers, delays, operations)
+CHECKS = [check for part in PARTS for check in part.CHECKS]
 EXAMPLES = 3
 
 
@@ -46,13 +47,16 @@ def _coverage(history: History) -> Entry:
         for machine in call["reply"]["items"]
     ]
     stalls = [stall["seconds"] for stall in history.of["stall"]]
+    outages = [seconds for seconds, _ in delays.outages_with_majority(history)]
     recoveries = [goal["at"] - goal["began"] for goal in history.of["goal"]]
     return {
         "faults": len(history.faults),
         "faults by kind": Counter(f"{fault['nodes'][0][0]}:{fault['action']}" for fault in history.faults),
+        "faults on a machine that was fetching": _faults_in_fetches(history),
         "procedures": Counter(one["name"] for one in history.of["procedure"]),
         "starts": len(last),
         "starts in doubt after a loss": len(history.doubtful),
+        "servers adopted after a loss": sum(len(one["adopted"]) for one in history.of["adoption"]),
         "servers": len(history.launches),
         "reads": len(history.of["read"]),
         "starts by end": dict(ends.most_common()),
@@ -62,6 +66,17 @@ def _coverage(history: History) -> Entry:
         "versions": len(versions.saved_contents(history)),
         "calls by status": Counter(str(call["status"]) for call in history.of["call"]),
         "longest silence, s": round(max((one[0] for one in answers.silences(history)), default=0), 1),
+        "longest outage with a majority, s": round(max(outages, default=0), 1),
         "longest stall of the client itself, s": round(max(stalls, default=0), 1),
         "longest recovery, s": round(max(recoveries, default=0), 1),
     }
+
+
+def _faults_in_fetches(history: History) -> int:
+    fetching = {
+        (one.start["machine"], int(one.at))
+        for sightings in history.sightings.values()
+        for one in sightings
+        if one.state == "queued" and (one.start["progress"] or {}).get("phase") == "fetching"
+    }
+    return sum((fault["nodes"][0], int(fault["began"])) in fetching for fault in history.faults)

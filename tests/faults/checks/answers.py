@@ -5,9 +5,10 @@ import itertools
 from collections.abc import Iterator
 
 from tests.faults.checks.history import History, Sighting, Violation, route
+from tests.faults.checks.spans import gaps
 
 LIMIT_S = 10
-STOPPED = {"kill", "crash", "pause", "wipe", "old_disk", "torn_log", "lose_a_write", "clock_jump", "upgrade"}
+STOPPED = {"kill", "crash", "wipe", "old_disk", "torn_log", "lose_a_write", "upgrade"}
 
 
 def slow_answer(history: History) -> Iterator[Violation]:
@@ -16,12 +17,10 @@ def slow_answer(history: History) -> Iterator[Violation]:
         exempt = call["path"].endswith(("/purge", "/verifications")) or route(call).startswith(
             "PUT /v1/versions"
         )
-        late = call["at"] - call["sent"] > LIMIT_S
-        if (
-            late
-            and not exempt
-            and not history.suffered(call["controller"], call["sent"], call["at"], STOPPED)
-        ):
+        node, sent, at = call["controller"], call["sent"], call["at"]
+        pauses = [(one["began"], one["at"]) for one in history.troubles[node] if one["action"] == "pause"]
+        late = at - sent > LIMIT_S and sum(gaps(sent, at, pauses)) > LIMIT_S
+        if late and not exempt and not history.suffered(node, sent, at, STOPPED):
             yield Violation("slow_answer", str(call)[:600])
 
 

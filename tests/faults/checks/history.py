@@ -4,29 +4,18 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
+from tests.faults.checks.spans import merged
 from tests.faults.checks.witnessed import interrupted_faults, witnessed_faults
 from tests.faults.record import Entry
 
 STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
 ENDED = 4
-HOLDING = ("placed", "running", "stopping")
 # Hosts' clocks differ by less than this. It is applied only between a server's clock and a client's.
 CLOCK_ERROR_S = 0.2
 # Hashing within this time counts as verified; a launch may trail its last check a little.
 TRUSTED_FOR_S = 60 + 2
-UNHEARD = {
-    "kill",
-    "crash",
-    "pause",
-    "cut",
-    "cut-in",
-    "cut-out",
-    "wipe",
-    "old_disk",
-    "clock_jump",
-    "full_disk",
-}
-UNHEARD |= {"upgrade", "stall-disk"}
+UNHEARD = {"kill", "crash", "pause", "cut", "cut-in", "cut-out", "wipe", "old_disk", "upgrade", "stall-disk"}
+DEAD_AFTER_S = 8
 # A restarted agent, or a healed link, may take this long to be heard again.
 SETTLING_S = 5
 # A start whose answer was lost with the catalog comes to light within this time, once its agent is heard.
@@ -96,6 +85,11 @@ class History:
         self.of = by(entries, "kind")
         self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])
         self.faults += interrupted_faults(self.of["fault_began"], self.of["fault"], self.of["boot"])
+        self.troubles: dict[str, list[Entry]] = defaultdict(list)
+        """Each node's faults, and what an operator did to it."""
+        for trouble in sorted(self.faults + self.of["operation"], key=lambda one: one["began"]):
+            for node in trouble["nodes"]:
+                self.troubles[node].append(trouble)
         self.launches = by(self.of["launch"], "start")
         self.reads = by(self.of["read"], "start")
         self.sightings: dict[str, list[Sighting]] = defaultdict(list)
@@ -136,10 +130,9 @@ class History:
         ended = next((one.at for one in sightings if one.stage == ENDED), math.inf)
         return any(born < loss["reopened"] and loss["began"] < ended for loss in self.of["loss"])
 
-    def settling(self, at: float) -> set[str]:
-        """The starts whose records may not yet agree with their machines, just after a loss."""
-        recent = any(loss["closed"] < at < loss["reopened"] + ADOPTION_S for loss in self.of["loss"])
-        return self.doubtful if recent else set()
+    def known_from(self, start: str) -> float:
+        """When the first call that showed this start was sent, or else its first event came."""
+        return min(one.sent if one.sent > 0 else one.at for one in self.sightings[start])
 
     def may_be_undone(self, acknowledged: float, read: float) -> bool:
         return any(
@@ -160,9 +153,17 @@ class History:
     def suffered(self, node: str, begin: float, end: float, actions: set[str]) -> bool:
         """Whether one of these faults or operator's actions was on the node at any time in between."""
         return any(
-            node in fault["nodes"]
-            and fault["action"] in actions
-            and fault["began"] <= end
-            and begin <= fault["at"]
-            for fault in self.faults + self.of["operation"]
+            fault["action"] in actions and fault["began"] <= end and begin <= fault["at"]
+            for fault in self.troubles[node]
+        )
+
+    def may_be_dead(self, machine: str, begin: float, end: float) -> bool:
+        """Whether an operator's word, or a silence that was long enough, may have had it declared dead."""
+        silences = merged(
+            (fault["began"], fault["at"] + SETTLING_S)
+            for fault in self.troubles[machine]
+            if fault["action"] in UNHEARD
+        )
+        return self.suffered(machine, begin - SETTLING_S, end, {"declare-dead"}) or any(
+            since + DEAD_AFTER_S <= min(until, end) and begin <= until for since, until in silences
         )

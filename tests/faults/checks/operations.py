@@ -2,17 +2,22 @@
 
 from collections.abc import Iterator
 
+from tests.faults.checks.endings import RESTARTED
 from tests.faults.checks.history import SETTLING_S, UNHEARD, History, Violation, by, starts_in
 from tests.faults.record import Entry
 
 
 def server_dropped(history: History) -> Iterator[Violation]:
     """After `restore` or `accept-loss`, running servers are adopted, and none is stopped unasked."""
-    causes = UNHEARD | {"declare-dead", "drain", "kill_child"}
-    for adoption in history.of["adoption"]:
+    for loss, adoption in zip(history.of["loss"], history.of["adoption"], strict=False):
         for start in set(adoption["wanted"]) - set(adoption["adopted"]):
             launch = history.launches[start][0]
-            if not history.suffered(launch["machine"], launch["at"] - SETTLING_S, adoption["at"], causes):
+            machine, span = launch["machine"], (launch["at"], adoption["at"])
+            if not (
+                _may_be_stopped(history, machine, *span)
+                or history.suffered(machine, *span, RESTARTED)
+                or history.suffered(machine, loss["reopened"] - SETTLING_S, adoption["at"], UNHEARD)
+            ):
                 yield Violation("server_dropped", f"{launch} was not adopted by {adoption['at']:.2f}")
     for sigterm in history.of["sigterm"]:
         start = sigterm["start"]
@@ -21,9 +26,14 @@ def server_dropped(history: History) -> Iterator[Violation]:
             if (
                 not first.start["deployment"]
                 and launch["behaviour"] != "mute"
-                and not history.suffered(launch["machine"], first.at - SETTLING_S, sigterm["at"], causes)
+                and not _may_be_stopped(history, launch["machine"], first.at, sigterm["at"])
             ):
                 yield Violation("server_dropped", f"{launch} got SIGTERM at {sigterm['at']:.2f}")
+
+
+def _may_be_stopped(history: History, machine: str, begin: float, end: float) -> bool:
+    drained = history.suffered(machine, begin - SETTLING_S, end, {"drain"})
+    return drained or history.may_be_dead(machine, begin, end)
 
 
 def retirement_ignored(history: History) -> Iterator[Violation]:

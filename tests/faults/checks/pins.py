@@ -1,8 +1,9 @@
 """Promise 1: servers run only on a pinned, verified copy, which does not change under them."""
 
+import itertools
 from collections.abc import Iterator
 
-from tests.faults.checks.history import CLOCK_ERROR_S, TRUSTED_FOR_S, History, Violation, by
+from tests.faults.checks.history import CLOCK_ERROR_S, TRUSTED_FOR_S, History, Sighting, Violation, by
 from tests.faults.checks.versions import saved_contents
 from tests.faults.record import Entry
 
@@ -24,6 +25,19 @@ def wrong_bytes(history: History) -> Iterator[Violation]:
                 check = "wrong_bytes" if read is reads[0] else "pinned_copy_changed"
                 planted = [one for digest in wrong.values() for one in damage[digest]]
                 yield Violation(check, f"{launch} read {wrong} at {read['began']:.2f}; planted: {planted}")
+                break
+
+
+def repaired_under_server(history: History) -> Iterator[Violation]:
+    """Even a damaged file is left as it is while a server has it."""
+    saved = saved_contents(history)
+    for start, reads in history.reads.items():
+        right = saved.get(history.launches[start][0]["version"], {})
+        for before, after in itertools.pairwise(reads):
+            if any(
+                before["files"].get(path) != good == after["files"].get(path) for path, good in right.items()
+            ):
+                yield Violation("pinned_copy_changed", f"{before}, and then {after}")
                 break
 
 
@@ -73,12 +87,22 @@ def running_unpinned(history: History) -> Iterator[Violation]:
             continue
         begin, end, machine = running[0].at, max(one.sent for one in running), running[0].start["machine"]
         for call, pinned in zip(lists, pins, strict=True):
-            if begin < call["sent"] and call["at"] < end and (machine, start) not in pinned:
-                # A damaged copy is withdrawn from the list, and so is one whose disk was lost.
-                damaged = history.suffered(machine, begin - TRUSTED_FOR_S, end, {"flip", "lie"})
-                if not damaged and not history.suffered(machine, begin, end, {"wipe", "old_disk", "kill"}):
-                    yield Violation("running_unpinned", f"{running[0]} has no pin at {call['sent']:.2f}")
+            missing = begin < call["sent"] and call["at"] < end and (machine, start) not in pinned
+            if missing and not (
+                history.suffered(machine, begin, call["at"], {"wipe", "old_disk", "kill"})
+                or _may_be_damaged(history, running[0], call["at"])
+            ):
+                yield Violation("running_unpinned", f"{running[0]} has no pin at {call['sent']:.2f}")
                 break
+
+
+def _may_be_damaged(history: History, running: Sighting, at: float) -> bool:
+    """Its machine had damage, and its server's next read does not show that this copy was spared."""
+    reads = history.reads.get(running.start["id"], [])
+    later = [read for read in reads if read["began"] > at + CLOCK_ERROR_S]
+    if later and not any(one["digest"] in later[0]["files"].values() for one in history.of["damage"]):
+        return False
+    return history.suffered(running.start["machine"], running.at - TRUSTED_FOR_S, at, {"flip", "lie"})
 
 
 def freed_while_alive(history: History) -> Iterator[Violation]:
@@ -103,6 +127,7 @@ def disk_over_cap(history: History) -> Iterator[Violation]:
 
 CHECKS = [
     wrong_bytes,
+    repaired_under_server,
     launch_without_placement,
     running_without_server,
     running_unpinned,

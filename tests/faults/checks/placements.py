@@ -7,10 +7,8 @@ from collections.abc import Iterator
 
 from tests.faults.checks.history import (
     ENDED,
-    HOLDING,
     SETTLING_S,
-    TRUSTED_FOR_S,
-    UNHEARD,
+    STAGE,
     History,
     Sighting,
     Violation,
@@ -21,9 +19,6 @@ from tests.faults.checks.history import (
 from tests.faults.record import Entry
 
 LIVE = "GET /v1/starts?state=live"
-RESTARTED = {"kill", "wipe", "old_disk", "kill_child"}
-# These may fail a launch, but a server that already runs outlasts them.
-SPARE_SERVERS = {"crash", "clock_jump", "upgrade", "full_disk"}
 
 
 def _may_follow(earlier: Sighting, later: Sighting) -> bool:
@@ -116,7 +111,7 @@ def gpu_used_twice(history: History) -> Iterator[Violation]:
 def gpu_booked_twice(history: History) -> Iterator[Violation]:
     """In any one list, and after each transaction of the event stream."""
     for call in history.answers(LIVE):
-        yield from _clashes(history, starts_in(call), call["at"], f"in a list at {call['sent']:.2f}")
+        yield from _clashes(starts_in(call), f"in a list at {call['sent']:.2f}")
     live: dict[str, Entry] = {}
     stream = sorted(history.of["event"] + history.of["stream_began"], key=lambda entry: entry["at"])
     for transaction, events in itertools.groupby(stream, lambda one: one.get("id", "").rpartition("-")[0]):
@@ -125,18 +120,17 @@ def gpu_booked_twice(history: History) -> Iterator[Violation]:
             continue
         for event in events:
             live[event["start"]["id"]] = event["start"]
-        live = {name: start for name, start in live.items() if start["state"] in HOLDING}
-        yield from _clashes(history, list(live.values()), event["at"], f"after event {transaction}")
+        live = {name: start for name, start in live.items() if start["state"] in STAGE}
+        yield from _clashes(list(live.values()), f"after event {transaction}")
 
 
-def _clashes(history: History, starts: list[Entry], at: float, when: str) -> Iterator[Violation]:
+def _clashes(starts: list[Entry], when: str) -> Iterator[Violation]:
     holders = defaultdict(list)
     for start in starts:
-        for gpu in start["gpus"] if start["state"] in HOLDING else []:
+        for gpu in start["gpus"] if start["state"] in STAGE else []:
             holders[start["machine"], gpu].append(start["id"])
     for gpu, ids in holders.items():
-        # A restored record may be stale, and an adopted one comes late. `gpu_used_twice` spares neither.
-        if len(ids) > 1 and len(set(ids) - history.settling(at)) > 1:
+        if len(ids) > 1:
             yield Violation("gpu_booked_twice", f"{gpu} is held by {ids} {when}")
 
 
@@ -157,12 +151,8 @@ def stream_broken(history: History) -> Iterator[Violation]:
         for start, sightings in history.certain.items():
             streamed = {one.state for one in sightings if one.sent < 0}
             missed = [one for one in sightings if one.state not in streamed]
-            if missed and _asked_at(history.sightings[start]) > unbroken_from + SETTLING_S:
+            if missed and history.known_from(start) > unbroken_from + SETTLING_S:
                 yield Violation("stream_broken", f"no event told of {missed[0]}")
-
-
-def _asked_at(sightings: list[Sighting]) -> float:
-    return min(one.sent if one.sent > 0 else one.at for one in sightings)
 
 
 def stop_ignored(history: History) -> Iterator[Violation]:
@@ -199,39 +189,6 @@ def deployment_reverted(history: History) -> Iterator[Violation]:
                     yield Violation("deployment_reverted", f"{shown} at {read['sent']:.2f}, not {allowed}")
 
 
-def ended_without_cause(history: History) -> Iterator[Violation]:
-    """A placed start ends only by a request, its server's own doing, or trouble on its own machine."""
-    stop_sent = history.stop_sent
-    sigterms = {one["start"]: one["at"] for one in history.of["sigterm"]}
-    for name, sightings in history.sightings.items():
-        end = next((one for one in sightings if one.stage == ENDED), None)
-        if end is None or end.start["placed_at"] is None or end.start["runtime"] in ("quitter", "mute"):
-            continue
-        machine, asked_at = end.start["machine"], _asked_at(sightings)
-        if end.state == "lost":
-            causes = UNHEARD | {"declare-dead"}
-        elif end.state == "failed":
-            asked = name in stop_sent or history.suffered(machine, asked_at, end.at, {"drain"})
-            if name in history.doubtful and (asked or end.start["deployment"]):
-                continue  # Its stop may have been carried out, and then forgotten.
-            causes = RESTARTED
-            if not any(one.state == "running" for one in sightings):
-                causes = causes | SPARE_SERVERS
-            if (end.start["reason"] or {}).get("code") == "disk_error":
-                causes = causes | {"flip"}
-                # Rot lies hidden while the copy counts as verified, and may come to light before the launch.
-                if history.suffered(machine, asked_at - TRUSTED_FOR_S, end.at, {"lie"}):
-                    continue
-        elif end.start["deployment"] or stop_sent.get(name, end.at) < min(
-            end.at, sigterms.get(name, end.at) + 0.2
-        ):
-            continue
-        else:
-            causes = {"drain"}
-        if not history.suffered(machine, asked_at - SETTLING_S, end.at, causes):
-            yield Violation("ended_without_cause", str(end))
-
-
 CHECKS = [
     went_backwards,
     start_lost,
@@ -242,5 +199,4 @@ CHECKS = [
     stream_broken,
     stop_ignored,
     deployment_reverted,
-    ended_without_cause,
 ]

@@ -33,7 +33,7 @@ def version_changed(history: History) -> Iterator[Violation]:
 def version_lost(history: History) -> Iterator[Violation]:
     saved_at = {name: told[0]["at"] for name, told in by(_confirmations(history), "version").items()}
     for call in history.calls("", 404):
-        name = (call["body"] or {}).get("version") or call["path"].split("/")[-1]
+        name = (call["body"] or {}).get("version") or call["path"].removeprefix("/v1/versions/").split("/")[0]
         if (
             call["reply"]["reason"]["code"] == "unknown_version"
             and saved_at.get(name, call["at"]) < call["sent"]

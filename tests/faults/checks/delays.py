@@ -1,0 +1,84 @@
+"""Promise 4, for the waits that a 503 or a client's own stop would hide."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from tests.faults.checks.answers import LIMIT_S
+from tests.faults.checks.history import SETTLING_S, History, Violation, route
+from tests.faults.checks.spans import Span, gaps, merged
+
+WRITES = ("POST /v1/starts", "POST /v1/stops", "DELETE /v1/starts/", "PUT /v1/deployments/")
+HARMLESS = {"cordon", "drain", "clock_jump", "set_clock"}
+READ_PERIOD_S = 2
+# A drain's notice and a deaf server's grace.
+STOPPING_S = 5 + 10
+
+
+def outages(history: History) -> Iterator[Span]:
+    """Stretches in which writes were answered 503, and none was acknowledged."""
+    writes = [call for call in history.of["call"] if route(call).startswith(WRITES) and call["status"]]
+    for refused, run in itertools.groupby(writes, lambda call: call["status"] == 503):
+        if refused:
+            calls = list(run)
+            yield calls[0]["at"], max(call["sent"] for call in calls)
+
+
+def _without_majority(history: History) -> list[Span]:
+    """A controller counts as out from a fault's beginning until it says that it votes, or is unlisted."""
+    views = history.answers("GET /v1/cluster")
+    size = min((len(view["reply"]["controllers"]) for view in views), default=1)
+
+    def back_at(node: str, mended_at: float) -> float:
+        for view in views:
+            state = {one["name"]: one["state"] for one in view["reply"]["controllers"]}.get(node)
+            if view["sent"] > mended_at and (not state or (state == "voting" and view["controller"] == node)):
+                return view["at"]
+        return math.inf
+
+    steps = [
+        step
+        for node, faults in history.troubles.items()
+        if node.startswith("c")
+        for begin, end in merged((fault["began"], back_at(node, fault["at"])) for fault in faults)
+        for step in ((begin, 1), (end, -1))
+    ]
+    out, spans = 0, []
+    for (begin, change), (end, _) in itertools.pairwise(sorted(steps)):
+        out += change
+        if out > size // 2:
+            spans.append((begin, end))
+    return spans + [(loss["began"], loss["reopened"]) for loss in history.of["loss"]]
+
+
+def outages_with_majority(history: History) -> list[tuple[float, Span]]:
+    """Each outage, with its longest part in which most controllers were well."""
+    spared = _without_majority(history)
+    return [(max(gaps(*span, spared)), span) for span in outages(history)]
+
+
+def needless_outage(history: History) -> Iterator[Violation]:
+    for seconds, (begin, end) in outages_with_majority(history):
+        if seconds > LIMIT_S:
+            yield Violation("needless_outage", f"{begin:.2f} to {end:.2f}; {seconds:.1f} s had a majority")
+
+
+def stuck_start(history: History) -> Iterator[Violation]:
+    """While the catalog and its machine are well, a start's state keeps up with its server."""
+    closed = [(begin - LIMIT_S, end + SETTLING_S) for begin, end in outages(history) if end - begin > 1]
+    for name, sightings in history.sightings.items():
+        listed = [one for one in sightings if one.sent > 0]
+        for state, run in itertools.groupby(listed, lambda one: not one.start["reason"] and one.state):
+            if state not in ("placed", "running", "stopping"):
+                continue
+            shown = list(run)
+            due, last = shown[0].at + (STOPPING_S if state == "stopping" else 0), shown[-1]
+            if state == "running" and name in history.reads:
+                due = max(due, history.reads[name][-1]["at"] + READ_PERIOD_S)
+            faults = [one for one in history.troubles[last.start["machine"]] if one["action"] not in HARMLESS]
+            troubled = closed + [(one["began"], one["at"] + SETTLING_S) for one in faults]
+            if last.sent - due > LIMIT_S and max(gaps(due, last.sent, troubled)) > LIMIT_S:
+                yield Violation("stuck_start", f"due to move on from {due:.2f}, but {last}")
+
+
+CHECKS = [needless_outage, stuck_start]
