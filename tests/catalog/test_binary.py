@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from weightline.catalog.binary import age_notice, find_etcd, reads_soundly
+from weightline.catalog.binary import age_notice, find_etcd, mismatch, reads_soundly
 from weightline.records.reasons import WeightlineError
 
 
@@ -37,3 +37,19 @@ def test_etcd_on_the_path_is_used_and_its_age_noticed(
 def test_releases_whose_reads_can_be_stale_are_not_trusted() -> None:
     assert all(map(reads_soundly, ["3.4.16", "3.5.28", "3.6.9", "3.7.0-alpha.0"]))
     assert not any(map(reads_soundly, ["3.4.23", "3.5.1", "3.5.27", "3.6.0", "3.6.8", ""]))
+
+
+@pytest.mark.parametrize(
+    ("version", "fix"),
+    [
+        ("3.4.16", "put etcd 3.5 back"),
+        ("3.5.0", None),
+        ("3.6.9", None),
+        ("3.7.0", "newest etcd 3.6 on every"),
+    ],
+)
+def test_a_disk_is_opened_by_its_own_series_or_the_next(
+    tmp_path: Path, version: str, fix: str | None
+) -> None:
+    problem = mismatch(program(tmp_path, f"etcd Version: {version}"), (3, 5))
+    assert fix in problem if fix else problem is None

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from aetcd import rpc
+from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, running_replicas, until
 from weightline.catalog import roster, wal
@@ -175,3 +176,21 @@ async def test_a_single_replica_restarts_from_its_own_disk(tmp_path: Path) -> No
         await replicas.kill("c0")
         replicas.start("c0")
         assert await replicas.notes("c0") == {"w"}
+
+
+async def test_the_wrong_etcd_is_named_and_no_disk_is_taken_for_damaged(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill(*replicas.names)
+    wrong, right = replicas.folder / "etcd", dict(replicas.configs)
+    wrong.write_text("#!/bin/sh\necho 'etcd Version: 3.99.0'; exit 1\n")
+    wrong.chmod(0o755)
+    replicas.configs = {name: replace(config, etcd_binary=str(wrong)) for name, config in right.items()}
+    replicas.start(*replicas.names)
+    await until(lambda: any(tasks[0].done() for tasks in replicas.tasks.values()))
+    assert not any(catalog.replica.rejoin.lost_disks for catalog in replicas.catalogs.values())
+    with pytest.raises(WeightlineError, match=r"is etcd 3\.99\.0, and the catalog was written by 3\."):
+        await replicas.kill(*replicas.names)
+
+    replicas.configs = right
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c0") == {"w"}

@@ -37,6 +37,20 @@ def age_notice(binary: Path) -> str | None:
     return None
 
 
+def mismatch(binary: Path, written_by: tuple[int, ...]) -> str | None:
+    """etcd opens what its own series or the one before it wrote."""
+    version = etcd_version(binary)
+    following = (written_by[0], written_by[1] + 1)
+    if written_by <= version[:2] <= following:
+        return None
+    fix = (
+        f"put etcd {_dotted(written_by)} back on this controller's PATH, or name it as `etcd_binary`"
+        if version[:2] < written_by
+        else f"run the newest etcd {_dotted(following)} on every controller first"
+    )
+    return f"{binary} is etcd {_dotted(version)}, and the catalog was written by {_dotted(written_by)}; {fix}"
+
+
 def reads_soundly(release: str) -> bool:
     """Whether this release's linearizable reads can be trusted."""
     version = tuple(map(int, re.findall(r"\d+", release)[:3]))

@@ -27,6 +27,8 @@ class Label(Data):
     generation: int
     membership: Membership
     era: int = 0
+    series: tuple[int, ...] = ()
+    """Of the etcd that wrote the copy, as (3, 5). Release 0.2.0 did not note it."""
 
 
 class ReplicaDisk:
@@ -36,6 +38,8 @@ class ReplicaDisk:
         self.folder = folder
         self.revoked = folder / "revoked.crl"
         self.label: Label | None = None
+        self.series: tuple[int, ...] = ()
+        """Of the etcd that runs here now."""
         self.promised = 0
         self.lock = -1
         """etcd inherits it, so the folder stays locked until both are gone."""
@@ -84,9 +88,9 @@ class ReplicaDisk:
 
     def adopt(self, copy: Path, header: codec.Header) -> None:
         """From here on `copy` is the one that counts."""
-        old, label = (
-            self.label,
-            Label(CATALOG_FORMAT, copy.name, header.generation, header.membership, header.era),
+        old = self.label
+        label = Label(
+            CATALOG_FORMAT, copy.name, header.generation, header.membership, header.era, self.series
         )
         if label == old:
             return

@@ -1,6 +1,7 @@
 """One run of the etcd program."""
 
 import asyncio
+import logging
 import os
 import secrets
 import shutil
@@ -9,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from weightline.catalog.binary import etcd_version
+from weightline.catalog.binary import etcd_version, mismatch
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
 from weightline.catalog.news import Invitation
@@ -23,6 +24,7 @@ HEARTBEAT_MS = 50
 ELECTION_MS = 500
 _LOG_BYTES = 8 * 1024**2
 _GRACE_S = 1.0
+log = logging.getLogger(__name__)
 
 
 def listen_urls(config: ControllerConfig) -> tuple[str, str]:
@@ -48,6 +50,15 @@ def _listen_url(address: str) -> str:
         ) from None
 
 
+def _check_series(binary: Path, disk: ReplicaDisk, reopening: bool) -> None:
+    """An etcd that cannot open a sound disk would have it taken for damaged, and its writes for lost."""
+    if disk.label and disk.label.series and (problem := mismatch(binary, disk.label.series)):
+        if reopening:
+            raise WeightlineError(Code.BAD_CONFIG, problem)
+        # Going back works for as long as another controller has not been upgraded.
+        log.warning("this replica may be unable to join: %s", problem)
+
+
 class EtcdProcess:
     """Joins by `invitation`. Without one it founds a cluster of one, on whatever `copy` holds."""
 
@@ -61,6 +72,9 @@ class EtcdProcess:
         invitation: Invitation | None,
         quota_bytes: int,
     ) -> None:
+        reopening = invitation is None and copy.exists()
+        _check_series(binary, disk, reopening)
+        disk.series = etcd_version(binary)[:2]
         files = Credentials(Path(config.etcd_credentials).absolute())
         own_url = peer_url(config.member.etcd_peer)
         peers = {config.name: own_url}
@@ -77,7 +91,7 @@ class EtcdProcess:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
             "initial-cluster-state": "existing" if invitation else "new",
             "initial-cluster-token": secrets.token_hex(8),
-            "force-new-cluster": invitation is None and copy.exists(),
+            "force-new-cluster": reopening,
             "heartbeat-interval": HEARTBEAT_MS,
             "election-timeout": ELECTION_MS,
             "pre-vote": True,
@@ -106,13 +120,13 @@ class EtcdProcess:
         flags[f"{trial}peer-skip-client-san-verification"] = True
         self.log = disk.folder / "etcd.log"
         tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
-        with open(self.log, "ab") as log:
+        with open(self.log, "ab") as output:
             # The kernel ties the child to the thread that starts it, so this must be the event loop's.
             self._child = subprocess.Popen(
                 [*tether, str(binary.absolute()), *(f"--{flag}={value}" for flag, value in flags.items())],
                 stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
+                stdout=output,
+                stderr=output,
                 cwd=disk.folder,
                 pass_fds=[disk.lock],
                 process_group=0,
