@@ -94,6 +94,8 @@ def test_wrong_tokens_are_explained_and_never_shown(real, tmp_path):
         ({"gpus": None, "disk": None}, "--gpus N and --disk SIZE"),
         ({"join": None}, "add --join"),
         ({"disk": "plenty"}, "write it like 4GB"),
+        ({"disk": 3800}, "add a unit"),
+        ({"link": "10G"}, "10Gbit/s or 10GB/s"),
         ({"rack": "row 1"}, "not a rack name"),
         ({"runtimes": "/nonexistent/runtimes.toml"}, "/nonexistent/runtimes.toml"),
     ],

@@ -96,7 +96,10 @@ def test_a_live_context_serves_a_renewed_certificate_and_survives_a_broken_one(s
         (["0.0.0.0"], "s3://w", {}, "that other machines reach"),
         (["localhost", "b", "c"], "s3://w", {}, "cannot reach a loopback host"),
         (["a"], "ftp://w", {}, "s3://, gs:// or az://"),
-        (["a"], "/mnt/weights", {}, "--origin"),
+        (["a"], "/mnt/weights", {}, "s3://, gs:// or az://"),
+        (["a"], "s3:/w", {}, "s3://, gs:// or az://"),
+        (["a"], "s3://w", {"regoin": "x"}, "regoin is not an option"),
+        (["a"], "origin.example.com", {"region": "x"}, "is for a bucket"),
         (["a"], "s3://w", {"aws_secret_access_key": "x"}, "through its environment"),
     ],
 )
@@ -104,6 +107,14 @@ def test_bad_input_is_explained_and_writes_nothing(tmp_path, controllers, origin
     with pytest.raises(WeightlineError, match=said):
         initialise(tmp_path / "setup", controllers, origin, options)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("typed", "said"), [("100G", "100Gbit/s or 100GB/s"), ("25g/s", "ambiguous"), ("10000", "add a unit")]
+)
+def test_a_rate_in_no_clear_unit_is_not_guessed(tmp_path, typed, said):
+    result = weightline("init", "--dir", tmp_path, "--controller", "a", "--origin", "s3://w", "--link", typed)
+    assert result.returncode == 1 and said in result.stderr
 
 
 def test_init_never_replaces_a_clusters_keys(setup):

@@ -5,10 +5,9 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from weightline.cli.options import Flag, JsonOption, parse_pairs
+from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_rate, parse_size, split_commas
 from weightline.cli.output import print_json, print_table
 from weightline.protocol import config, logs
-from weightline.records.units import parse_bytes
 
 
 def init(
@@ -44,9 +43,9 @@ def init(
         dir.expanduser(),
         [host for hosts in controller for host in hosts.split(",")],
         origin,
-        parse_pairs("--origin-option", origin_option),
-        link_bytes_per_s=link and parse_bytes(link),
-        origin_bytes_per_s=origin_rate and parse_bytes(origin_rate),
+        parse_pairs("--origin-option", split_commas(origin_option)),
+        link_bytes_per_s=parse_rate("--link", link) if link else None,
+        origin_bytes_per_s=parse_rate("--origin-rate", origin_rate) if origin_rate else None,
     )
     cluster_file, join_token = dir / "cluster.json", dir / "join.token"
     if json:
@@ -146,13 +145,13 @@ def agent(
     given = {
         "name": name,
         "gpus": gpus,
-        "disk_bytes": disk,
+        "disk_bytes": disk and parse_size("--disk", disk),
         "dir": store and str(store.expanduser().absolute()),
         "rack": rack,
         "runtimes_file": runtimes and str(runtimes.expanduser().absolute()),
         "default_runtime": default_runtime,
-        "labels": label and parse_pairs("--label", label),
-        "link_bytes_per_s": link,
+        "labels": label and parse_pairs("--label", split_commas(label)),
+        "link_bytes_per_s": link and parse_rate("--link", link),
     }
     logs.configure(name or "agent")
     settings = machine.prepare(

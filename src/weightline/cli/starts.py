@@ -9,7 +9,15 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, ParamOption, parse_pairs
+from weightline.cli.options import (
+    ClusterOption,
+    Flag,
+    JsonOption,
+    LabelOption,
+    ParamOption,
+    parse_pairs,
+    split_commas,
+)
 from weightline.cli.output import format_counts, format_seconds, print_json, print_table, printable
 from weightline.client import Client
 from weightline.records.reasons import Code, WeightlineError
@@ -45,7 +53,7 @@ def start(
         no_wait: Return as soon as the starts are queued.
     """
     client = Client.from_file(cluster)
-    params, labels = parse_pairs("--param", param), parse_pairs("--label", label)
+    params, labels = parse_pairs("--param", param), parse_pairs("--label", split_commas(label))
     made = client.start(version, replicas, gpus=gpus, runtime=runtime, params=params, labels=labels, key=key)
     try:
         if not no_wait and sys.stderr.isatty() and not json:

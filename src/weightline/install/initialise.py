@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any
@@ -36,13 +37,7 @@ def initialise(
     sites = [Site.parse("--controller", text, CONTROLLER_PORT) for text in controllers]
     origin_site = None if _is_bucket(origin) else Site.parse("--origin", origin, ORIGIN_PORT)
     _check_sites(sites, origin_site)
-    for option in origin_options:
-        if any(word in option.lower() for word in _SECRET_WORDS):
-            raise WeightlineError(
-                Code.BAD_CONFIG,
-                f"--origin-option {option} would reach every node and client; "
-                "give each its own storage credentials through its environment",
-            )
+    _check_options(origin, origin_options)
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise WeightlineError(
             Code.BAD_CONFIG, f"{folder} is not an empty folder, and may hold a cluster's keys; name a new one"
@@ -95,13 +90,42 @@ def listeners_at(site: Site) -> dict[str, Any]:
 
 
 def _is_bucket(origin: str) -> bool:
-    scheme = urlsplit(origin).scheme if "://" in origin else "https"
+    is_path = "/" in origin.rstrip("/")
+    scheme = urlsplit(origin).scheme if "://" in origin else None if is_path else "https"
     if scheme not in (*_BUCKET_SCHEMES, "http", "https"):
         raise WeightlineError(
             Code.BAD_CONFIG,
             f"--origin {origin}: write s3://, gs:// or az://BUCKET/PREFIX, or the origin's host",
         )
     return scheme in _BUCKET_SCHEMES
+
+
+def _check_options(origin: str, options: dict[str, str]) -> None:
+    """They are written into every node's folder, so a slip is cheapest to mend now."""
+    from obstore.exceptions import GenericError, UnknownConfigurationKeyError
+    from obstore.store import from_url
+
+    for option in options:
+        if any(word in option.lower() for word in _SECRET_WORDS):
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"--origin-option {option} would reach every node and client; "
+                "give each its own storage credentials through its environment",
+            )
+        if not _is_bucket(origin):
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                "--origin-option is for a bucket; write --origin s3://BUCKET, or leave it out",
+            )
+        try:
+            # It asks nobody. What else it finds lacking may be in the nodes' environment.
+            with suppress(GenericError):
+                known: Any = {} if option == "allow_http" else {option: options[option]}
+                from_url(origin, config=known)
+        except UnknownConfigurationKeyError:
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"--origin-option {option} is not an option that obstore has for {origin}"
+            ) from None
 
 
 def _check_sites(controllers: list[Site], origin: Site | None) -> None:
