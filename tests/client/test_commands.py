@@ -137,6 +137,18 @@ def test_scale_keeps_what_is_not_given(read):
     assert read("deployments")["items"] == []
 
 
+def test_scale_changes_only_the_params_and_labels_that_it_names(read):
+    def scale(words):
+        scaled = read("scale", "edited", *words.split())
+        return scaled["params"], scaled["labels"]
+
+    scale("--version m:1 --replicas 0 --runtime talker --param a=1 --param b=2,c=3 --label x=1,y=2,3")
+    assert scale("--param a=5 --label z=-") == ({"a": "5", "b": "2,c=3"}, {"x": "1", "y": "2,3", "z": "-"})
+    assert scale("--param b- --label x- --label z-") == ({"a": "5"}, {"y": "2,3"})
+    assert scale("--runtime broken --param d=1") == ({"d": "1"}, {"y": "2,3"})
+    read("scale", "edited", "--delete")
+
+
 def test_warm_and_retire(run, read):
     assert read("warm", "old:1", "--copies", 2, "--keep")["keep"] == 2
     eventually(lambda: len(read("copies", "old:1")["items"]) == 2)

@@ -3,7 +3,15 @@
 from collections.abc import Iterable
 from typing import Any
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, ParamOption, parse_pairs
+from weightline.cli.options import (
+    ClusterOption,
+    Flag,
+    JsonOption,
+    LabelOption,
+    ParamOption,
+    parse_pairs,
+    split_commas,
+)
 from weightline.cli.output import format_counts, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
@@ -30,7 +38,8 @@ def scale(
 ) -> None:
     """Keep a number of replicas running, or roll them to another version.
 
-    What is not given stays as it is.
+    What is not given stays as it is, other params and labels included. `--param NAME-` and `--label NAME-`
+    remove one.
 
     Args:
         name: The deployment. A new one needs --version and --replicas.
@@ -51,14 +60,17 @@ def scale(
         "replicas": replicas,
         "gpus": gpus,
         "runtime": runtime,
-        "params": param and parse_pairs("--param", param),
-        "labels": label and parse_pairs("--label", label),
         "max_surge": max_surge,
         "max_unavailable": max_unavailable,
         "drain_s": drain_seconds,
     }
     changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
-    settings = _present_settings(client, name, given, version) | changes
+    present = _present_settings(client, name, [*given, "params", "labels"], version)
+    settings = present | changes
+    # Params that come with another runtime are all that it gets.
+    fresh = param and runtime not in (None, present.get("runtime"))
+    settings["params"] = _edited("--param", {} if fresh else present.get("params", {}), param or [])
+    settings["labels"] = _edited("--label", present.get("labels", {}), split_commas(label))
     if "version" not in settings or "replicas" not in settings:
         raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"{name} is new, so give --version and --replicas")
     deployment = client.scale(name, **settings)
@@ -75,6 +87,12 @@ def deployments(
         print_json(Page(found) if name is None else found[0])
     else:
         _table(found)
+
+
+def _edited(option: str, present: dict[str, str], words: list[str]) -> dict[str, str]:
+    removals = [word for word in words if word.endswith("-") and "=" not in word]
+    kept = {name: value for name, value in present.items() if f"{name}-" not in removals}
+    return kept | parse_pairs(option, (word for word in words if word not in removals))
 
 
 def _present_settings(
