@@ -34,7 +34,7 @@ def format_counts(counts: Mapping[Any, int]) -> str:
 def format_seconds(seconds: float) -> str:
     for unit, size in (("d", 86_400), ("h", 3_600), ("m", 60)):
         if seconds >= 2 * size:
-            return f"{seconds / size:.0f}{unit}"
+            return f"{round(seconds / size)}{unit}"
     return f"{seconds:.3f}s" if seconds < 1 else f"{seconds:.1f}s"
 
 

@@ -4,6 +4,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterable
+from functools import cache
 from itertools import islice
 from typing import Annotated
 
@@ -176,6 +177,7 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
     if json:
         return print_json(Page(list(found)))
     now = time.time()
+    listed = cache(lambda gpus: ",".join(map(str, gpus)))
     return print_table(
         ("ID", "VERSION", "STATE", "MACHINE", "GPUS", "AGE", "DETAIL"),
         (
@@ -184,7 +186,7 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
                 each.version,
                 each.state,
                 each.machine,
-                ",".join(map(str, each.gpus)),
+                listed(each.gpus),
                 format_seconds(max(0, now - each.created_at)),
                 _detail(each),
             )

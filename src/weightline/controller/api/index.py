@@ -2,6 +2,7 @@
 
 import heapq
 import sys
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -79,6 +80,8 @@ class StartIndex:
     def __init__(self) -> None:
         self._summaries: dict[str, _Summary] = {}
         self._ids: dict[State, dict[Term, SortedList[str]]] = {state: {} for state in State}
+        self._unsorted: dict[State, defaultdict[Term, list[str]]] = {s: defaultdict(list) for s in State}
+        """Sorting each id in as it comes would take most of the time to load a history."""
 
     def __contains__(self, start_id: str) -> bool:
         return start_id in self._summaries
@@ -90,26 +93,25 @@ class StartIndex:
             start.machine and sys.intern(start.machine),
             start.deployment and sys.intern(start.deployment),
         )
-        if self._summaries.get(start.name) == summary:
-            return
-        self.remove(start.name)
+        if earlier := self._summaries.get(start.name):
+            if earlier == summary:
+                return
+            self.remove(start.name)
         self._summaries[start.name] = summary
-        lists = self._ids[start.state]
+        unsorted = self._unsorted[start.state]
         for term in summary.terms():
-            if term not in lists:
-                lists[term] = SortedList()
-            lists[term].add(start.name)
+            unsorted[term].append(start.name)
 
     def remove(self, start_id: str) -> None:
         if summary := self._summaries.pop(start_id, None):
-            lists = self._ids[summary.state]
             for term in summary.terms():
-                lists[term].remove(start_id)
-                if not lists[term]:
-                    del lists[term]
+                ids = self._sorted(summary.state, term)
+                ids.remove(start_id)
+                if not ids:
+                    del self._ids[summary.state][term]
 
     def count(self, state: State, term: Term = _EVERY_START) -> int:
-        return len(self._ids[state].get(term, ()))
+        return len(self._ids[state].get(term, ())) + len(self._unsorted[state].get(term, ()))
 
     def find(
         self,
@@ -123,7 +125,7 @@ class StartIndex:
         rarest = min(
             terms, key=lambda term: sum(self.count(state, term) for state in states), default=_EVERY_START
         )
-        lists = [self._ids[state][rarest] for state in states if rarest in self._ids[state]]
+        lists = [self._sorted(state, rarest) for state in states if self.count(state, rarest)]
         low, high = (None, after or None) if reverse else (after, None)
         ranges = (each.irange(low, high, inclusive=(False, False), reverse=reverse) for each in lists)
         ids: Iterable[str] = heapq.merge(*ranges, reverse=reverse)
@@ -132,3 +134,12 @@ class StartIndex:
                 id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms)
             )
         return list(islice(ids, limit))
+
+    def _sorted(self, state: State, term: Term) -> "SortedList[str]":
+        """There must be such a start."""
+        lists = self._ids[state]
+        if term not in lists:
+            lists[term] = SortedList()
+        if added := self._unsorted[state].pop(term, None):
+            lists[term].update(added)
+        return lists[term]
