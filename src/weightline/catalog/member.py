@@ -16,6 +16,8 @@ from weightline.catalog.rejoin import Rejoin
 from weightline.catalog.roster import Seat
 
 _FLUSH_S = 2.0
+_REST_S = 0.5
+"""While nothing changes, the header and the seats are read only this often."""
 log = logging.getLogger(__name__)
 
 
@@ -33,6 +35,8 @@ class Member:
         self._disk = disk
         self._copy = copy
         self._invitation: Invitation | None = None
+        self._sight: object = None
+        self._rest_until = 0.0
 
     async def look(self) -> None:
         """etcd answers only once its own arrival has gone through the log, so by then it has caught up."""
@@ -48,6 +52,10 @@ class Member:
             raise WrongMemberError
         if status.leader != own_id:
             rejoin.update(lead=None)
+        sight = status.leader, status.raftTerm, rejoin.recent(monotonic())
+        if sight == self._sight and monotonic() < self._rest_until:
+            return None
+        self._sight, self._rest_until = sight, 0.0
         if (stored := await self.etcd.get(codec.HEADER_KEY)) is None:
             raise UnavailableError("it has no header yet")
         header = codec.decode_header(stored)
@@ -70,6 +78,14 @@ class Member:
 
     async def lead(self) -> bool:
         """Makes one change, if one is due. Call it right after `look`."""
+        if self._rest_until:
+            return False
+        changed = await self._make_change()
+        if self.opened and not changed:
+            self._rest_until = monotonic() + _REST_S
+        return changed
+
+    async def _make_change(self) -> bool:
         rejoin, header, cluster = self._rejoin, self.header, self.etcd.cluster
         if header is None or rejoin.own.lead is None:
             return False

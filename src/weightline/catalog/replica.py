@@ -29,6 +29,7 @@ _BUSY_TICK_S = 0.02
 _SILENCE_S = 30.0
 """An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
 _DISTRUST_S = 30.0
+_ROTATE_S = 2.0
 log = logging.getLogger(__name__)
 
 
@@ -237,6 +238,7 @@ class Replica:
             return "the restore was given up"
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
+        rotate_at = 0.0
         while process.exit_status is None:
             began, changed = monotonic(), False
             try:
@@ -251,7 +253,7 @@ class Replica:
             except WrongMemberError:
                 return "etcd took another member's id"
             if member.opened:
-                self._note_success()
+                await self._note_success()
                 patience_s = _SILENCE_S
             if member.etcd.damaged:
                 return "its copy is damaged"
@@ -259,8 +261,10 @@ class Replica:
                 return f"etcd has not answered for {patience_s:g} s"
             if isinstance(action := self._step(), Stop):
                 return action.why
+            if began > rotate_at:
+                rotate_at = began + _ROTATE_S
+                await asyncio.to_thread(process.rotate_log)
             if not changed:
-                process.rotate_log()
                 await self._revoke_barred()
                 await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
             silent_s += min(monotonic() - began, 2.0)
@@ -273,13 +277,13 @@ class Replica:
             await asyncio.to_thread(write_secret, self.disk.revoked, content)
             self._revoked = serials
 
-    def _note_success(self) -> None:
+    async def _note_success(self) -> None:
         self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
         if self.rejoin.own.may_bootstrap:
             self.rejoin.update(may_bootstrap=False)
             try:
-                _bootstrap_marker(self.config).unlink(missing_ok=True)
-                sync(self.config.etcd_credentials)
+                await asyncio.to_thread(_bootstrap_marker(self.config).unlink, missing_ok=True)
+                await asyncio.to_thread(sync, self.config.etcd_credentials)
             except OSError as error:
                 log.error(
                     "delete %s, or empty disks may start a new catalog: %s", error.filename, error.strerror
