@@ -194,3 +194,13 @@ async def test_the_wrong_etcd_is_named_and_no_disk_is_taken_for_damaged(replicas
     replicas.configs = right
     replicas.start(*replicas.names)
     assert await replicas.notes("c0") == {"w"}
+
+
+async def test_a_new_cluster_that_lacks_a_controller_does_not_speak_of_lost_writes(tmp_path: Path) -> None:
+    replicas = Replicas(tmp_path, 3)
+    replicas.start("c0", "c1")
+    try:
+        await assert_stays_closed(replicas, ("c2",))
+        assert "a new catalog begins" in (replicas.catalogs["c0"].replica.trouble() or "")
+    finally:
+        await replicas.kill("c0", "c1")

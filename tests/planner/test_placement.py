@@ -160,6 +160,14 @@ def test_refusals_name_their_cause(spec, code):
     assert "has free GPUs" not in explain(bench.state, lambda name: True, spec)["m0"]
 
 
+def test_a_refusal_beside_an_idle_machine_names_the_runtime_that_it_lacks():
+    bench = Bench(1)
+    bench.add_machine("idle", runtimes={})
+    bench.publish("a:1")
+    bench.occupy("m0", "a:1", 8)
+    assert "no ready machine with a default runtime has" in bench.start("a:1")[0].message
+
+
 def test_the_baseline_prefers_copies_and_packs_but_never_warms():
     bench = Bench(30, policy="kubernetes")
     bench.publish("a:1", gpus=4)

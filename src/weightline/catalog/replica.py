@@ -117,6 +117,10 @@ class Replica:
         if self.is_replaced:
             return f"{self.config.name} has been replaced and can be shut down"
         if absent := self.waiting_for:
+            if self.rejoin.own.may_bootstrap and not self.rejoin.known_generation(monotonic()):
+                return (
+                    f"a new catalog begins once every controller runs; it is waiting for {', '.join(absent)}"
+                )
             return (
                 f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
                 "bring that back or, only if it is not running anywhere, "

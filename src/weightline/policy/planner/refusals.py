@@ -48,6 +48,8 @@ def refusal(fleet: Fleet, stock: Stock, spec: StartSpec, gpus: int, cramped: boo
     most = len(fleet.by_free_gpus) - 1
     if gpus > most:
         return Reason(Code.NO_CAPACITY, f"a replica needs {gpus} GPUs, and no machine has more than {most}")
+    if suited != labelled:
+        machine += f" with {'the' if spec.runtime else 'a'} {_runtime(spec)}"
     if not suited & fleet.usable:
         return Reason(Code.NO_CAPACITY, f"no {machine} is taking work; see `weightline machines`")
     return Reason(
