@@ -25,6 +25,8 @@ class Cluster:
         self.deaf: set[str] = set()
         self.refusals: list[Code] = []
         self.invitations: dict[str, str] = {}
+        self.crowded = False
+        self.connections: asyncio.Queue[str] = asyncio.Queue()
         self.beats: asyncio.Queue[str] = asyncio.Queue()
 
     def accept(self, channel: Channel, address: str) -> None:
@@ -32,7 +34,7 @@ class Cluster:
             if address in self.deaf:
                 return
             if isinstance(message, Heartbeat):
-                channel.send(Heartbeat(self.invitations.get(address)))
+                channel.send(Heartbeat(self.invitations.get(address), self.crowded))
                 self.beats.put_nowait(address)
             elif self.refusals:
                 channel.send(Rejection(Reason(self.refusals.pop(0), "refused")))
@@ -41,6 +43,7 @@ class Cluster:
                 self.hellos.put_nowait((address, message))
 
         channel.on_message = hear
+        self.connections.put_nowait(address)
 
 
 @pytest.fixture
@@ -108,3 +111,15 @@ async def test_it_moves_where_it_is_asked_to_and_stays_if_it_cannot_get_there(jo
             assert await cluster.beats.get() == first
     cluster.invitations[first] = cluster.addresses[2]
     assert (await cluster.hellos.get())[0] == cluster.addresses[2]
+
+
+async def test_it_makes_no_standby_connection_while_its_controller_is_crowded(joined, monkeypatch):
+    cluster, _ = joined
+    monkeypatch.setattr(link, "STANDBY_DELAY_S", (0.6, 0.7))
+    cluster.crowded = True
+    first = await cluster.connections.get()
+    for _ in range(3):
+        await cluster.beats.get()
+    assert cluster.connections.empty()
+    cluster.crowded = False
+    assert await cluster.connections.get() != first

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 
@@ -35,9 +35,12 @@ from weightline.records.reports import Presence, Report
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
+CROWD = 50
+"""With this many Hellos in a second, handshakes that can wait do so."""
 INVITATION_S = 3.0
 """An agent that has not moved by then cannot reach the other controller."""
 
+_CROWDED = frame(Heartbeat(crowded=True))
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
 log = logging.getLogger(__name__)
 
@@ -76,6 +79,7 @@ class Hub:
         self._silent_s: dict[str, float] = {}
         self._waiting: OrderedDict[_Session, Hello] = OrderedDict()
         self._greetings_left = GREETINGS_A_TICK
+        self._hellos_s: deque[float] = deque(maxlen=CROWD)
         self._leaving: dict[_Session, tuple[str, float]] = {}
         """Where each was asked to go, and when. Oldest first."""
         self._invitations_left = 0
@@ -92,6 +96,10 @@ class Hub:
     @property
     def leaving(self) -> int:
         return len(self._leaving)
+
+    @property
+    def crowded(self) -> bool:
+        return len(self._hellos_s) == CROWD and self._clock.awake_s - self._hellos_s[0] < 1.0
 
     def hand_on(self, count: int, address: str) -> None:
         """The next agents to send a heartbeat are asked to move to that controller."""
@@ -160,8 +168,9 @@ class Hub:
             self._mark_heard(session.name)
         match message:
             case Heartbeat() if self._fitness.fit or self._fitness.starting:
-                session.channel.send_framed(self._echo_for(session) if active else HEARTBEAT)
+                session.channel.send_framed(self._echo_for(session, active))
             case Hello():
+                self._hellos_s.append(self._clock.awake_s)
                 self._waiting[session] = message
                 self._greet_waiting()
             # The name comes from the certificate, so no agent can speak for another machine.
@@ -174,9 +183,11 @@ class Hub:
                 session.open_questions -= 1
                 self.on_answer(session.name, message)
 
-    def _echo_for(self, session: _Session) -> bytes:
+    def _echo_for(self, session: _Session, active: bool) -> bytes:
+        if self.crowded:
+            return _CROWDED
         leaving = self._leaving
-        if self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
+        if active and self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
             self._invitations_left -= 1
             leaving[session] = self._invite_to, self._clock.awake_s
         return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT

@@ -149,7 +149,7 @@ async def connect(
             plain, idle, context, server_hostname=host, ssl_handshake_timeout=timeout_s
         )
     if secure is None or secure.is_closing():
-        raise ConnectionError(f"{address} closed the connection")
+        raise ConnectionResetError(f"{address} closed the connection")
     secure.set_protocol(channel)
     channel.connection_made(secure)
     if channel.closed:

@@ -28,6 +28,8 @@ STANDBY_DELAY_S = (0.5, 5.0)
 NAME_WAIT_S = 6.0
 """How long a new process waits for the last one under its name to be seen gone."""
 MAX_BACKOFF_S = 1.0
+MAX_TURNED_AWAY_S = 3.0
+"""A controller hangs up on callers for which it has no time. Dialling on at once adds to the crowd."""
 
 _decoder: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
 
@@ -69,6 +71,8 @@ class Link:
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._left = ""
         self._invited_to: str | None = None
+        self._crowded = False
+        self._turned_away = 0
         self._unanswered = 0
         self._failures = 0
         self._rejection: Reason | None = None
@@ -107,12 +111,12 @@ class Link:
             # The delay keeps a fleet that has just moved from making all its handshakes at once.
             await asyncio.sleep(self._rng.uniform(*STANDBY_DELAY_S))
             others = [address for address in self._controllers if address != active]
-            if others and not self._has_standby():
+            if others and not self._has_standby() and not self._crowded:
                 await asyncio.wait([self._start_dialling(self._rng.choice(others))])
 
     async def _take_standby(self) -> _Connection:
         """Dials if need be. A controller that hangs delays the next by NEXT_DIAL_S, not by a timeout."""
-        rounds = 0
+        rounds = self._turned_away = 0
         while True:
             addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
             addresses.sort(key=lambda address: (address == self._left, self._rng.random()))
@@ -124,7 +128,10 @@ class Link:
                     self._start_dialling(address)
                     # With at most two at once, no handshake is wasted when a whole fleet is let back in.
                     timeout_s = NEXT_DIAL_S if len(self._dials) < 2 else None
+                    turned_away = self._turned_away
                     await asyncio.wait(self._dials.values(), timeout=timeout_s, return_when="FIRST_COMPLETED")
+                    if self._turned_away > turned_away and not self._has_standby():
+                        await asyncio.sleep(self._rng.uniform(0, min(self._turned_away, MAX_TURNED_AWAY_S)))
             rounds += 1
             await asyncio.sleep(self._backoff(rounds))
 
@@ -146,6 +153,7 @@ class Link:
                 CONNECT_TIMEOUT_S,
             )
         except OSError as error:
+            self._turned_away += isinstance(error, ConnectionResetError)
             if self._active is None and not self._complaint:
                 self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
                 log.warning("%s; still trying", self._complaint)
@@ -186,7 +194,7 @@ class Link:
     def _hear(self, message: ToAgent) -> None:
         match message:
             case Heartbeat():
-                self._unanswered, self._invited_to = 0, message.move_to
+                self._unanswered, self._invited_to, self._crowded = 0, message.move_to, message.crowded
                 if message.move_to:
                     # Afresh, since a standby connection from before that controller's fault may be dead.
                     self._start_dialling(message.move_to)

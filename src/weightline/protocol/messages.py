@@ -28,6 +28,8 @@ class Heartbeat(Data, tag="beat"):
 
     move_to: str | None = None
     """In an echo: the address of a controller with fewer agents. The agent goes once it has reached it."""
+    crowded: bool = False
+    """In an echo: many agents are arriving, so a standby connection should wait."""
 
 
 class Welcome(Data, tag="welcome"):

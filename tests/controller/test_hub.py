@@ -1,0 +1,75 @@
+"""What a real controller takes from an agent, and what it tells it."""
+
+import asyncio
+from contextlib import closing
+
+from msgspec import msgpack
+
+from tests.agent.scene import SPEC
+from tests.support.clusters import eventually, publish
+from weightline.controller.hub import CROWD
+from weightline.lab.blueprint import Kind
+from weightline.lab.cluster import LocalCluster
+from weightline.protocol.authority import Authority
+from weightline.protocol.channel import Channel, connect
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Role
+from weightline.protocol.messages import Heartbeat, Hello, ToAgent, Welcome
+from weightline.records.machines import Inventory
+from weightline.records.reports import Report
+
+LATER = 10**9
+
+
+async def call(cluster: LocalCluster, name: str) -> tuple[Channel, asyncio.Queue]:
+    configs, heard = cluster.layout.configs, asyncio.Queue()
+    credentials = Authority(configs / "authorities" / "nodes").issue(configs / name, Role.AGENT, name)
+    address = cluster.nodes(Kind.CONTROLLER)[0].addresses["nodes"]
+    decoder = msgpack.Decoder(ToAgent)
+    channel = await connect(address, credentials.client_context(), lambda: Channel(decoder, Gate(), None))
+    channel.on_message = heard.put_nowait
+    return channel, heard
+
+
+async def next_of(heard: asyncio.Queue, kind: type):
+    while not isinstance(message := await heard.get(), kind):
+        pass
+    return message
+
+
+async def test_an_agent_speaks_neither_for_another_machine_nor_for_another_incarnation(up):
+    cluster = await asyncio.to_thread(up, machines=1, controllers=1)
+    for version in ("true:1", "false:1"):
+        await asyncio.to_thread(publish, cluster, version, warm=0)
+    channel, heard = await call(cluster, "stranger")
+    with closing(channel), cluster.client() as client:
+        channel.send(Hello("process", 0, 0, SPEC))
+        welcome = await next_of(heard, Welcome)
+        own, generation = welcome.incarnation, welcome.generation
+        for name, incarnation in [("m0", own), ("m0", LATER), ("stranger", own + 1), ("stranger", own - 1)]:
+            channel.send(
+                Inventory(name, incarnation, LATER, ("false:1",), "/w"),
+                Report(name, incarnation, LATER, generation, 0, fetched_bytes=666),
+            )
+        channel.send(
+            Inventory("stranger", own, 1, ("true:1",), "/w"),
+            Report("stranger", own, 2, generation, 0, fetched_bytes=1),
+        )
+        copies = await asyncio.to_thread(eventually, lambda: list(client.copies()))
+        assert [(copy.machine, copy.version) for copy in copies] == [("stranger", "true:1")]
+        assert {each.name: each.fetched_bytes for each in client.machines()} == {"m0": 0, "stranger": 1}
+
+
+async def test_echoes_say_crowded_only_while_many_agents_arrive(up):
+    cluster = await asyncio.to_thread(up, machines=0, controllers=1)
+    channel, heard = await call(cluster, "m")
+    with closing(channel):
+        channel.send(Hello("process", 0, 0, SPEC))
+        await next_of(heard, Welcome)
+        channel.send(*[Hello("process", 0, 0, SPEC)] * CROWD, Heartbeat())
+        assert (await next_of(heard, Heartbeat)).crowded
+        while True:
+            await asyncio.sleep(0.1)
+            channel.send(Heartbeat())
+            if not (await next_of(heard, Heartbeat)).crowded:
+                break
