@@ -72,3 +72,12 @@ def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
     assert 1 < clock.lost_s < module.MAX_LOST_S
     error_after(7, clock, host, [])
     assert clock.lost_s == 0
+
+
+@pytest.mark.parametrize(("denied_share", "awake_s"), [(0.0, 10.0), (0.6, 4.0), (1.0, 1.0)])
+def test_time_spent_waiting_for_a_core_is_not_held_against_others_but_some_time_always_is(
+    host, denied_share, awake_s
+):
+    clock = Clock(lambda: 50 + denied_share * host.elapsed_s)
+    assert error_after(10, clock, host, [0.0, 0.0]) == 0
+    assert clock.awake_s == pytest.approx(awake_s)

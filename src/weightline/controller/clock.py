@@ -3,10 +3,13 @@
 import logging
 import statistics
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 TICK_S = 0.1
 MAX_TICK_S = 0.25
+MIN_PACE = 0.1
+"""However starved this controller is, a dead leader or machine is noticed in ten times the usual time."""
 STALL_S = 0.3
 TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
@@ -28,14 +31,17 @@ class _Reading(NamedTuple):
 
 
 class Clock:
-    def __init__(self) -> None:
+    def __init__(self, denied_s: Callable[[], float] = lambda: 0.0) -> None:
+        """`denied_s` is how long this thread has waited for a core so far."""
+        self._read_denied_s = denied_s
+        self._denied_s = denied_s()
         self._wall_offset = time.time() - time.monotonic()
         self._ticked_at = time.monotonic()
         self._others: dict[str, _Reading] = {}
         self._lost_s = 0.0
         self._agreed_s = 0.0
         self.awake_s = 0.0
-        """Stands still while this process is paused or starved, so that others are not blamed for it."""
+        """Leaves out this process's pauses and waits for a core, so that others are not blamed for them."""
 
     def now(self) -> float:
         """Unix time as most controllers have it. It jumps only in `agree`."""
@@ -54,10 +60,11 @@ class Clock:
 
     def tick(self) -> None:
         ticked_at, self._lost_s = time.monotonic(), self.lost_s
-        self.awake_s += min(ticked_at - self._ticked_at, MAX_TICK_S)
-        if (still_s := ticked_at - self._ticked_at - TICK_S) > STALL_S:
+        gap_s, denied_s = ticked_at - self._ticked_at, self._read_denied_s()
+        self.awake_s += min(max(gap_s - (denied_s - self._denied_s), MIN_PACE * gap_s), MAX_TICK_S)
+        if (still_s := gap_s - TICK_S) > STALL_S:
             log.warning("this controller stood still for %.1f s", still_s)
-        self._ticked_at = ticked_at
+        self._ticked_at, self._denied_s = ticked_at, denied_s
 
     def hear(self, controller: str, wall: float, awake_s: float) -> None:
         offset, last = wall - time.monotonic(), self._others.get(controller)

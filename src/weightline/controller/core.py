@@ -38,9 +38,9 @@ log = logging.getLogger(__name__)
 
 
 class Core:
-    def __init__(self, config: ControllerConfig) -> None:
+    def __init__(self, config: ControllerConfig, clock: Clock | None = None) -> None:
         self.config = config
-        self._clock = clock = Clock()
+        self._clock = clock = clock or Clock()
         self._gate = Gate(config.gate_file)
         self._credentials = Credentials(config.credentials)
         # Unusable credentials should stop the controller, not each of its porters in turn.

@@ -3,12 +3,15 @@
 import gc
 
 from weightline.controller import api, console, enrolment
+from weightline.controller.clock import Clock
 from weightline.controller.core import Core
+from weightline.protocol import processor
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.node import run_until_stopped
 
 
 def run(config: ControllerConfig) -> None:
+    processor.take_precedence()
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
@@ -16,6 +19,6 @@ def run(config: ControllerConfig) -> None:
 
 
 async def _serve(config: ControllerConfig) -> None:
-    core = Core(config)
+    core = Core(config, Clock(processor.denied_s))
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
         await core.run()

@@ -20,6 +20,7 @@ from weightline.lab.blueprint import Kind, Layout
 from weightline.lab.processes import NodeProcesses, Process
 from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
+from weightline.protocol.processor import take_precedence
 
 _READ_BYTES = 1 << 20
 
@@ -138,4 +139,6 @@ def _has_open(pid: int, link: str) -> bool:
 
 
 if __name__ == "__main__":
+    # It carries the catalog's own traffic.
+    take_precedence()
     uvloop.run(Switch(Layout(sys.argv[1])).run())
