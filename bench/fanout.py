@@ -2,6 +2,7 @@
 
     python bench/fanout.py standard-burst
     python bench/fanout.py killed-halfway --set machines=100 --trace
+    bench/real_machines/links.sh 330 50 python bench/fanout.py standard-burst --namespaces
 
 Times run from the request to the last byte being verified and written. All are checked again afterwards.
 A burst that arrives at once also fetches on a tenth more machines, as the scheduler would, and its starts go
@@ -16,6 +17,8 @@ import multiprocessing
 import os
 import pkgutil
 import signal
+import socket
+import ssl
 import statistics
 import subprocess
 import sys
@@ -38,7 +41,6 @@ from weightline.lab.workloads.named import RECIPES
 from weightline.origin.store import Origin
 from weightline.policy.fanout import Receiver
 from weightline.protocol import config
-from weightline.protocol.channel import split_address
 from weightline.publish.upload import upload
 from weightline.records.plans import Peer
 from weightline.records.versions import Version
@@ -56,19 +58,26 @@ class Fleet:
     ) -> None:
         fleet, rng = workload.fleet, SystemRandom()
         host = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}.1"
-        self.origin_url = f"http://{host}:20000"
+        if options.namespaces:
+            fanout_node.enter_namespace("store")
+            host = socket.gethostbyname("store")
+        self.origin_url = f"https://{host}:20000"
         install = Installation(folder / "config", [], self.origin_url)
         self.token = install.tokens.admin[0]
-        path = install.add_origin(
-            folder / "origin", f"{host}:20000", bytes_per_s=round(fleet.origin_bytes_per_s)
-        )
+        cap = {} if options.namespaces else {"bytes_per_s": round(fleet.origin_bytes_per_s)}
+        path = install.add_origin(folder / "origin", f"{host}:20000", **cap)
+        self.ca_file = str(path.with_name("credentials") / "ca.pem")
         origin = subprocess.Popen([sys.executable, "-m", "weightline.origin", path], stderr=subprocess.PIPE)
         exits.callback(origin.wait)
         exits.callback(origin.kill)
         self.peers, self.pipes, self.processes = {}, {}, {}
         exits.callback(self.stop)
         for index in range(fleet.machines):
-            peer = Peer(f"m{index}", f"r{index % fleet.racks}", f"{host}:{20001 + index}")
+            namespace = f"gpu{index + 1}" if options.namespaces else None
+            address = socket.gethostbyname(namespace or host)
+            peer = Peer(f"m{index}", f"r{index % fleet.racks}", f"{address}:{20001 + index}")
+            # A slow machine caps itself in either case.
+            capped = not namespace or fleet.link_of(index) < fleet.link_bytes_per_s
             path = install.add_agent(
                 peer.name,
                 folder / peer.name,
@@ -77,15 +86,15 @@ class Fleet:
                 gpus=fleet.gpus,
                 disk_bytes=fleet.disk_bytes,
                 peer_address=peer.address,
-                host=split_address(peer.address)[0],
-                link_bytes_per_s=round(fleet.link_of(index)),
+                host=address,
+                link_bytes_per_s=round(fleet.link_of(index)) if capped else None,
                 rack_bytes_per_s=fleet.rack_bytes_per_s and round(fleet.rack_bytes_per_s),
                 rack_link_file=str(folder / peer.rack),
                 encrypt_transfers=not options.plain,
             )
             self.peers[peer.name] = peer
             self.pipes[peer.name], theirs = multiprocessing.Pipe()
-            arguments = (path, options.engine, theirs, list(self.pipes.values()), options.verbose)
+            arguments = (path, options.engine, namespace, theirs, list(self.pipes.values()), options.verbose)
             self.processes[peer.name] = process = multiprocessing.get_context("fork").Process(
                 target=fanout_node.main, args=arguments
             )
@@ -102,13 +111,14 @@ class Fleet:
             process.join()
 
     async def publish(self, name: str, source: Path) -> Version:
-        origin = Origin(config.OriginAccess(url=self.origin_url), token=self.token)
+        origin = Origin(config.OriginAccess(url=self.origin_url, ca_file=self.ca_file), token=self.token)
         files = [(file.path, file.bytes, file.sha256) for file in await upload(str(source), origin)]
         return Version(name, await origin.complete_manifest(name, files), 1, 0.0)
 
     def origin_bytes(self) -> float:
         headers = {"authorization": f"Bearer {self.token}"}
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        secure = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca_file))
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
         with opener.open(urllib.request.Request(f"{self.origin_url}/metrics", headers=headers)) as reply:
             lines = dict(line.rsplit(" ", 1) for line in reply.read().decode().splitlines())
         return float(lines["weightline_origin_sent_bytes_total"])
@@ -304,6 +314,7 @@ def main() -> None:
     add("--pause", action="store_true", help="freeze machines instead of killing them: no connection resets")
     add("--away", type=float, default=SILENT_AFTER_S, help="seconds without a planner once its leader dies")
     add("--unknown-rates", action="store_true", help="do not tell the planner how fast a link is")
+    add("--namespaces", action="store_true", help="under real_machines/links.sh: the kernel caps the links")
     add("--plain", action="store_true", help="turn encryption off")
     add("--engine", default="weightline.transfer.service:Transfers")
     add("--planner", default="weightline.policy.fanout:Fanout")

@@ -1,6 +1,7 @@
 """One machine of bench/fanout.py: real transfers, with a pipe in place of the control plane."""
 
 import asyncio
+import ctypes
 import os
 import pkgutil
 import resource
@@ -103,7 +104,22 @@ class Node:
         self.pipe.send(("account", totals | {"wrong_files": len(wrong)}))
 
 
-def main(config_path: Path, engine: str, pipe: Connection, others: list[Connection], verbose: bool) -> None:
+def enter_namespace(host: str) -> None:
+    with open(f"/run/netns/{host}") as namespace:
+        if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
+            raise OSError(ctypes.get_errno(), f"cannot enter the network of {host}")
+
+
+def main(
+    config_path: Path,
+    engine: str,
+    host: str | None,
+    pipe: Connection,
+    others: list[Connection],
+    verbose: bool,
+) -> None:
+    if host:
+        enter_namespace(host)
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_DFL)
     for other in others:
