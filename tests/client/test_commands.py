@@ -56,6 +56,7 @@ def test_start_look_and_stop(run, read):
     assert "shards/b.bin" in run("versions", "m:1").stdout
     assert "7/8" in run("machines", start["machine"]).stdout
     assert [each["checked"] for each in read("verify", start["machine"])["items"]] == [["m:1"]]
+    assert read("verify", "m:2")["items"] == []
 
     explanation = read("explain", start["id"])
     assert explanation["decisions"][-1].startswith(start["machine"])

@@ -80,6 +80,9 @@ def verify(
         machines: Default: every machine that holds a copy.
         version: Only this version's copies.
     """
+    if version is None and len(named := [word for word in machines if ":" in word]) == 1:
+        # No machine's name has a colon.
+        version, machines = named[0], tuple(word for word in machines if word not in named)
     results = Client.from_file(cluster).verify(machines, version=version)
     if json:
         print_json(Page(results))
