@@ -9,6 +9,7 @@ import mmap
 import os
 import sys
 
+from weightline.agent import kernel
 from weightline.chunks import MAX_CHUNK_BYTES, hash_chunks
 
 _CACHE_BYTES = 1024 * 1024
@@ -28,6 +29,9 @@ def hash_span(span: Span, buffer: memoryview) -> bytes | int:
             if drop_before:
                 os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
             os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
+            # Read-ahead begins with small pages and grows them slowly, so that a span would get little else.
+            # A server then takes a quarter longer to read them, and ten times as long to map them.
+            kernel.cache_huge_page(descriptor, start)
             for offset in range(start, stop, piece_bytes):
                 count = os.preadv(descriptor, [buffer[: min(piece_bytes, stop - offset)]], offset)
                 hashes.append(hash_chunks(buffer[:count], chunk_bytes))

@@ -1,12 +1,15 @@
 """System calls that Python lacks. Conda's builds lack more than others, as they are made for old systems."""
 
 import ctypes
+import mmap
 import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 _MFD_CLOEXEC = 1
+_MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
 
 libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_void_p
 
 
 def memfd_create(name: str) -> int:
@@ -19,6 +22,18 @@ def pidfd_open(pid: int) -> int:
 
 def pidfd_send_signal(handle: int, number: int) -> None:
     check("pidfd_send_signal", _system_call(_PIDFD_SEND_SIGNAL, handle, number, 0, 0))
+
+
+def cache_huge_page(descriptor: int, offset: int) -> None:
+    """Only advice: it does nothing where it cannot, and a bad sector raises no signal.
+
+    The mmap module would hold the interpreter lock while the disk reads.
+    """
+    size, place = ctypes.c_size_t(mmap.PAGESIZE), ctypes.c_long(offset)
+    address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, place))
+    if libc.madvise(address, size, _MADV_HUGEPAGE) == 0:
+        libc.madvise(address, size, _MADV_POPULATE_READ)
+    libc.munmap(address, size)
 
 
 def check(call: str, result: int) -> int:

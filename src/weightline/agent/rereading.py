@@ -14,7 +14,7 @@ from typing import IO, cast
 from weightline.agent.disk import Disk
 from weightline.agent.hasher import Span, hash_span, new_buffer
 from weightline.agent.processes import light_python
-from weightline.chunks import digest_of
+from weightline.chunks import MAX_CHUNK_BYTES, digest_of
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
 from weightline.policy.agent.events import Inspected, Stamps
@@ -69,9 +69,9 @@ class Pass:
         return {digest: hashes for digest, hashes in lists.items() if digest_of(hashes) == digest}
 
     def _spans(self, path: str, file: FileEntry, total_bytes: int) -> list[Span]:
-        step = (
-            min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1]) // file.chunk_bytes * file.chunk_bytes
-        )
+        step = min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
+        # Whole chunks, and whole huge pages: the kernel drops no page that lies partly outside a span.
+        step -= step % MAX_CHUNK_BYTES
         return [
             (path, start, min(start + step, file.bytes), file.chunk_bytes, self._from_disk, self._gently)
             for start in range(0, file.bytes, step)
