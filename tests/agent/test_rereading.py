@@ -1,5 +1,8 @@
 """Re-reads of real files, in threads and in worker processes."""
 
+import mmap
+import os
+import resource
 import time
 from random import Random
 
@@ -7,8 +10,10 @@ import pytest
 
 from tests.support.threads import no_new_threads
 from weightline.agent import rereading
+from weightline.agent.disk import Disk
 from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.disks import flip_byte
+from weightline.protocol.files import sync
 from weightline.protocol.limiter import Limiter
 from weightline.records.manifests import FileEntry
 
@@ -36,6 +41,41 @@ def test_exactly_the_sound_files_pass(files, tmp_path, monkeypatch, workers, fro
     (tmp_path / "5").unlink()
     found = rereading.Pass(Limiter(None), from_disk).chunk_lists(files)
     assert list(found) == [entry.digest for _, entry in files[:-3]]
+
+
+def bytes_from_the_disk(read) -> int:
+    before = resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+    read()
+    return (resource.getrusage(resource.RUSAGE_SELF).ru_inblock - before) * 512
+
+
+@pytest.fixture
+def cached(files):
+    """A file that is both on a disk and in the page cache."""
+    path, entry = files[-2]
+    sync(path)
+    with open(path, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if not bytes_from_the_disk(file.read):
+            pytest.skip("the temporary folder has no disk beneath it")
+    return path, entry
+
+
+def test_a_verification_reads_the_disk_under_a_server_that_maps_the_file(cached):
+    path, entry = cached
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        assert len(pages[:]) == entry.bytes
+        verification = rereading.Pass(Limiter(None), from_disk=True)
+        assert bytes_from_the_disk(lambda: verification.chunk_lists([cached])) >= entry.bytes
+
+
+def test_a_repair_reads_what_the_disk_holds(cached, tmp_path):
+    path, entry = cached
+    disk = Disk(tmp_path)
+    os.renames(path, disk.blob(entry.digest))
+    disk.uncache(["absent", entry.digest])
+    with open(disk.blob(entry.digest), "rb") as file:
+        assert bytes_from_the_disk(file.read) >= entry.bytes
 
 
 def test_the_disk_rate_is_never_beaten(files):

@@ -67,6 +67,14 @@ class Disk:
     def lease(self, sizes: Mapping[str, int], writing: bool) -> dict[str, Lease]:
         return lease_largest(sizes, self.path(layout.BLOBS), writing)
 
+    def uncache(self, digests: Iterable[str]) -> None:
+        """Sound pages in the cache would hide from a repair what has rotted beneath them."""
+        for digest in digests:
+            with suppress(OSError):
+                descriptor = os.open(self.blob(digest), os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+                with open(descriptor, "rb", buffering=0):
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
     def stamps(self, digests: Iterable[str]) -> Stamps:
         found = {}
         for digest in digests:

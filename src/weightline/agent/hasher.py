@@ -14,29 +14,29 @@ from weightline.chunks import MAX_CHUNK_BYTES, hash_chunks
 
 _CACHE_BYTES = 1024 * 1024
 
-Span = tuple[str, int, int, int, bool, bool]
-"""Path, start, stop and chunk size; then whether to drop it from the page cache before, and after."""
+Span = tuple[str, int, int, int, bool]
+"""Path, start, stop and chunk size; then whether to read the disk itself and not the page cache."""
 
 
 def hash_span(span: Span, buffer: memoryview) -> bytes | int:
     """Its part of the chunk list, which is wrong if the file is short; or an error number."""
-    path, start, stop, chunk_bytes, drop_before, drop_after = span
-    piece_bytes = max(_CACHE_BYTES // chunk_bytes, 1) * chunk_bytes
+    path, start, stop, chunk_bytes, from_disk = span
+    piece = buffer[: max(_CACHE_BYTES // chunk_bytes, 1) * chunk_bytes]
     hashes = []
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
         try:
-            if drop_before:
-                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
-            os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
-            # Read-ahead begins with small pages and grows them slowly, so that a span would get little else.
-            # A server then takes a quarter longer to read them, and ten times as long to map them.
-            kernel.cache_huge_page(descriptor, start)
-            for offset in range(start, stop, piece_bytes):
-                count = os.preadv(descriptor, [buffer[: min(piece_bytes, stop - offset)]], offset)
-                hashes.append(hash_chunks(buffer[:count], chunk_bytes))
-            if drop_after:
-                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
+            if from_disk:
+                # Dropping the cache would not do: the pages that a running server has mapped would stay.
+                kernel.bypass_cache(descriptor)
+            else:
+                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
+                # Read-ahead begins with small pages and grows them slowly, so a span would get little else.
+                # A server then takes a quarter longer to read them, and ten times as long to map them.
+                kernel.cache_huge_page(descriptor, start)
+            for offset in range(start, stop, len(piece)):
+                count = os.preadv(descriptor, [piece], offset)
+                hashes.append(hash_chunks(piece[: min(count, stop - offset)], chunk_bytes))
         finally:
             os.close(descriptor)
     except OSError as error:

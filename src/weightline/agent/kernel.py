@@ -6,6 +6,7 @@ import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 _MFD_CLOEXEC = 1
+_F_SETFL = 4
 _MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -34,6 +35,11 @@ def cache_huge_page(descriptor: int, offset: int) -> None:
     if libc.madvise(address, size, _MADV_HUGEPAGE) == 0:
         libc.madvise(address, size, _MADV_POPULATE_READ)
     libc.munmap(address, size)
+
+
+def bypass_cache(descriptor: int) -> None:
+    """A file system that refuses, like an older tmpfs, has nothing beneath its cache to read."""
+    libc.fcntl(descriptor, _F_SETFL, os.O_DIRECT)
 
 
 def check(call: str, result: int) -> int:

@@ -1,4 +1,4 @@
-"""Hashing files that are already on the disk, in parallel and through the page cache."""
+"""Hashing files that are already on the disk, in parallel."""
 
 import errno
 import marshal
@@ -70,10 +70,9 @@ class Pass:
 
     def _spans(self, path: str, file: FileEntry, total_bytes: int) -> list[Span]:
         step = min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
-        # Whole chunks, and whole huge pages: the kernel drops no page that lies partly outside a span.
-        step -= step % MAX_CHUNK_BYTES
+        step -= step % MAX_CHUNK_BYTES  # Whole chunks, and whole huge pages.
         return [
-            (path, start, min(start + step, file.bytes), file.chunk_bytes, self._from_disk, self._gently)
+            (path, start, min(start + step, file.bytes), file.chunk_bytes, self._from_disk)
             for start in range(0, file.bytes, step)
         ]
 

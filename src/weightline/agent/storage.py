@@ -155,6 +155,7 @@ class Storage:
         self._emit(outcome)
 
     def _prepare(self, fetching: _Fetching, wanted: dict[Path, FileEntry]) -> None:
+        self._disk.uncache(fetching.order.digests)
         import_files(self._import_dirs, wanted, fetching.importing)
         fetching.leases = self._disk.lease({f.digest: f.bytes for f in wanted.values()}, writing=True)
 
