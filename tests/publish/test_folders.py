@@ -43,8 +43,18 @@ async def test_a_snapshot_of_links_gives_the_bytes_of_their_targets(origin, tmp_
     with pytest.raises(WeightlineError, match=r"'vocab\.json' is a broken link"):
         await paths(origin, str(snapshot))
     assert await paths(origin, str(snapshot), exclude=["vocab.json"]) == ["config.json", "model.dat"]
-    with pytest.raises(WeightlineError, match="snapshots/"):
-        await paths(origin, str(cache))
+    for mistake in (cache.parent, cache, cache / "blobs", cache / "snapshots", snapshot / ".."):
+        with pytest.raises(WeightlineError, match="not one model"):
+            await paths(origin, str(mistake))
+
+
+async def test_a_download_into_a_folder_draws_no_warning_about_its_bookkeeping(origin, tmp_path, caplog):
+    source = write_folder(tmp_path / "m", {"w": b"w", ".cache/huggingface/download/w.lock": b""})
+    assert await paths(origin, source) == ["w"]
+    assert "Left out" not in caplog.text
+    write_folder(tmp_path / "m", {".cache/other": b"x"})
+    assert await paths(origin, source) == ["w"]
+    assert "Left out as hidden: '.cache'" in caplog.text
 
 
 @pytest.mark.parametrize(

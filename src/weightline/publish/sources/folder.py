@@ -26,9 +26,9 @@ class Folder(Source):
         given = Path(os.path.expanduser(path))
         if not path or not os.path.exists(given):
             raise bad_file(path, "is not a folder or file that exists; for a hub's model write hf://ORG/REPO")
-        if given.name.startswith("models--") and os.path.isdir(given / "snapshots"):
+        if _is_hub_cache(given.resolve()):
             raise bad_file(
-                path, "is a whole Hugging Face cache; give one of the folders under its snapshots/"
+                path, "is a Hugging Face cache, not one model; give a folder under a model's snapshots/"
             )
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
@@ -50,7 +50,7 @@ class Folder(Source):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:
                 yield SourceFile(path, 0, problem="is a link to a folder that holds it; remove or exclude it")
-            elif self._selection.hides_folder(path):
+            elif self._selection.hides_folder(path) and not _holds_only_bookkeeping(full):
                 # It stands for all that it holds, which may be unreadable, or a whole virtual environment.
                 yield SourceFile(f"{path}/", 0)
             else:
@@ -88,3 +88,17 @@ class Folder(Source):
         if len(data) != end - start:
             raise changed(file.path)
         return data
+
+
+def _is_hub_cache(folder: Path) -> bool:
+    """The cache's root, a model's folder in it, or the folder of that model's blobs or snapshots."""
+    models = [folder.parent if folder.name in ("blobs", "snapshots") else folder, *folder.glob("models--*")]
+    return any(model.name.startswith("models--") and os.path.isdir(model / "snapshots") for model in models)
+
+
+def _holds_only_bookkeeping(folder: str) -> bool:
+    """As after `hf download --local-dir`. It is not worth a warning, since no pattern could take it."""
+    try:
+        return folder.endswith("/.cache") and os.listdir(folder) == ["huggingface"]
+    except OSError:
+        return False
