@@ -1,0 +1,80 @@
+"""An agent's fetch from an origin that misbehaves in the middle of a file."""
+
+from collections.abc import AsyncIterator, Iterable
+from itertools import repeat
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+
+from tests.support.origin import noise
+from tests.support.transfer import Rig, transfer_rig, until
+from weightline.origin.server import StandIn
+from weightline.records.plans import FetchPlan
+from weightline.records.reasons import Code
+
+SIZE = 12_000_000
+DROP, WHOLE = "drop the connection", "ignore the range"
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
+    async with transfer_rig(tmp_path) as rig:
+        yield rig
+
+
+class Mischief:
+    """Answers the requests for the byte at 40% of the file with these faults, one each, and then properly."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, faults: Iterable[str | int]) -> None:
+        self.left = iter(faults)
+        self.starts: list[int] = []
+        get, spot = StandIn._get, int(0.4 * SIZE)
+
+        async def misbehave(stand_in: StandIn, request: web.BaseRequest, key: str) -> web.StreamResponse:
+            if "/data/" not in key or request.method != "GET":
+                return await get(stand_in, request, key)
+            start, stop, _ = request.http_range.indices(SIZE)
+            self.starts.append(start)
+            fault = next(self.left, None) if start <= spot < stop else None
+            if isinstance(fault, int):
+                return web.Response(status=fault, body=b"!" * (stop - start))
+            if fault == WHOLE:
+                request = request.clone(
+                    headers={k: v for k, v in request.headers.items() if k.lower() != "range"}
+                )
+            elif fault == DROP:
+                cut_at[request.transport] = spot
+            return await get(stand_in, request, key)
+
+        send, cut_at = StandIn._send, {}
+
+        async def send_until_cut(stand_in, request, response, descriptor, at, end) -> None:
+            cut = cut_at.pop(request.transport, None)
+            await send(stand_in, request, response, descriptor, at, cut or end)
+            if cut:
+                raise EOFError
+
+        monkeypatch.setattr(StandIn, "_get", misbehave)
+        monkeypatch.setattr(StandIn, "_send", send_until_cut)
+
+
+@pytest.mark.parametrize("faults", [[DROP, WHOLE], [429, 503, 403]], ids=str)
+async def test_the_fetch_ends_with_the_right_bytes_and_keeps_what_it_had(rig, monkeypatch, faults):
+    model = await rig.publish({"w": noise(SIZE)})
+    mischief = Mischief(monkeypatch, faults)
+    await (await rig.machine()).get(model, FetchPlan())
+    assert not list(mischief.left)
+    assert mischief.starts.count(0) == 1
+
+
+async def test_a_lasting_refusal_is_explained_and_the_fetch_goes_on_once_it_ends(rig, monkeypatch):
+    model = await rig.publish({"w": noise(SIZE)})
+    mischief = Mischief(monkeypatch, repeat(403))
+    machine = await rig.machine()
+    fetch = machine.fetch(model, FetchPlan())
+    await until(lambda: (reason := fetch.work().reason) and "403" in reason.message)
+    assert fetch.work().reason.code is Code.ORIGIN_UNAVAILABLE
+    mischief.left = iter(())
+    await machine.finish(fetch, model)
+    assert mischief.starts.count(0) == 1
