@@ -28,6 +28,8 @@ async def test_every_size_comes_back_with_its_hashes(origin, tmp_path):
         assert file.digest == digest_of(hash_chunks(content, file.chunk_bytes))
         at = file.bytes // 3
         assert await read_range(reader, file, at, at) == content[at : 2 * at]
+        whole = [bytes(piece) async for piece in reader.read(file, at, at, at_once=True)]
+        assert whole == ([content[at : 2 * at]] if at else [])
 
 
 @pytest.mark.parametrize("size", [1000, 3 * MIB])

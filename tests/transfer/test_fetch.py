@@ -36,11 +36,11 @@ async def test_reads_of_the_origin_run_no_further_ahead_than_what_has_arrived(
     origin = machine.transfers.station.origin
     read, asked, arrived, excess = origin.read, 0, 0, 0
 
-    async def counted(file: FileEntry, offset: int, length: int) -> AsyncIterator[Buffer]:
+    async def counted(file: FileEntry, offset: int, length: int, at_once: bool) -> AsyncIterator[Buffer]:
         nonlocal asked, arrived, excess
         asked += length
         excess = max(excess, asked - 2 * arrived)
-        async for part in read(file, offset, length):
+        async for part in read(file, offset, length, at_once):
             arrived += len(part)
             yield part
 

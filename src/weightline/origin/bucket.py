@@ -73,9 +73,12 @@ class Bucket:
             return (await self._request(key, options)).meta
 
     async def stream(
-        self, key: str, offset: int, length: int, size: int, version: str | None = None
-    ) -> AsyncIterator[bytes]:
-        """Exactly that range, and only of an object of `size` bytes."""
+        self, key: str, offset: int, length: int, size: int, version: str | None = None, at_once: bool = False
+    ) -> AsyncIterator[Buffer]:
+        """Exactly that range, and only of an object of `size` bytes.
+
+        Pieces show progress, but are copied under the interpreter lock. `at_once` gives one, with no copy.
+        """
         options: GetOptions = {"range": (offset, offset + length)}
         if version:
             options["version"] = version
@@ -89,7 +92,7 @@ class Bucket:
         if reply.meta["size"] != size:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
         with self._errors():
-            async for piece in reply.stream(_PIECE_BYTES):
+            async for piece in _whole(reply) if at_once else reply.stream(_PIECE_BYTES):
                 await self._pass_gate()
                 length -= len(piece)
                 if length < 0:
@@ -251,6 +254,10 @@ class Bucket:
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):
                     self._store = None
             raise WeightlineError(self._trouble, f"cannot use {self.access.url}: {_cause(error)}") from None
+
+
+async def _whole(reply: "GetResult") -> AsyncIterator[Buffer]:
+    yield memoryview(await reply.bytes_async())
 
 
 def _cause(error: Exception) -> str:

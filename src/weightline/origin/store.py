@@ -31,7 +31,9 @@ class Origin:
         self._known: dict[str, list[Copy]] = {}
         self._known_until = 0.0
 
-    async def read(self, file: FileEntry, offset: int, length: int) -> AsyncIterator[Buffer]:
+    async def read(
+        self, file: FileEntry, offset: int, length: int, at_once: bool = False
+    ) -> AsyncIterator[Buffer]:
         """Exactly that range. The caller checks it against the chunk list."""
         if length == 0:
             return
@@ -39,7 +41,9 @@ class Origin:
         async for copy in self._candidates(file):
             try:
                 place = await self.copies.place(copy)
-                async for piece in place.bucket.stream(place.key, offset, length, file.bytes, place.version):
+                async for piece in place.bucket.stream(
+                    place.key, offset, length, file.bytes, place.version, at_once
+                ):
                     offset += len(piece)
                     length -= len(piece)
                     yield piece

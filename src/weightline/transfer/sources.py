@@ -126,6 +126,8 @@ class OriginSource:
         self._unread = memoryview(b"")
         self._unread_booked = self._received_bytes = 0
         self._opened_at = time.monotonic()
+        self._ahead_bytes = 0.0
+        """What arrives in AHEAD_S, whether or not there is room for it."""
         self._aborted: Future[memoryview] = Future()
         station.read_ahead.readers.add(self)
 
@@ -133,13 +135,16 @@ class OriginSource:
         # Ranges in flight tend to end together, which looks far faster than the link. Asking on that evidence
         # would leave nothing to forward for seconds, so the rate since the start decides.
         steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)
-        return min(steady, 2 * AHEAD_S * bytes_per_s, self._station.read_ahead.share_bytes)
+        self._ahead_bytes = min(steady, 2 * AHEAD_S * bytes_per_s)
+        return min(self._ahead_bytes, self._station.read_ahead.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
         """Its connections belong to the origin's client."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        self._unsent += runs(pieces, min(window_bytes / 4, 8 * MIB))
+        # Where room and not the link limits the window, fewer and longer ranges fill it at less cost.
+        quarter = max(window_bytes, self._ahead_bytes) / 4
+        self._unsent += runs(pieces, min(quarter, window_bytes / 2, 8 * MIB))
 
     def receive(self, piece: Piece) -> Reply:
         if not self._unread:
@@ -192,12 +197,13 @@ class OriginSource:
             async with asyncio.timeout(LOST_S) as silence:
                 if run[0].chunk == CHUNK_LIST:
                     return memoryview(await origin.chunk_list(file))
-                data, filled = memoryview(bytearray(sum(piece.size for piece in run))), 0
-                async for part in origin.read(file, run[0].chunk * file.chunk_bytes, len(data)):
-                    data[filled : filled + len(part)] = part
-                    filled += len(part)
+                offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
+                parts = []
+                # Only a range that may take long has to show that it is moving.
+                async for part in origin.read(file, offset, length, length <= self._ahead_bytes):
+                    parts.append(part)
                     silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
-                return data
+                return memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
         except TimeoutError:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
