@@ -1,6 +1,6 @@
 """What one agent costs: a small warm start, idling, and a restart with 50 copies.
 
-python bench/agent_costs.py [--starts 200] [--idle 20]
+python -m bench.agent_costs [--starts 200] [--idle 20]
 """
 
 import argparse
@@ -12,8 +12,8 @@ from pathlib import Path
 
 import psutil
 import tomli_w
-from warm_start import COMMANDS, timed_by_hand, timed_start
 
+from bench.warm_start import COMMANDS, timed_by_hand, timed_start
 from weightline.client import Client
 from weightline.lab.cluster import LocalCluster
 
@@ -37,7 +37,7 @@ def measure(cluster: LocalCluster, client: Client, source: Path, starts: int, id
         client.publish(f"m{index}:1", source, warm=0)
         timed_start(client, f"m{index}:1", "pin")
     folder = Path(next(client.copies(version="m0:1")).path)
-    for runtime in COMMANDS:
+    for runtime in ("checksum", "serial"):
         print(f"{runtime} server by hand:", spread([timed_by_hand(folder, runtime) for _ in range(starts)]))
         print(f"{runtime} warm start:", spread([timed_start(client, "m0:1", runtime) for _ in range(starts)]))
 

@@ -1,6 +1,6 @@
 """Many real agents on one machine: the time to bring them up, and what each costs while idle.
 
-python bench/agent_fleet.py [MACHINES]
+python -m bench.agent_fleet [MACHINES]
 """
 
 import statistics
@@ -9,8 +9,8 @@ import tempfile
 import time
 
 import psutil
-from agent_costs import cpu_s
 
+from bench.agent_costs import cpu_s
 from weightline.lab.cluster import LocalCluster
 
 IDLE_S = 15

@@ -24,6 +24,7 @@ import uvloop
 from blake3 import blake3
 from obstore.store import S3Store
 
+from bench.memory import touch_free_memory
 from tests.support.seaweed import s3_server
 from weightline.client import Client, ClusterFile
 from weightline.lab.cluster import LocalCluster
@@ -74,6 +75,7 @@ async def read_object(store: S3Store, key: str, size: int) -> None:
 
 
 def timed(work: Callable[[Model], object], models: list[Model]) -> float:
+    touch_free_memory(sum(len(data) for model in models for data in model.values()))
     began = time.perf_counter()
     for model in models:
         work(model)

@@ -1,9 +1,10 @@
 """A warm start of a large model, against the same server started by hand on the same files.
 
-    python bench/warm_start.py [--size 2GB] [--cap 500MB/s] [--runs 3]
+    python -m bench.warm_start [--size 2GB] [--cap 500MB/s] [--runs 3] [--untouched]
 
 "Trusting" starts within a minute of the last read, so the agent only compares change times: it is what a
 design with a scrub and no re-read would cost. --cap needs root and the cgroup v1 blkio controller.
+The page cache is emptied into memory that was just used; with --untouched, into memory that has lain free.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 
 import tomli_w
 
+from bench.memory import touch_free_memory
 from weightline.agent.processes import light_python
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
@@ -27,6 +29,7 @@ from weightline.policy.agent import layout
 from weightline.records.units import parse_bytes
 
 SHARDS = 4
+LIE_FREE_S = 6
 SERIAL_SERVER = """
 import os, pathlib, time, blake3
 for path in sorted(pathlib.Path(os.environ["WEIGHTLINE_MODEL_DIR"]).iterdir()):
@@ -37,9 +40,18 @@ for path in sorted(pathlib.Path(os.environ["WEIGHTLINE_MODEL_DIR"]).iterdir()):
 print("ready", flush=True)
 time.sleep(3600)
 """
+MAPPING_SERVER = """
+import mmap, os, pathlib, time
+for path in sorted(pathlib.Path(os.environ["WEIGHTLINE_MODEL_DIR"]).iterdir()):
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        pages[:: mmap.PAGESIZE]
+print("ready", flush=True)
+time.sleep(3600)
+"""
 COMMANDS = {
     "checksum": light_python("weightline.agent.checksum", "blake3"),
     "serial": [sys.executable, "-c", SERIAL_SERVER],
+    "mapping": [sys.executable, "-c", MAPPING_SERVER],
 }
 
 
@@ -116,14 +128,24 @@ def main() -> None:
     parser.add_argument("--size", type=parse_bytes, default="2GB")
     parser.add_argument("--cap", type=parse_bytes)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--untouched", action="store_true")
     options = parser.parse_args()
+
+    def empty_cache(folder: Path) -> None:
+        drop_pages(folder)
+        if options.untouched:
+            time.sleep(LIE_FREE_S)
+        else:
+            touch_free_memory(options.size)
+
     with tempfile.TemporaryDirectory(prefix="agent-bench-") as name:
         home = Path(name)
         (home / "source").mkdir()
         for index in range(SHARDS):
             (home / f"source/shard{index}.bin").write_bytes(os.urandom(options.size // SHARDS))
-        serial = {"command": COMMANDS["serial"], "ready": {"stdout": "ready"}}
-        (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"serial": serial}}))
+        ready = {"stdout": "ready"}
+        runtimes = {name: {"command": COMMANDS[name], "ready": ready} for name in ("serial", "mapping")}
+        (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
         cluster = LocalCluster(home / "cluster")
         with read_cap(home, options.cap) if options.cap else nullcontext():
             cluster.up(machines=1, disk_bytes=options.size * 2, runtimes=str(home / "runtimes.toml"))
@@ -132,7 +154,7 @@ def main() -> None:
                     client.publish("big:1", home / "source", warm=0)
                     timed_start(client, "big:1", "pin")
                     folder = Path(next(client.copies()).path)
-                    for cache, prepare in (("empty", drop_pages), ("full", lambda _: None)):
+                    for cache, prepare in (("empty", empty_cache), ("full", lambda _: None)):
                         for runtime in COMMANDS:
                             result = compare(client, folder, runtime, prepare, options.runs)
                             print(f"{runtime} server, {cache} page cache: {result}", flush=True)
