@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from weightline.client import WeightlineError
 from weightline.lab.bench.run import bench_existing_cluster
-from weightline.lab.blueprint import options_of_fleet
+from weightline.lab.blueprint import Kind, options_of_fleet
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.workloads.mixed import MixedTraffic
@@ -112,6 +112,11 @@ def probing(cluster: LocalCluster, filling: bool) -> Iterator[list[Counter[str]]
         thread.join()
 
 
+def count_terms(cluster: LocalCluster) -> int:
+    logs = (cluster.layout.log(node.name) for node in cluster.nodes(Kind.CONTROLLER))
+    return sum(log.read_bytes().count(b'"message":"leading"') for log in logs)
+
+
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
@@ -134,11 +139,13 @@ def main() -> None:
         cluster.up(**options_of_fleet(traffic.fleet))
         print(f"seed {options.seed}: up in {time.monotonic() - began:.0f} s, in {folder}", flush=True)
         for workload in chosen:
+            terms = count_terms(cluster)
             with probing(cluster, workload.prepared_by_s > 0) as worst:
                 report = bench_existing_cluster(
                     workload, cluster.layout.cluster_file, options.dir, lambda _: None
                 )
             faults = [f"{e.kind} at {e.at_s:g} s" for e in workload.events if isinstance(e, FaultEvent)]
+            faults.append(f"{count_terms(cluster) - terms} changes of leader")
             print(time.strftime("%T"), ", ".join(faults), *map(dict, worst), report.summary, sep="\n  ")
             print(" ", report.details.not_ready, report.details.violation_details, flush=True)
 
