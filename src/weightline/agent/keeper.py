@@ -10,12 +10,18 @@ charter, or until the launch with the pin. SIGTERM stops the server.
 import marshal
 import os
 import select
-import signal
 import sys
 import time
 from types import SimpleNamespace
 
 from weightline.agent import confinement, kernel
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    import signal
+else:
+    # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
+    import _signal as signal
 
 LOG, OLDER_LOG, READY, EXIT = ".log", ".older", ".ready", ".exit="
 """Suffixes. The markers are empty and so take no block: the exit status ends the name."""
