@@ -24,7 +24,8 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     client = _connect(cluster)
     view = client.catalog()
     if not view.open:
-        others = client.ask_each([replica for replica in view.replicas if replica.state == "down"])
+        # One that is catching up, or cut off, cannot tell that the others are at work.
+        others = client.ask_each([replica for replica in view.replicas if replica.name != view.controller])
         view = next((other for other in others if other.open), view)
     if json:
         return print_json(view)
