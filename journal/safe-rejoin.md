@@ -19,7 +19,7 @@ a crash during the return, torn logs, or a minority that keeps running.
 
 Committing the tail is safe: it is what a newly elected leader does. One mechanism then serves for bootstrap, a restart of
 all, restore and `accept-loss`, and **no etcd member is ever started twice**. The price is that replicas join one at a time,
-and that we depend on the log's format. The tests pass on etcd 3.4.16 and 3.5.16; 3.6 was not available.
+and that we depend on the log's format. The tests pass on etcd 3.4.16, 3.5.16 and 3.5.30; 3.6 was not available.
 
 The rules, all in `catalog/rejoin.py` and `catalog/roster.py`, which do no I/O:
 
@@ -128,3 +128,35 @@ message, and 3.5.1 has, so our earlier advice of "3.5 or later" could make thing
 | Do so only where the member's release is not known to be sound | Shipped. The path existed already, for reads that are lost in an election |
 
 We did not reproduce the stale read itself, so the list of releases rests on the change log and on that log message.
+
+### A current etcd, and the wrong one
+
+Debian's unstable suite has 3.5.30, which runs unpacked on Debian 12. `tests/catalog`, both upgrades from 3.4.16 and three fault runs passed on it unchanged
+(170 s each, side by side on 11 cores, on 0f5a070):
+
+| Seed | Options | Faults | Starts | Restores, losses accepted | Violations |
+|---|---|---|---|---|---|
+| 401 | `--disasters`, only `restore accept_loss crash pause` | 74 | 4,590 | 4, 2 | 0 |
+| 402 | `--hosts --disasters` | 118 | 3,203 | 2, 2 | 0 |
+| 403 | `--hosts --controllers 5` | 115 | 3,299 | | 0 |
+
+We had no 3.6 to run, so we read instead: parts of the upgrade guides for 3.6 and 3.7, and etcd's changes to `--force-new-cluster`.
+
+| What changed in etcd | For us |
+|---|---|
+| 3.6 drops the v2 API, the proxy flags, and client calls on the peer port | We use none |
+| `--snapshot-count` was to go in 3.7, and was kept after all (pull request 21162) | We pass it |
+| 3.7 drops every `--experimental-` flag | We use one, and give its new name from 3.7 on |
+| Before 3.5.25 and 3.6.6, `--force-new-cluster` keeps a learner that is in the snapshot (issue 20893) | The roster removes a learner that nobody runs |
+| Before 3.5.20, a promotion was not written to the store that 3.6 reads (issue 19557) | Every member of ours but the founder is a promoted learner, so the way to 3.6 must lead through a late 3.5 |
+
+Trying the way back by hand found a fault of ours. With 3.5's catalog and 3.4.16 on PATH, which is what a controller falls back to when its unit's PATH
+lacks etcd, each founder failed twice and so counted its disk as damaged. `status` then said that two sound disks were lost, and advised `accept-loss`.
+
+| Option | Verdict |
+|---|---|
+| Look for etcd's "invalid downgrade" in its log | Exact, but tied to wording, and we could not learn what a skipped series prints |
+| Note the series in the replica's label, and refuse to start with another | It would also stop an operator from taking back the first controller of an upgrade, which works |
+| Note it, and exit only when about to found with the wrong one | Shipped. A joiner ignores its disk, and only logs a warning |
+
+A disk gets the note at its first start under this release, so changing both Weightline and etcd in one restart is not guarded.
