@@ -152,6 +152,9 @@ class Load:
             body = {"version": version, "replicas": rng.randint(1, 4), "runtime": "plain", "drain_s": 0.5}
             await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
             await asyncio.sleep(rng.uniform(0.5, 5))
+            if self.may_have_strays and not self.running:
+                # The manual tells an operator to set each deployment again after a restore.
+                await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
 
     async def _race_publishes(self, rng: Random) -> None:
         """Two uploads and a manifest of files that the origin has already, all under one name."""
