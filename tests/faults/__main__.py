@@ -1,7 +1,6 @@
 """The fault suite. docs/promises.md says what it checks and how to run it."""
 
 import asyncio
-import functools
 import os
 import shutil
 import sys
@@ -13,11 +12,13 @@ from cyclopts import App
 from tests.faults.checks import judge
 from tests.faults.host import Host, start_witness
 from tests.faults.hosts import Hosts
+from tests.faults.load import Load
 from tests.faults.local import Local
 from tests.faults.models import runtimes_toml
 from tests.faults.nemesis import disturb
 from tests.faults.record import read_record, steady_clock
 from tests.faults.scenario import play
+from tests.faults.starvation import spare_client, start_busy_loops
 
 app = App(name="python -m tests.faults", help=__doc__)
 PRIVATE = "WEIGHTLINE_FAULTS_HAVE_OWN_MOUNTS"
@@ -36,6 +37,8 @@ def run(
     disasters: bool = False,
     overlaps: bool = False,
     upgrade_from: Path | None = None,
+    busy: int = 0,
+    nice: int = 0,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, load it under random faults, and judge the record.
@@ -47,9 +50,11 @@ def run(
         disasters: Also restore backups and accept losses.
         overlaps: Also give a node a second fault during the first, or while it recovers.
         upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
+        busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
+        nice: The nodes' niceness beside those loops, which have 0.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
-    hosts = hosts or bool(upgrade_from)
+    hosts = hosts or bool(upgrade_from or busy)
     if PRIVATE not in os.environ:
         # With process ids of its own, no node outlives the run. The shell is there to reap orphans.
         private = ["--net" if hosts else "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
@@ -62,13 +67,17 @@ def run(
     local = (Hosts if hosts else Local)(folder, machines, controllers, link)
     if upgrade_from:
         local.begin_with(upgrade_from)
+    if busy:
+        spare_client()
+        local.run_nodes_at(nice)
+
+    async def faults(load: Load) -> None:
+        start_busy_loops(busy)
+        await disturb(local, load, seed, seconds, only, disasters, overlaps)
 
     async def live() -> None:
         try:
             await local.up()
-            faults = functools.partial(
-                disturb, local, seed=seed, seconds=seconds, only=only, disasters=disasters, overlaps=overlaps
-            )
             await play(local.cluster_file, folder, seed, faults, local.inspect)
         finally:
             await local.down()

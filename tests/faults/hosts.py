@@ -23,6 +23,7 @@ from tests.faults.local import Local, must
 from tests.faults.models import runtimes_toml
 from tests.faults.record import Recorder
 from tests.faults.scenario import RECOVERY_S, until
+from tests.faults.starvation import at_nice
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 # Slow, and with so short a queue that any burst loses packets.
@@ -47,6 +48,7 @@ class Hosts(Local):
         self._dropped: dict[str, set[tuple[str, str]]] = {}
         self._upgraded_env: dict[str, str] = {}
         self._stalled: set[str] = set()
+        self._prefix: list[str] = []
         self._acting = asyncio.Lock()
         self._images = folder / "images"
         self._roots = {node: folder / "hosts" / node for node in nodes}
@@ -56,6 +58,9 @@ class Hosts(Local):
         os.environ["PYTHONPATH"] = str(release.resolve())
         self.not_upgraded = [*self.controllers, "origin", *self.machines]
         self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
+
+    def run_nodes_at(self, nice: int) -> None:
+        self._prefix = at_nice(nice)
 
     def next_controller(self) -> tuple[str, str]:
         """Its name and address."""
@@ -174,7 +179,7 @@ class Hosts(Local):
 
     def _start(self, node: str, env: dict[str, str]) -> None:
         role = "agent" if node in self.machines else "origin" if node == "origin" else "controller"
-        command = [*self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
+        command = [*self._prefix, *self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
         if role == "agent":
             command += f"--join {self._addresses['c0']} --name {node} --rack r{int(node[1:]) % 2}".split()
             command += f"--gpus 8 --disk {DISK_BYTES} --link {self.link} --default-runtime plain".split()
