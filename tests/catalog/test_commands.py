@@ -48,6 +48,31 @@ def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up,
     run_replicas(cluster, "late:1")
 
 
+def test_a_restore_neither_orphans_nor_stops_a_deployments_newer_replicas(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=1, gpus=4), tmp_path / "catalog.backup"
+    for version in ("m:1", "m:2"):
+        publish(cluster, version)
+    with cluster.client() as client:
+
+        def serving(version: str) -> set[str]:
+            return {each.id for each in client.starts(deployment="chat", version=version, state="running")}
+
+        client.scale("chat", "m:1", 1, drain_s=0)
+        (gone,) = eventually(lambda: serving("m:1"))
+        generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+        client.scale("chat", "m:2", 3, drain_s=0)
+        eventually(lambda: client.get_start(gone).state is State.STOPPED)
+        eventually(lambda: len(serving("m:2")) == 3)
+        before = serving("m:2")
+
+        weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+        eventually(lambda: serving("m:2") == before)
+        assert "the catalog was restored" in client.get_start(gone).reason.message
+        assert "set again" in client.get_deployment("chat").reason.message
+        client.scale("chat", "m:2", 2, drain_s=0)
+        assert len(serving("m:2") & before) == 2
+
+
 def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> None:
     cluster = up(machines=1)
     publish(cluster, "m:1")

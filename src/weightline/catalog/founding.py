@@ -10,6 +10,7 @@ from weightline.catalog.backup import read_backup
 from weightline.catalog.etcd import SLOW_CALL_S, Etcd, add_put
 from weightline.catalog.rejoin import Found, Rejoin
 from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.deployments import Deployment
 from weightline.records.starts import Start, State
 
 
@@ -52,6 +53,10 @@ async def _forget_what_may_have_moved_on(etcd: Etcd, request: rpc.TxnRequest) ->
         for pair in page:
             if codec.decode(Start, pair.key, pair.value).state == State.QUEUED:
                 request.success.add().request_delete_range.key = pair.key
+    async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[Deployment]), 0):
+        for pair in page:
+            deployment = replace(codec.decode(Deployment, pair.key, pair.value), restored=True)
+            add_put(request, pair.key, codec.seal(pair.key, deployment))
     # No scheduler holds this fence, so none goes on from what it remembers.
     if stored := await etcd.get(codec.FENCE_KEY):
         fence = replace(codec.decode_fence(stored), sequence=-1)

@@ -26,3 +26,5 @@ class Deployment(Data, tag="deployment"):
     retry_at: float = 0.0
     halted: bool = False
     reason: Reason | None = None
+    restored: bool = False
+    """It has not been set since the catalog lost writes, so its count and spec may be out of date."""

@@ -36,6 +36,7 @@ class Holding(Data):
     endpoint: str | None = None
     model_dir: str | None = None
     reason: Reason | None = None
+    deployment: str | None = None
 
 
 class CopyWork(Data):

@@ -1,12 +1,14 @@
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
-from weightline.records.starts import State
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import StartSpec, State
 
 
 def deployed(machines: int, replicas: int) -> Fleet:
@@ -105,3 +107,38 @@ def test_deleting_a_deployment_stops_its_replicas():
     fleet.submit(commands.DeleteDeployment("chat"))
     fleet.run(7)
     assert not fleet.catalog.starts
+
+
+def adopt(fleet: Fleet, machine: str, version: str, deployment: str = "chat") -> None:
+    held = Holding(f"s-{machine}", 1, StartSpec(version, 1), (0,), Phase.READY, deployment=deployment)
+    fleet.submit(commands.AdoptServers(machine, (held,)))
+
+
+def test_a_restored_deployment_takes_its_replicas_back_and_stops_none_until_it_is_set():
+    fleet = deployed(5, 1)
+    fleet.catalog.apply(replace(fleet.catalog.deployments["chat"], restored=True))
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    idle = [name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]]
+    for machine in idle[:3]:
+        adopt(fleet, machine, "a:2")
+    fleet.run(30)
+    assert [start.deployment for start in fleet.running()] == 4 * ["chat"]
+    assert "set again" in fleet.catalog.deployments["chat"].reason.message
+
+    fleet.scale("a:2", 2)
+    fleet.run(30)
+    assert {start.name for start in fleet.running()} == {f"s-{machine}" for machine in idle[:2]}
+    assert fleet.catalog.deployments["chat"].reason is None
+
+
+def test_replicas_of_a_deployment_that_the_backup_lacks_serve_until_it_is_made_again():
+    fleet = Fleet(3)
+    fleet.publish("a:1")
+    for machine in fleet.catalog.machines:
+        adopt(fleet, machine, "a:1")
+    fleet.submit(commands.SetDuty(("m2",), Duty.DRAINING))
+    fleet.run(30)
+    fleet.scale("a:1", 2)
+    fleet.run(5)
+    assert (set(fleet.catalog.starts), set(fleet.ended)) == ({"s-m0", "s-m1"}, {"s-m2"})

@@ -56,6 +56,7 @@ class Holdings:
         self._agenda = agenda
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
+        self._generation = 0
         self._ended_before: dict[str, Reason] = {}
         self._pins_before: tuple[Start, ...] = ()
 
@@ -71,6 +72,7 @@ class Holdings:
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
         self._lost = orders.machine.lost
+        restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
         for name, hold in list(self.holds.items()):
             start = self._ordered.get(name)
@@ -89,9 +91,8 @@ class Holdings:
                 self.holds[name] = Hold(start, Phase.WAITING)
                 self._agenda.add(PrepareServer(start))
             else:
-                restarted = Reason(
-                    Code.MACHINE_RESTARTED, "its machine or agent restarted, and it is not running"
-                )
+                cause = "the catalog was restored" if restored else "its machine or agent restarted"
+                restarted = Reason(Code.MACHINE_RESTARTED, f"{cause}, and it is not running")
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
 
     def _inherit_pins(self) -> None:
@@ -157,7 +158,17 @@ class Holdings:
             start, alive = hold.start, hold.phase in ALIVE
             endpoint = hold.endpoint if alive else None
             folder = folder_of(hold.version) if hold.phase in PINNING else None
-            yield Holding(name, start.attempt, start.spec, start.gpus, phase, endpoint, folder, hold.reason)
+            yield Holding(
+                name,
+                start.attempt,
+                start.spec,
+                start.gpus,
+                phase,
+                endpoint,
+                folder,
+                hold.reason,
+                start.deployment,
+            )
 
     def _watch(self, hold: Hold, now: float) -> None:
         if hold.phase is Phase.STOPPING:

@@ -40,7 +40,7 @@ class Deployments:
         spec = self._starts.resolve(command.spec)
         known = ledger.state.deployments.get(command.name)
         if known and known.spec == spec:
-            ledger.write(replace(known, replicas=command.replicas, limits=command.limits))
+            ledger.write(replace(known, replicas=command.replicas, limits=command.limits, restored=False))
             return
         if ledger.version(spec.version).retired:
             raise WeightlineError(Code.VERSION_RETIRED, f"version {spec.version} is retired")
@@ -83,9 +83,11 @@ class Deployments:
         target = _target(deployment)
         current, outgoing = self._sort_replicas(deployment, target)
         current.sort(key=lambda start: (-_BY_PROGRESS[start.state], start.name))
-        for start in current[deployment.replicas :]:
+        keep = max(deployment.replicas, sum(_is_spared(deployment, start) for start in current))
+        for start in current[keep:]:
             self._starts.stop(start, deployment.limits.drain_s)
-        del current[deployment.replicas :]
+        del current[keep:]
+        held_back = len(current) > deployment.replicas or any(start.spec != target for start in current)
         proven = sum(map(self._is_proven, current))
         outgoing = self._retire_outgoing(deployment, target, outgoing, proven)
         self._warm(
@@ -94,10 +96,15 @@ class Deployments:
             [start.machine or "" for start in outgoing if start.spec != target],
         )
         reason = self._top_up(deployment, target, len(current), outgoing)
+        if held_back:
+            reason = reason or Reason(
+                Code.CONFLICT,
+                "the catalog was restored, so no replica is stopped until this deployment is set again",
+            )
         updated = deployment if deployment.halted else replace(deployment, reason=reason)
         if proven < deployment.replicas or outgoing:
             self._unsettled[deployment.name] = None
-        elif proven:
+        elif proven and not held_back:
             updated = replace(updated, last_good=target, failures=0, retry_at=0.0)
         if updated != deployment:
             self._ledger.write(updated)
@@ -110,7 +117,7 @@ class Deployments:
             if start.state is State.STOPPING:
                 continue
             machine = start.machine if start.state is not State.QUEUED else None
-            wanted = start.spec == target and deployment.replicas > 0
+            wanted = (start.spec == target and deployment.replicas > 0) or _is_spared(deployment, start)
             if machine and self._liveness.silent_for(machine, REPLACE_AFTER_S):
                 # It is replaced but not stopped: if its machine returns, the surplus is trimmed.
                 if not wanted:
@@ -243,3 +250,8 @@ class Deployments:
 
 def _target(deployment: Deployment) -> StartSpec:
     return deployment.last_good if deployment.halted and deployment.last_good else deployment.spec
+
+
+def _is_spared(deployment: Deployment, start: Start) -> bool:
+    """A setting from a backup must not scale down, or roll back, what serves today."""
+    return deployment.restored and start.state is not State.QUEUED

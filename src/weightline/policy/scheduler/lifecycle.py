@@ -39,7 +39,7 @@ class Lifecycle:
         for start in list(live.values()):
             if start.state is State.QUEUED:
                 self._waiting.move_if_stranded(start)
-            elif machine.duty is Duty.DRAINING and start.deployment is None:
+            elif machine.duty is Duty.DRAINING and start.deployment not in ledger.state.deployments:
                 self._starts.stop(start, DRAIN_S)
 
     def adopt(self, command: AdoptServers) -> None:
@@ -68,6 +68,7 @@ class Lifecycle:
                     machine.name,
                     held.attempt,
                     held.gpus,
+                    deployment=held.deployment,
                     decisions=(f"{machine.name} was found running it, with no record in the catalog",),
                     placed_at=ledger.now,
                 )
