@@ -12,11 +12,20 @@ from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
+from weightline.lab.cluster import LocalCluster
 from weightline.protocol.identity import Credentials
 from weightline.protocol.known import KnownControllers
 from weightline.records.reasons import WeightlineError
 
 CONTROLLERS = ("c0", "c1", "c2")
+
+
+def lose_every_disk(cluster: LocalCluster) -> None:
+    cluster.fault("kill", *CONTROLLERS)
+    for name in CONTROLLERS:
+        cluster.wipe(name)
+    cluster.fault("restart", *CONTROLLERS)
+    eventually(lambda: "catalog restore" in weightline("catalog", "status", cluster=cluster).stdout)
 
 
 def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up, tmp_path: Path) -> None:
@@ -34,11 +43,7 @@ def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up,
     refused = weightline("catalog", "restore", backup, cluster=cluster)
     assert refused.returncode == 1 and "--discard" in refused.stderr
 
-    cluster.fault("kill", *CONTROLLERS)
-    for name in CONTROLLERS:
-        cluster.wipe(name)
-    cluster.fault("restart", *CONTROLLERS)
-    eventually(lambda: "catalog restore" in weightline("catalog", "status", cluster=cluster).stdout)
+    lose_every_disk(cluster)
     assert weightline_json("catalog", "restore", backup, cluster=cluster)["recovered_versions"] == ["late:1"]
 
     with cluster.client() as client:
@@ -71,6 +76,18 @@ def test_a_restore_neither_orphans_nor_stops_a_deployments_newer_replicas(up: Up
         assert "set again" in client.get_deployment("chat").reason.message
         client.scale("chat", "m:2", 2, drain_s=0)
         assert len(serving("m:2") & before) == 2
+
+
+def test_another_clusters_backup_gives_no_name_other_bytes(up: Up, tmp_path: Path) -> None:
+    staging, production, backup = up(machines=1, controllers=1), up(machines=1), tmp_path / "staging.backup"
+    for cluster, size in ((staging, 1000), (production, 2000)):
+        publish(cluster, "m:1", size)
+    weightline_json("catalog", "backup", backup, cluster=staging)
+    generation = weightline_json("catalog", "status", cluster=production)["generation"]
+    refused = weightline("catalog", "restore", backup, "--discard", generation, cluster=production)
+    assert "m:1 with other bytes" in refused.stderr
+    lose_every_disk(production)
+    assert "m:1 with other bytes" in weightline("catalog", "restore", backup, cluster=production).stderr
 
 
 def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> None:

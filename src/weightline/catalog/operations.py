@@ -8,12 +8,13 @@ from time import monotonic, time
 from msgspec.structs import replace
 
 from weightline.catalog import absence, codec
-from weightline.catalog.backup import BackupInfo, Pairs, check_backup, write_backup
+from weightline.catalog.backup import BackupInfo, Pairs, check_backup, check_same_cluster, write_backup
 from weightline.catalog.etcd import Etcd, UnavailableError
 from weightline.catalog.news import Membership, Override
 from weightline.catalog.store import Catalog
 from weightline.protocol.config import MemberConfig
 from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 
 _OPENING_S = 600.0
@@ -37,10 +38,15 @@ async def restore(
     discard: int | None,
     without: Collection[str],
     answered: Collection[str] | None = None,
+    saved: Collection[Manifest] = (),
 ) -> None:
-    """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation."""
+    """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
+
+    `saved` are the versions that this cluster is known to have.
+    """
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
+    await asyncio.to_thread(check_same_cluster, backup, saved)
     _check_absent(catalog, without, await _knock(catalog, without), answered)
     if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
         raise WeightlineError(

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
@@ -15,6 +16,7 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.protocol import config
 from weightline.records import replicas as views
 from weightline.records.commands import SaveVersion
+from weightline.records.manifests import Manifest
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 
@@ -77,7 +79,8 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
         try:
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
-            await operations.restore(api.core.catalog, upload, query.discard, without, answered)
+            saved = await _known_manifests(api)
+            await operations.restore(api.core.catalog, upload, query.discard, without, answered, saved)
         finally:
             upload.unlink()
         return await _recover_versions(api)
@@ -115,6 +118,14 @@ async def replace_controller(api: Api, name: str, body: views.ReplacementBody) -
 async def recover_versions(api: Api) -> views.NewGeneration:
     """Save again the versions that only the origin remembers. A restore does this by itself."""
     return await _recover_versions(api)
+
+
+async def _known_manifests(api: Api) -> list[Manifest]:
+    """With every disk lost only the origin knows, and a restore must work without it too."""
+    if not api.state.versions:
+        with suppress(WeightlineError):
+            return [manifest for manifest, _ in await api.core.origin.claims_beyond(())]
+    return [version.manifest for version in api.state.versions.values()]
 
 
 async def _recover_versions(api: Api) -> views.NewGeneration:
