@@ -42,6 +42,11 @@ def bypass_cache(descriptor: int) -> None:
     libc.fcntl(descriptor, _F_SETFL, os.O_DIRECT)
 
 
+def trim_heap() -> None:
+    """Left alone, malloc keeps all freed memory that lies below any that is in use."""
+    libc.malloc_trim(0)
+
+
 def check(call: str, result: int) -> int:
     if result < 0:
         code = ctypes.get_errno()

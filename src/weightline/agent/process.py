@@ -11,7 +11,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.agent import directory, metrics
+from weightline.agent import directory, kernel, metrics
 from weightline.agent.charters import Drafter
 from weightline.agent.disk import Disk
 from weightline.agent.runtimes import RuntimesWatcher
@@ -34,6 +34,8 @@ from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
+TRIM_EVERY_S = 10.0
+
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
@@ -51,6 +53,10 @@ async def _serve(config: AgentConfig, config_file: Path | None) -> None:
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         await Agent(config, root, config_file, watcher, tasks).start(cleanup)
+        # Or an idle agent would keep the memory of its busiest fetch.
+        while True:
+            await asyncio.sleep(TRIM_EVERY_S)
+            kernel.trim_heap()
 
 
 class Agent:
