@@ -43,3 +43,13 @@ deployment could not refill, because its own servers held the GPUs. The fault su
 | Hand them back, and mark the deployment until it is next set | Shipped. The doubt is about the setting, so that is where the mark belongs |
 
 An autoscaler's next call ends the doubt. Without one, a deployment may stay above its count or halfway through a roll, and its `reason` says so.
+
+## Versions
+
+Seed 405 (`--hosts --disasters`, etcd 3.5.30) gave five `version_lost`. A version was published, retired and purged between the backup and the restore.
+Recovery passed over claims whose bytes were purged, so a name that had been saved became unknown, although the origin still refused other bytes for it.
+Such a version now comes back as purged. One that is in the backup and was purged since is left alone: its only sign is a missing hold, and a bucket that had lost
+its holds would retire every version for good.
+
+Nothing in a backup says which cluster it is from, and another cluster's could give a name other bytes. An id would miss the backups that exist, and would refuse
+a restore into a cluster made afresh on the same origin. So a restore compares versions instead, with the catalog or else with the origin.

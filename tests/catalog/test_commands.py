@@ -40,6 +40,9 @@ def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up,
     assert "is not a backup" in refused.stderr and other.read_text() == "{}"
     publish(cluster, "late:1", gpus=2)
     starts += run_replicas(cluster, "late:1")
+    publish(cluster, "brief:1")
+    for command in ("retire", "purge"):
+        weightline_json(command, "brief:1", cluster=cluster)
     refused = weightline("catalog", "restore", backup, cluster=cluster)
     assert refused.returncode == 1 and "--discard" in refused.stderr
 
@@ -47,7 +50,12 @@ def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up,
     assert weightline_json("catalog", "restore", backup, cluster=cluster)["recovered_versions"] == ["late:1"]
 
     with cluster.client() as client:
-        assert {each.version: each.gpus for each in client.versions()} == {"early:1": 1, "late:1": 2}
+        saved = {each.version: (each.gpus, each.retired, each.purged) for each in client.versions()}
+        assert saved == {
+            "early:1": (1, False, False),
+            "late:1": (2, False, False),
+            "brief:1": (1, True, True),
+        }
         expected = {(start.id, start.machine) for start in starts}
         eventually(lambda: {(s.id, s.machine) for s in client.starts(state=State.RUNNING)} == expected)
     run_replicas(cluster, "late:1")

@@ -114,12 +114,17 @@ class Origin:
         if not owner.manifest.same_bytes(manifest):
             raise name_taken(manifest.version)
 
-    async def claims_beyond(self, known: Collection[str]) -> list[tuple[Manifest, int]]:
-        """The manifests and GPUs of other versions than `known` that have not been purged."""
+    async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
+        """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
         keys = (await self.bucket.sizes(layout.VERSIONS)).keys() - set(map(layout.version_key, known))
         held = {key.rpartition("/")[0] for key in await self.bucket.sizes(layout.HOLDS)}
-        claims = await in_parallel(self._read_claim, sorted(keys))
-        return [(c.manifest, c.gpus) for c in claims if c and layout.holds_folder(c.manifest.version) in held]
+        claims = filter(None, await in_parallel(self._read_claim, sorted(keys)))
+        # A hold is written before its claim, and only a purge takes it away.
+        return [
+            (c.manifest, c.gpus)
+            for c in claims
+            if (layout.holds_folder(c.manifest.version) in held) != purged
+        ]
 
     async def _read_claim(self, key: str) -> Claim | None:
         try:

@@ -26,6 +26,8 @@ class SaveVersion(Data, tag=True):
     manifest: Manifest
     gpus: int
     warm: int | None = None
+    purged: bool = False
+    """A restored catalog lacks it, and the origin has only its manifest."""
 
 
 class WarmVersion(Data, tag=True):

@@ -135,6 +135,8 @@ async def _recover_versions(api: Api) -> views.NewGeneration:
         for manifest, gpus in await api.core.origin.claims_beyond(set(api.state.versions)):
             await api.core.submit(SaveVersion(manifest, gpus, warm=0))
             recovered.append(manifest.version)
+        for manifest, gpus in await api.core.origin.claims_beyond(set(api.state.versions), purged=True):
+            await api.core.submit(SaveVersion(manifest, gpus, warm=0, purged=True))
     except WeightlineError as error:
         notices.append(
             f"versions that only the origin remembers may be missing ({error}); "

@@ -12,7 +12,8 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
     manifest = command.manifest
     saved = ledger.state.versions.get(manifest.version)
     if saved is None:
-        ledger.write(Version(manifest.version, manifest, command.gpus, ledger.now, command.warm, ledger.now))
+        version = Version(manifest.version, manifest, command.gpus, ledger.now, command.warm, ledger.now)
+        ledger.write(replace(version, retired=command.purged, purged=command.purged))
     elif not saved.manifest.same_bytes(manifest):
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
