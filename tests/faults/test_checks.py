@@ -228,6 +228,8 @@ def test_a_running_server_must_outlast_its_agent(action, excuses):
     [
         ([fault(120, 135, "cut")], True),
         ([fault(130, 131, "pause"), fault(134, 135, "crash")], True),
+        ([fault(130, 131, "crash"), launch(145, start="t")], True),
+        ([fault(130, 131, "crash"), launch(132, start="t")], False),
         ([fault(133, 134, "pause")], False),
         ([fault(120, 135, "full_disk")], False),
         ([fault(120, 135, "clock_jump")], False),

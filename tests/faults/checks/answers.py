@@ -4,11 +4,11 @@ import bisect
 import itertools
 from collections.abc import Iterator
 
-from tests.faults.checks.history import History, Sighting, Violation, route
+from tests.faults.checks.history import RESTARTS, History, Sighting, Violation, route
 from tests.faults.checks.spans import gaps
 
 LIMIT_S = 10
-STOPPED = {"kill", "crash", "wipe", "old_disk", "torn_log", "lose_a_write", "upgrade"}
+STOPPED = RESTARTS | {"torn_log", "lose_a_write"}
 
 
 def slow_answer(history: History) -> Iterator[Violation]:

@@ -14,7 +14,8 @@ ENDED = 4
 CLOCK_ERROR_S = 0.2
 # Hashing within this time counts as verified; a launch may trail its last check a little.
 TRUSTED_FOR_S = 60 + 2
-UNHEARD = {"kill", "crash", "pause", "cut", "cut-in", "cut-out", "wipe", "old_disk", "upgrade", "stall-disk"}
+RESTARTS = {"kill", "crash", "wipe", "old_disk", "upgrade"}
+UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk"}
 DEAD_AFTER_S = 8
 # A restarted agent, or a healed link, may take this long to be heard again.
 SETTLING_S = 5
@@ -91,6 +92,7 @@ class History:
             for node in trouble["nodes"]:
                 self.troubles[node].append(trouble)
         self.launches = by(self.of["launch"], "start")
+        self._launches_on = by(self.of["launch"], "machine")
         self.reads = by(self.of["read"], "start")
         self.sightings: dict[str, list[Sighting]] = defaultdict(list)
         for call in self.of["call"]:
@@ -159,11 +161,21 @@ class History:
 
     def may_be_dead(self, machine: str, begin: float, end: float) -> bool:
         """Whether an operator's word, or a silence that was long enough, may have had it declared dead."""
+        if self.suffered(machine, begin - SETTLING_S, end, {"declare-dead"}):
+            return True
         silences = merged(
-            (fault["began"], fault["at"] + SETTLING_S)
+            (fault["began"], self._heard_by(machine, fault))
             for fault in self.troubles[machine]
             if fault["action"] in UNHEARD
         )
-        return self.suffered(machine, begin - SETTLING_S, end, {"declare-dead"}) or any(
+        return self.suffered(machine, begin - SETTLING_S, end, UNHEARD) and any(
             since + DEAD_AFTER_S <= min(until, end) and begin <= until for since, until in silences
         )
+
+    def _heard_by(self, machine: str, fault: Entry) -> float:
+        """A starved agent takes long to start, and its next launch shows that it has."""
+        settled = fault["at"] + SETTLING_S
+        if fault["action"] not in RESTARTS:
+            return settled
+        launches = (one["at"] for one in self._launches_on[machine] if one["at"] > fault["at"])
+        return max(settled, next(launches, settled))
