@@ -1,6 +1,7 @@
 """Fetching one stripe, in its own thread: ask, receive, check, write, and change source when it fails."""
 
 import logging
+import math
 import random
 import threading
 import time
@@ -12,7 +13,7 @@ from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
-from weightline.transfer.share import LinkShare
+from weightline.transfer.share import HEADROOM, LinkShare
 from weightline.transfer.sources import OriginSource, PeerSource, Source
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
@@ -77,6 +78,7 @@ class Feed:
         self._chunk_bytes = 0
         self._advanced_at = self._help_at = self._fit_at = 0.0
         self._help_window = 1
+        self._kept_peers_waiting = False
         self._origin_wrongs = 0
         self._turn_s = TURN_S[0]
         self._turn_began_at = 0.0
@@ -208,8 +210,12 @@ class Feed:
         now = time.monotonic()
         if now >= self._fit_at and not self._station.config.link_bytes_per_s:
             self._fit_at = now + IDLE_S
-            if bytes_per_s := self._share.even_share([feed.state(now) for feed in self._feeds]):
-                source.expect(bytes_per_s)
+            states = [feed.state(now) for feed in self._feeds]
+            share = self._share.even_share(states)
+            late = self._kept_peers_waiting and states[self._stripe].bytes_per_s < HEADROOM * share
+            self._kept_peers_waiting = False
+            contended = any(isinstance(feed.reading, Peer) for feed in self._feeds)
+            source.expect(share if contended else math.inf, late)
 
     def _ask(self, source: Source, helping: bool) -> None:
         now = time.monotonic()
@@ -284,16 +290,13 @@ class Feed:
 
     def _keep(self, piece: Piece, data: memoryview, peer: Peer | None) -> None:
         due = self._station.inbound.reserve(piece.size, peer.rack if peer else None)
-        if peer is None:
-            now = time.monotonic()
-            others = [feed.state(now) for feed in self._feeds if feed is not self]
-            due = max(due, self._share.reserve(piece.size, self.state(now), others, now))
         if not piece.file.matches(piece.chunk, data):
             self._reject(piece, peer)
         if (delay := due - time.monotonic()) > IDLE_S:
             self._stop.wait(delay)
         elif delay > 0:
             time.sleep(delay)
+        self._kept_peers_waiting |= self._station.shelf.is_awaited(piece.file.entry.digest, piece.chunk)
         self._copy.keep(piece, data)
         self._turn_is_barren &= piece.chunk == CHUNK_LIST
         self.reason = self.last_fault = None

@@ -41,6 +41,9 @@ class Shelf:
                 if not bells and self._waiting.get(key) is bells:
                     del self._waiting[key]
 
+    def is_awaited(self, digest: str, index: int) -> bool:
+        return (digest, index) in self._waiting
+
     def announce(self, digest: str, index: int) -> None:
         """Call after the piece has become held."""
         with self._lock:

@@ -5,12 +5,17 @@ import time
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
+from itertools import chain
 from typing import Protocol
 
+from weightline.chunks import Buffer
+from weightline.records.manifests import FileEntry
 from weightline.records.plans import Peer
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
+from weightline.transfer.throttle import Throttle
 from weightline.transfer.wire import (
     CHUNK_LIST,
     NOTE_S,
@@ -37,8 +42,11 @@ class Source(Protocol):
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask, at that rate."""
 
-    def expect(self, bytes_per_s: float) -> None:
-        """Tells it its share of the link, several times a second."""
+    def expect(self, bytes_per_s: float, late: bool) -> None:
+        """Tells it its share of the link, ten times a second: 0 while that is unknown.
+
+        It is `late` if it gets no more than that and keeps peers waiting.
+        """
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
@@ -88,8 +96,9 @@ class PeerSource:
     def window_bytes(self, bytes_per_s: float) -> float:
         return min(bytes_per_s * 0.05, 16 * MIB)
 
-    def expect(self, bytes_per_s: float) -> None:
-        self._wire.stream.limit_in_flight(bytes_per_s)
+    def expect(self, bytes_per_s: float, late: bool) -> None:
+        if bytes_per_s:
+            self._wire.stream.limit_in_flight(bytes_per_s)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         # This peer was chosen for one stripe. For any other it may be waiting on us.
@@ -128,6 +137,7 @@ class OriginSource:
         self._opened_at = time.monotonic()
         self._ahead_bytes = 0.0
         """What arrives in AHEAD_S, whether or not there is room for it."""
+        self._throttle = Throttle()
         self._aborted: Future[memoryview] = Future()
         station.read_ahead.readers.add(self)
 
@@ -138,8 +148,8 @@ class OriginSource:
         self._ahead_bytes = min(steady, 2 * AHEAD_S * bytes_per_s)
         return min(self._ahead_bytes, self._station.read_ahead.share_bytes)
 
-    def expect(self, bytes_per_s: float) -> None:
-        """Its connections belong to the origin's client."""
+    def expect(self, bytes_per_s: float, late: bool) -> None:
+        self._throttle.expect(bytes_per_s, late)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         # Where room and not the link limits the window, fewer and longer ranges fill it at less cost.
@@ -192,19 +202,24 @@ class OriginSource:
             )
 
     async def _read(self, run: list[Piece]) -> memoryview:
-        origin, file = self._station.origin, run[0].file.entry
+        file = run[0].file.entry
         try:
-            async with asyncio.timeout(LOST_S) as silence:
-                if run[0].chunk == CHUNK_LIST:
-                    return memoryview(await origin.chunk_list(file))
-                offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
-                parts = []
-                # Only a range that may take long has to show that it is moving.
-                async for part in origin.read(file, offset, length, length <= self._ahead_bytes):
-                    parts.append(part)
-                    silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
-                return memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
+            if run[0].chunk == CHUNK_LIST:
+                async with asyncio.timeout(LOST_S):
+                    return memoryview(await self._station.origin.chunk_list(file))
+            offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
+            parts = [*chain(*await self._throttle.read(offset, length, partial(self._read_range, file)))]
+            return memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
         except TimeoutError:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
             ) from None
+
+    async def _read_range(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
+        parts = []
+        async with asyncio.timeout(LOST_S) as silence:
+            # Only a range that may take long has to show that it is moving.
+            async for part in self._station.origin.read(file, offset, length, length <= self._ahead_bytes):
+                parts.append(part)
+                silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
+        return parts

@@ -1,0 +1,76 @@
+"""Keeping a read of the origin to its share of a link that peers use too."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from weightline.transfer.stream import MAX_IN_FLIGHT_BYTES
+
+T = TypeVar("T")
+
+PARTS = 3
+"""In flight at once. With fewer, the link idles while the next request is on its way."""
+MIN_PART_BYTES = 32 * 1024
+QUEUE_S = 0.03
+"""Under half of a peer's, whose bytes and acknowledgements pass the queues of two machines and not one."""
+STEP = 1.07
+MAX_BOOST = 16.0
+
+
+class Throttle:
+    """The origin's client hides its sockets, so small requests stand in for a small TCP window.
+
+    Left alone, the origin fills the machine's inbound queue. The acknowledgements of what the machine
+    forwards wait in that queue, so the top of the tree runs slow, and all the rest with it.
+    """
+
+    def __init__(self) -> None:
+        self._share_bytes_per_s = math.inf
+        self._alone_bytes_per_s = self._least_s = 0.0
+        self._boost = 1.0
+        self._line = asyncio.Lock()
+        self._room = asyncio.Semaphore(PARTS)
+
+    def expect(self, bytes_per_s: float, late: bool) -> None:
+        """From any thread, ten times a second. The share is 0 while unknown, and infinite with no rival."""
+        self._share_bytes_per_s = bytes_per_s
+        # An origin whose answers vary needs more in flight than its quickest answer suggests.
+        self._boost = min(self._boost * STEP, MAX_BOOST) if late else max(self._boost / STEP, 1)
+
+    async def read(
+        self, offset: int, length: int, read: Callable[[int, int], Coroutine[Any, Any, T]]
+    ) -> list[T]:
+        """Calls `read` with the offset and length of each part of that range. Earlier ranges go first."""
+        parts: list[asyncio.Task[T]] = []
+        try:
+            async with self._line:
+                while length:
+                    limited = self._part_bytes() * PARTS < MAX_IN_FLIGHT_BYTES
+                    if limited:
+                        await self._room.acquire()
+                    count = -(-length // max(round(length / self._part_bytes()), 1)) if limited else length
+                    parts.append(asyncio.create_task(self._time(read, offset, count)))
+                    if limited:
+                        parts[-1].add_done_callback(lambda _: self._room.release())
+                    offset, length = offset + count, length - count
+                    if any(part.done() and part.exception() for part in parts):
+                        break
+            return await asyncio.gather(*parts)
+        finally:
+            for part in parts:
+                part.cancel()
+
+    def _part_bytes(self) -> float:
+        bytes_per_s = self._share_bytes_per_s or self._alone_bytes_per_s
+        in_flight = bytes_per_s * (2 * self._least_s + QUEUE_S)
+        return max(in_flight / PARTS, MIN_PART_BYTES) * self._boost
+
+    async def _time(self, read: Callable[[int, int], Coroutine[Any, Any, T]], offset: int, count: int) -> T:
+        began_at = time.monotonic()
+        part = await read(offset, count)
+        took_s = time.monotonic() - began_at
+        self._least_s = min(self._least_s or took_s, took_s)
+        self._alone_bytes_per_s = PARTS * count / took_s
+        return part

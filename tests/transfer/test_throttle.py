@@ -1,0 +1,77 @@
+import asyncio
+import math
+
+import pytest
+
+from weightline.transfer.throttle import MAX_BOOST, MIN_PART_BYTES, PARTS, Throttle
+
+MIB = 1024 * 1024
+
+
+class Origin:
+    def __init__(self) -> None:
+        self.asked: list[tuple[int, int]] = []
+        self.in_flight = self.most_in_flight = 0
+        self.fails_at: int | None = None
+
+    async def read(self, offset: int, length: int) -> range:
+        self.asked.append((offset, length))
+        self.in_flight += length
+        self.most_in_flight = max(self.most_in_flight, self.in_flight)
+        try:
+            await asyncio.sleep(0)
+            if offset == self.fails_at:
+                raise ConnectionError
+            return range(offset, offset + length)
+        finally:
+            self.in_flight -= length
+
+
+def throttle_at(bytes_per_s: float, late: int = 0) -> Throttle:
+    throttle = Throttle()
+    throttle.expect(bytes_per_s, False)
+    for _ in range(late):
+        throttle.expect(bytes_per_s, True)
+    return throttle
+
+
+async def test_on_a_slow_link_ranges_come_whole_and_in_order_with_little_in_flight() -> None:
+    origin, throttle, lengths = Origin(), throttle_at(1), [MIB + 1, 7, 3 * MIN_PART_BYTES]
+    offsets = [sum(lengths[:index]) for index in range(len(lengths))]
+    ranges = await asyncio.gather(*map(throttle.read, offsets, lengths, [origin.read] * len(lengths)))
+    assert [at for parts in ranges for part in parts for at in part] == [*range(sum(lengths))]
+    assert origin.asked == sorted(origin.asked)
+    assert origin.most_in_flight <= 1.5 * PARTS * MIN_PART_BYTES
+
+
+@pytest.mark.parametrize("bytes_per_s", [1e9, math.inf])
+async def test_a_fast_or_uncontended_link_is_left_alone(bytes_per_s: float) -> None:
+    origin, throttle = Origin(), throttle_at(bytes_per_s)
+    await asyncio.gather(*(throttle.read(index * 8 * MIB, 8 * MIB, origin.read) for index in range(8)))
+    assert (len(origin.asked), origin.most_in_flight) == (8, 64 * MIB)
+
+
+async def test_a_reader_that_keeps_peers_waiting_asks_for_more_until_it_no_longer_does() -> None:
+    origin, throttle = Origin(), throttle_at(1, late=100)
+    await throttle.read(0, MIB, origin.read)
+    assert origin.asked[0] == (0, MAX_BOOST * MIN_PART_BYTES)
+    for _ in range(100):
+        throttle.expect(1, False)
+    await throttle.read(0, MIB, origin.read)
+    assert origin.asked[-1][1] == MIN_PART_BYTES
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+async def test_a_range_that_fails_or_is_cancelled_stops_and_frees_its_room(cancelled: bool) -> None:
+    origin, throttle = Origin(), throttle_at(1)
+    for _ in range(2 * PARTS):
+        origin.fails_at, origin.asked = None if cancelled else 0, []
+        reading = asyncio.create_task(throttle.read(0, 10 * MIB, origin.read))
+        await asyncio.sleep(0)
+        if cancelled:
+            reading.cancel()
+        with pytest.raises(asyncio.CancelledError if cancelled else ConnectionError):
+            await reading
+        assert len(origin.asked) <= 2 * PARTS
+    assert await throttle.read(1, 5, origin.read) == [range(1, 6)]
+    assert origin.in_flight == 0
