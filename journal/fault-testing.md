@@ -58,7 +58,7 @@ All runs shared a 32-core machine with other work, at load averages from 30 to 5
 | The same, 15 loops a core, at `nice` 5 | `slow_answer` x15: 503s after 10.1 to 11.6 s | Many short stand-stills left the 8 s deadline too little slack | The deadline is now 6 s. **The run still fails**; see [Starvation](#starvation) |
 | Seed 212, `--hosts --disasters` | `no_convergence`: `restore` was refused for good | After a replacement, controllers that lost their data went back to the members in their configuration, and waited for the replaced one | Fixed: the members are kept with the credentials |
 | Seed 212 again | `stop_ignored` x20: 200, with the state `running` | Stops were under way across a `restore`, whose catalog lacked their starts | Fixed: 503. We first loosened the check, since a restore gives up promise 3, and then took that back |
-| The same, and seed 215 | `gpu_booked_twice` x1 and x3, for about 20 ms in the event stream | Just after a restore, a stale record or a late adoption shared a GPU with another start. No two servers shared one | **Not fixed.** It is within what a restore gives up, so the check now spares starts in doubt for 20 s, and the manual says so. That change had an independent review |
+| The same, and seed 215 | `gpu_booked_twice` x1 and x3, for about 20 ms in the event stream | Just after a restore, a stale record or a late adoption shared a GPU with another start. No two servers shared one | Fixed: see [adoption after a restore](adoption-after-restore.md). In 0.2.0 the check spared starts in doubt for 20 s; it is strict again |
 
 The suite was wrong in these cases. Only the first and the last three changed a check, and each had an independent review.
 
@@ -76,6 +76,35 @@ The suite was wrong in these cases. Only the first and the last three changed a 
 
 Wrong guesses: that copying a paused agent's disk was harmless (its leases hold each reader for 45 s, so the suite now copies a killed one), and that
 wall-clock jumps in a running process would be the dangerous ones. The damage came from processes that *started* with a wrong clock.
+
+## The excuses were wider than the manual
+
+Clean runs say little if a fault of 0.1 s excuses anything near it, and with a fault every few seconds on each machine, most things are near one.
+So each excuse was compared with the sentence of the manual that grants it.
+
+| Check | Was excused by | Is now excused by |
+|---|---|---|
+| `ended_without_cause`, `lost` | Any fault on the machine, also a full disk or a wrong clock | A silence that can have lasted `dead_after_s`, or an operator's word |
+| The same, `failed` after running | A restart up to 5 s before the request | A restart after the launch |
+| The same, a queued start | Anything | `stopped`: a request. Other ends go to `false_reason` |
+| `slow_answer` | A pause of any length, or a wrong clock | The seconds for which it was paused |
+| `running_unpinned` | Damage to any file of the machine, even later | Earlier damage, unless the server's next read shows that its own files were spared |
+| `server_dropped` | Any fault on the machine since the launch | Silence during the adoption, a restart, a drain, or being declared dead |
+| `gpu_booked_twice` | A restore, for 20 s; queued starts were not counted | Nothing |
+
+Three kinds of wrong behaviour would have passed altogether:
+
+- A catalog that closed for a minority's fault, because "503" counted as a reason. Now `needless_outage`.
+- A start that stayed `placed` for ever, because its client stops it after 25 s. Now `stuck_start`.
+- A repair beneath a running server, because the right bytes were never wrong. Now part of `pinned_copy_changed`.
+
+An agent that exited by itself was also started again by its next fault, unseen. And no node ever had two faults at once; `--overlaps` adds that.
+None of this found a fault in the product on the first records that it judged, 0.2.0's among them. Two of the new rules were wrong at first:
+
+| Run | Reported | Cause | Change |
+|---|---|---|---|
+| Seed 401, `--disasters` | `stuck_start` x1 | A lost write took a start from `stopping` back to `running`, and the check timed both stops as one | It times each stay in a state |
+| Seed 8, `--busy 15 --nice 5` | `ended_without_cause` x7 | The rule gave an agent 5 s to start; starved, one took 23 s | Silence lasts until the machine's next launch |
 
 ## Can the checker fail?
 
@@ -192,10 +221,28 @@ controller; 592 of its 854 calls got no answer. The lead still changed every ten
 
 Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
+### Separate machines
+
+Commit 7bf008f, seed 301, `host` and `load` on 13 virtual machines: three controllers of one core each, an origin, eight agents and the client.
+From outside came power losses (all controllers at once five times, all agents twice), partitions (one-way and three-way too), freezes,
+disks held to 30 to 50 operations a second, and packets lost, delayed and reordered. **532 faults in 23 minutes, 36,086 starts, 22,871 servers, no violation,**
+by 0.2.0's checks and by the narrower ones. Slow disks and bad links are not noted in the record, so they excuse nothing and are not in the count.
+
+| Doubt | Finding |
+|---|---|
+| Did the faults bite? | With the notes of faults removed, the same record gives 843 violations. Servers saw 92 of 189 flipped bytes, 95 starts were lost to silence, and the lead was taken 36 times |
+| Do the witnesses excuse too much? | Each machine could have been dead for 6% to 21% of the run |
+| Did the clocks agree? | Within 0.06 s, from the order of launches and answers |
+| Why 36,340 answers of 503? | **No write was taken for 441 of 1,367 s**, at most 43 s on end. Each host drew its own faults, so two of three controllers were often out or still returning. With a voting majority the longest outage was 2.0 s |
+| What was thin? | One old and five empty controller disks; no changed origin and no lying peer |
+
+A return is slow on such disks: once 16 s passed between the last noted fault and the first write. A disk that is full for 0.1 s is enough to end etcd,
+and so counts as a restart. Both are reasons for five controllers.
+
+The logs' "promise is damaged" is the suite's doing, here and under `--hosts`: it copies an old disk without syncing, and a later power loss empties files of the copy.
+
 ## Not covered
 
-- Separate machines: none could be had for this suite, in seven further tries. `--hosts` has real packet loss and loses unsynced writes, but one kernel and one clock.
-  `host` and `load` were rehearsed once on loopback, without setting the clock: 56 faults, 1,848 starts, no violation.
 - Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
 - Wrong clocks on most controllers at once.
 - etcd reads the clock without libc, so it sees no jumps.
