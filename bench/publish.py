@@ -1,9 +1,10 @@
 """Times `Client.publish` against reading, hashing and uploading the same files, each alone and in parallel.
 
-    python -m bench.publish [CASE...] [--bucket] [--repeats 3] [--scratch DIR]
+    python -m bench.publish [CASE...] [--bucket] [--repeats 3] [--at-once 1] [--scratch DIR]
 
 The three baselines use the publisher's libraries with none of its code. Each run has fresh random files in
 the page cache. With --bucket they come from a local S3 server. The cluster is a local one, with its stand-in.
+--at-once works on that many versions side by side, in the baselines too.
 "commit" saves the same files under a second name: a part of every publish, which the ratio does not excuse.
 """
 
@@ -74,16 +75,8 @@ async def read_object(store: S3Store, key: str, size: int) -> None:
     await in_parallel(read_part, range(0, size, PART), 4)
 
 
-def timed(work: Callable[[Model], object], models: list[Model]) -> float:
-    touch_free_memory(sum(len(data) for model in models for data in model.values()))
-    began = time.perf_counter()
-    for model in models:
-        work(model)
-    return time.perf_counter() - began
-
-
 def run_once(
-    client: Client, origin: S3Store, bucket: S3Store | None, models: list[Model]
+    client: Client, origin: S3Store, bucket: S3Store | None, models: list[Model], at_once: int
 ) -> dict[str, float]:
     run = os.urandom(4).hex()
     saved: dict[Path, VersionView] = {}
@@ -91,11 +84,26 @@ def run_once(
     def key(path: Path) -> str:
         return f"{run}/{path.parent.name}/{path.name}"
 
-    def each(work: Callable[[Path, bytes], Awaitable[object]]) -> Callable[[Model], object]:
-        return lambda model: runner.run(in_parallel(lambda path: work(path, model[path]), model))
+    def timed(work: Callable[[], object]) -> float:
+        touch_free_memory(sum(len(data) for model in models for data in model.values()))
+        began = time.perf_counter()
+        work()
+        return time.perf_counter() - began
 
-    def put(store: S3Store) -> Callable[[Model], object]:
-        return each(lambda path, data: store.put_async(key(path), data, chunk_size=PART, max_concurrency=4))
+    def each_model(work: Callable[[Model], object]) -> float:
+        with ThreadPoolExecutor(at_once) as threads:
+            return timed(lambda: list(threads.map(work, models)))
+
+    def each_file(work: Callable[[Path, bytes], Awaitable[object]]) -> float:
+        def its_files(model: Model) -> Awaitable[object]:
+            return in_parallel(lambda path: work(path, model[path]), model)
+
+        return timed(lambda: runner.run(in_parallel(its_files, models, at_once)))
+
+    def put(store: S3Store) -> float:
+        return each_file(
+            lambda path, data: store.put_async(key(path), data, chunk_size=PART, max_concurrency=4)
+        )
 
     def publish(model: Model) -> None:
         folder = next(iter(model)).parent
@@ -110,17 +118,17 @@ def run_once(
 
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         if bucket:
-            timed(put(bucket), models)
+            put(bucket)
             os.sync()
-            read = timed(each(lambda path, data: read_object(bucket, key(path), len(data))), models)
+            read = each_file(lambda path, data: read_object(bucket, key(path), len(data)))
         else:
-            read = timed(lambda model: in_threads(read_file, list(model)), models)
+            read = each_model(lambda model: in_threads(read_file, list(model)))
         return {
             "read": read,
-            "hash": timed(lambda m: in_threads(lambda path: hashlib.sha256(m[path]), list(m)), models),
-            "upload": timed(put(origin), models),
-            "publish": timed(publish, models),
-            "commit": timed(commit, models),
+            "hash": each_model(lambda m: in_threads(lambda path: hashlib.sha256(m[path]), list(m))),
+            "upload": put(origin),
+            "publish": each_model(publish),
+            "commit": each_model(commit),
         }
 
 
@@ -129,6 +137,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--bucket", action="store_true")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--at-once", type=int, default=1)
     parser.add_argument("--scratch")
     arguments = parser.parse_args()
     with ExitStack() as stack:
@@ -148,11 +157,12 @@ def main() -> None:
         described = ClusterFile.load(cluster.layout.cluster_file)
         http = {"allow_http": True, "default_headers": {"authorization": f"Bearer {described.token}"}}
         origin = S3Store("weightline", endpoint=described.origin, skip_signature=True, client_options=http)
-        run_once(client, origin, bucket, make_models(scratch / "warm-up", 1, [20 * MIB, 10]))
+        run_once(client, origin, bucket, make_models(scratch / "warm-up", 1, [20 * MIB, 10]), 1)
         for case in arguments.cases:
             runs = []
             for _ in range(arguments.repeats):
-                runs.append(run_once(client, origin, bucket, make_models(scratch / "models", *CASES[case])))
+                models = make_models(scratch / "models", *CASES[case])
+                runs.append(run_once(client, origin, bucket, models, arguments.at_once))
                 shutil.rmtree(scratch / "models")
             ratios = sorted(run["publish"] / max(run["read"], run["hash"], run["upload"]) for run in runs)
             medians = "  ".join(f"{k} {statistics.median(run[k] for run in runs):6.3f} s" for k in runs[0])
