@@ -213,6 +213,8 @@ class Bucket:
         client: Any = {
             "read_timeout": timedelta(seconds=_NODE_SILENCE_S if node else _CLIENT_SILENCE_S),
             "timeout": timedelta(days=1),
+            # Each idle connection keeps a buffer of up to 400 kB.
+            "pool_idle_timeout": timedelta(seconds=10),
         }
         if self._authorities is not None:
             client["root_certificate"] = self._authorities
