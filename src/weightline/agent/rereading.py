@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from itertools import chain, repeat
 from subprocess import PIPE
 from typing import IO, cast
 
@@ -62,9 +63,10 @@ class Pass:
         work = [span for of_file in spans.values() for span in of_file]
         workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
         threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(files) // 64)
-        hasher = _in_worker if workers > threads else _in_thread
+        # This thread hashes too, so that the disk is busy while the workers start.
+        hashers = chain([_in_thread], repeat(_in_worker if workers > threads else _in_thread))
         results: dict[Span, bytes] = {}
-        _READERS.share(lambda queue: self._drain(queue, hasher, results), work, max(workers, threads))
+        _READERS.share(lambda queue: self._drain(queue, next(hashers), results), work, max(workers, threads))
         lists = {digest: b"".join(results.get(span, b"") for span in spans[digest]) for digest in spans}
         return {digest: hashes for digest, hashes in lists.items() if digest_of(hashes) == digest}
 
