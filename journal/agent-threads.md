@@ -69,3 +69,27 @@ If its second pool is refused a thread, the answer is never delivered and no err
 The counts are enforced; the allowances for buffers inside OpenSSL and obstore are estimates. `tests/transfer/test_bounds.py` fetches 42
 versions with the largest chunks at once, from the origin and a peer, while 96 peers ask and never read: 182, 188 and 197 MB.
 Outside the bound are chunk lists, which grow with the files being moved, and re-reads, whose workers are processes of their own.
+
+### After a fetch
+
+The idle figure had been taken on an agent that had fetched little. One that had read 750 MB from the origin stayed at 83 and 93 MB in 0.2.0, against a limit of 60,
+because malloc keeps what is freed below a block in use. `malloc_trim` every 10 s brought that to 59-61. The last 4 MB went with idle connections to the origin, which
+were still open after 100 s. They now close after 10 s, and the agent is back at 55 MB about half a minute after the fetch. A new one has 49 MB, of which 26 are libraries' pages that agents share.
+
+## Reading the origin at full speed
+
+0.2.0 fetched 3 GB from an uncapped origin more slowly than 0.1.0: 2.7-3.5 s against 2.1-2.5 s, six runs each, alternately, in tmpfs on 11 cores. Bounding its memory had cut
+the read-ahead from 96 to 64 MiB, and so the ranges from 3 to 2 MiB. It also copied each 256 KiB into a freshly zeroed buffer on the event loop, after obstore had copied it
+once already. We did not separate those two causes. Two runs of each variant:
+
+| Variant | Seconds | The agent's CPU, s |
+|---|---|---|
+| 0.2.0's reader | 2.65, 2.44 | 6.3, 6.1 |
+| One streamed piece for each range | 2.74, 2.68 | 5.8, 5.6 |
+| **The whole range in obstore's own buffer** | 2.17, 2.05 | 4.6, 4.4 |
+| That, and malloc keeping large buffers | 1.91, 1.90 | 4.1, 4.1 |
+| That, and the stand-in using `sendfile` | 1.17, 1.21 | 4.9, 4.8 |
+| That, and **ranges of 4 MiB** | 0.88, 0.92 | 4.0, 4.1 |
+
+The two in bold ship. A whole range shows no progress, so it is used only when the rate so far would bring it within 0.8 s; a slow origin is still read in pieces. Keeping buffers
+would undo the section above. The stand-in is now the limit, but `sendfile` helps only a plain, unthrottled one on loopback, and uvloop does not offer it.

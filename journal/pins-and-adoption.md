@@ -78,3 +78,9 @@ times each on 11 cores of their own, with a one-file model:
 | With 22 busy loops on those cores | 120 / 281 ms | 212 / 288 ms | 50 / 99 ms |
 
 Under such load the tail is the server's own wait for a core. So nothing was changed; a keeper standing by on every idle machine would save its 19 ms at most, for a process each.
+
+## Is a pin in a process enough?
+
+Promise 1 needs a pin to last as long as a server may use the copy, or may yet be launched on it. The record can be lost in two ways. If the machine restarts, the server is
+gone too. If the keeper is killed, the agent kills the start's processes before it frees anything, and a pin that was not yet launched can only be launched by the agent that
+granted it. In both cases the start fails with a reason. A record on disk would protect a copy that nothing can use any more, so we keep none.

@@ -58,6 +58,11 @@ distributed checkpoints keep their index in `.metadata`, and Zarr's in `.zarray`
 Two traps. A version that 0.1.0 saved with dotfiles would have been "other bytes" when published again, and could not have been repaired, so a saved
 version's own paths are never hidden. And `--include` means "only", so `--include .vocabulary` alone would have spent a name on that one file; it is refused.
 
+## A hub's cache as the source
+
+Publishing real downloads showed two slips. A model's `snapshots/` or `blobs/` folder, one level from the right one, was saved without a word, which spent the name on a layout that no
+server loads. And every `--local-dir` download drew a warning about `.cache`, with advice that could not work. The first is now refused and the second is silent.
+
 ## Speed
 
 `python -m bench.publish`, median of three, in seconds. The ratio is to the slowest of the three stages alone, run by run.
@@ -88,6 +93,15 @@ any of them we measured the most that this could give, by leaving steps out of a
 
 So overlapping is worth 15-18% at the very most, and even giving up safety against purges and restores would not come near 1.3: the catalog's commit must follow the upload, and
 takes about as long. We changed nothing. The cost is fixed for each version, and vanishes beside any real model.
+
+We then built the one saving that is not an overlap, an event loop and threads kept between calls. In alternating runs 200 versions took 8.2 and 10.0 s with it, and 8.8 and 9.9 s
+without, so it was dropped. Merging the hold with the claim would save one sync, but a name would be tied before its bytes are safe from a purge. A trace of 29 ms had 2.8 to ask about the
+name, 3.8 to read, hash and look up, 6.5 to upload, 1.5 to finish and 14 for the `PUT`, with no timer in any of them. The cost did not grow over 1,500 versions.
+Those who have many versions should publish side by side: eight threads on one client took 2.5-2.8 s for the 200. The bare upload gains as much, so the ratio stays.
+
+Single slow runs of a large file follow the stand-in's CPU time, not the disk: 1.11, 1.15, 1.57 and 1.88 s with 1.7, 1.3, 2.5 and 2.3 s of CPU, while a probe's syncs never waited over 20 ms.
+That is the mark of [memory that the host has taken back](verify-before-pin.md#why-skipping-the-re-read-looked-slower), so the benchmark now touches memory before each stage.
+The one run of 5.05x for 128 MiB did not come again in 30 tries, which took 0.15 to 0.31 s.
 
 The stand-in syncs after each part. Syncing only at the end gave 1.18 s against 1.48 s for one file, but 3.04 s against 2.02 s
 for four, and a run with `posix_fadvise` did not finish in the time allowed. The noise was as large as the differences, so this is

@@ -7,7 +7,7 @@ All figures are from a shared 32-core VM with a load average of 50 to 190. Diffe
 
 ## Re-read, or trust change times and scrub
 
-`python bench/warm_start.py --cap RATE`: 2 GB in four shards on ext4, reads capped by the kernel, median of three, from the
+`python -m bench.warm_start --cap RATE`: 2 GB in four shards on ext4, reads capped by the kernel, median of three, from the
 request to `running`. "Trusting" is a start within 60 s of the last read, when the agent only compares stamps: exactly what the
 other design would do every time. The checksum server reads its shards in parallel; the serial one reads one after another.
 
@@ -20,12 +20,8 @@ other design would do every time. The checksum server reads its shards in parall
 | Full | checksum | 0.21 s | 0.34 s | 0.25 s |
 | Full | serial | 0.48 s | 0.64 s | 0.67 s |
 
-The 1.60x is unexplained; an earlier run showed 3.1x in the same cell. That earlier run, with the thread-only re-read described
-below and a luckier 2.04 s by hand, had the serial server at 1.32x for re-reading.
-
-A later series on 11 cores of its own repeated both: at 1 GB/s the serial server took 1.84 s by hand, 2.45 s after a re-read (1.33x) and 3.48 s
-trusting (1.89x), each within 0.15 s over three runs. So 0.88x was a slow run by hand, the target of 1.2x is missed there, and the slow trusting runs are no noise. They
-are still unexplained.
+A later series on 11 cores of its own had the serial server at 1 GB/s take 1.84 s by hand, 2.45 s after a re-read (1.33x) and 3.48 s trusting (1.89x).
+The slow trusting runs were [the machine's doing](#why-skipping-the-re-read-looked-slower), and the re-read had [a fault of its own](#small-pages).
 
 With an empty cache the re-read takes the place of the server's own disk read, and what it adds is the server's pass over cached
 pages. With a full cache it adds about 0.1 s for 2 GB. The sum is disk time plus the server's cached time, so a server that is
@@ -39,6 +35,52 @@ copies are repaired before anyone waits for them.
 
 It also makes a restart cheap and simple. Freshness lives only in memory, so a new agent believes nothing, reads nothing at
 start-up, and re-reads each copy when it is first wanted. From `restart` to a server run and stopped, with 50 copies: 0.37-0.83 s.
+
+## Why skipping the re-read looked slower
+
+We suspected the read-only mount or our advice to the kernel. It was neither: the same server, with no Weightline on the path, shows it. Its kernel time gives it away.
+
+| The page cache was emptied (2 GB, 1 GB/s, three runs) | Seconds | In the kernel |
+|---|---|---|
+| Just now, after the same server had filled it | 2.04, 2.23, 2.33 | 0.29, 0.64, 0.64 |
+| Just now, after a parallel re-read had filled it | 2.46, 2.29, 2.39 | 1.09, 0.68, 0.80 |
+| Six seconds ago | 2.87, 2.71, 2.69 | 1.72, 1.69, 1.64 |
+
+This virtual machine reports free pages to its host after 2 s, and that fits: the next use of such a page faults in the host. One thread pays for that in full, and
+our parallel re-read hides it. The benchmark always ran "by hand" after a serial server and "trusting" after a re-read. It now touches free memory before each run
+(`bench/memory.py`). That helps but is no cure while others use the machine. In a mixed order, eight runs by hand took 2.04 to 3.01 s and six trusting
+ones 2.09 to 2.94 s, the slowest of each with 1.7 and 1.4 s in the kernel, and the agent added 0.06 to 0.10 s to the server's own time.
+
+So the honest comparison is with the best runs by hand, which take the disk's 2.0 s.
+
+## Small pages
+
+The kernel's read-ahead starts each open file with small pages and enlarges them as reading goes on. Each of our spans opened the file anew, and ended after two or
+three windows. The server then got 2 GB in small pages. Ranges of three runs, by 11 threads, each 2.0 s on the disk:
+
+| The cache was filled by | CPU to fill it | Then one serial read, hashed | Then mapping every page |
+|---|---|---|---|
+| The server itself | | 0.32-0.37 s | 0.017-0.023 s |
+| Spans of 29 MiB, as before | 0.70-0.94 s | 0.40-0.48 s | 0.18-0.25 s |
+| Spans of 160 MiB | 0.46-0.54 s | 0.35-0.41 s | 0.044-0.048 s |
+| Mapping each whole span with `MADV_HUGEPAGE` first | 0.49-0.56 s | 0.32-0.34 s | 0.011-0.013 s |
+| **The same for a span's first page only** | 0.66-0.80 s | 0.35-0.40 s | 0.031-0.035 s |
+
+Long spans make progress, cancelling and the sharing of work coarse. A mapped span counts as the agent's memory, up to 64 MiB for each reader. One huge page at the
+start is enough for read-ahead to carry on in that size. `MADV_POPULATE_READ` returns an error where touching a bad sector would raise SIGBUS.
+
+What is left is arithmetic: the disk's 2.0 s, the server's 0.3 to 0.4 s over cached pages, and under 0.1 s of ours. To overlap the first two, the server would
+have to run before the last byte is checked, with its reads held back by fanotify or FUSE. Promise 1 says that it does not start before then, so we did not build that.
+
+## Verifying under a server that maps its files
+
+`verify` and the scrub dropped a file's pages and read it through the cache. Our test servers read, so this looked right. llama.cpp maps its model, mapped
+pages cannot be dropped, and `verify` took 1 MB of a 145 MB copy from the disk. We put the agent's directory on a loop device and flipped a bit in the image under
+a running `llama-server`. 0.2.0 called the copy sound, and the bit stayed wrong.
+
+Both now use `O_DIRECT`, which also stops the scrub from emptying the cache of a copy that is in demand. That needs a second change: a repair hashes what is there to
+learn which chunks to fetch, and the cache would show it the good pages. So a fetch first drops the cache of any file that it finds. The same experiment now reports
+the damage, and the disk is right a few seconds after the server stops.
 
 ## Threads or processes
 
@@ -82,7 +124,12 @@ fault that we claim to survive. The options were:
 One change to that test's checker stayed. It counted a file as known bad from the moment that another, unfinished read had
 passed over the rot, which the state machine cannot know; it now counts from the end of that read (3 seeds in 1,000).
 
-What remains is rot beneath the file system within 60 s of a read, or under a running server.
+What remains is a change that moves no time stamp, within 60 s of a read or under a running server. We weighed closing the 60 s and kept them:
+
+- Rot on the disk reaches a server only if the checked pages also leave the cache in that minute. Re-reading for every start would read those same cached pages.
+- No design closes the gap between the last check and the server's own read, which for 140 GB is itself tens of seconds.
+- A write through a shared mapping is the other way. On ext4 it moved the change time; on tmpfs, when the page was read first, it did not. It takes a program
+  with the agent's own rights, and servers cannot do it. A read lease on every fresh file would catch it, but would hold up any writer for 45 s while the agent is frozen.
 
 A fault run showed another cost of leases. On a full disk, the traceback of the failed write kept the lease, and so the half-written file's descriptor, until Python's
 collector came by. The file was deleted and its space given to the next fetch, which took the disk 17% over its cap. A fetch that does not finish now points its descriptors at
