@@ -53,3 +53,18 @@ its holds would retire every version for good.
 
 Nothing in a backup says which cluster it is from, and another cluster's could give a name other bytes. An id would miss the backups that exist, and would refuse
 a restore into a cluster made afresh on the same origin. So a restore compares versions instead, with the catalog or else with the origin.
+
+## Fault runs
+
+170 s each, with `--disasters` and the strict check on GPUs, three side by side on 11 cores. Seeds 401 and 402 are in [safe-rejoin.md](safe-rejoin.md).
+
+| Seed | Commit | etcd | Faults | Starts | Restores, losses accepted | Violations |
+|---|---|---|---|---|---|---|
+| 404, five kinds | baa1fa0 | 3.4.16 | 84 | 3,372 | 4, 4 | 0 |
+| 405, `--hosts` | baa1fa0 | 3.5.30 | 112 | 4,131 | 1, 4 | **5**, above |
+| 406, three kinds | baa1fa0 | 3.5.16 | 90 | 5,014 | 2, 2 | 0 |
+| 405 again | b1d4aab | 3.5.30 | 109 | 3,732 | 1, 4 | 0 |
+| 407, five kinds | b1d4aab | 3.5.30 | 110 | 3,870 | 5, 1 | 0 |
+| 408, `--hosts --controllers 5`, five kinds | b1d4aab | 3.4.16 | 94 | 3,608 | 1, 6 | 0 |
+
+A seed does not fix when a purge falls, so the second run of 405 need not have met the case. `tests/catalog/test_commands.py` always does.
