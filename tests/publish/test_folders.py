@@ -126,7 +126,10 @@ MODEL = "config.json model.bin model.pth onnx/model.onnx private/keys.txt shard-
 @pytest.mark.parametrize(
     ("typed", "meant"),
     [
-        *((slip, "private/keys.txt") for slip in ("privte", "privates", "pirvate", "prevate/*", "Private")),
+        *(
+            (slip, "private/keys.txt")
+            for slip in ("privte", "privates", "pirvate", "prevate/*", "prevate*", "Private")
+        ),
         *((other, "private/keys.txt") for other in ("private\\keys.txt", "runs,private", "'private'")),
         *((other, "model.bin") for other in (".bin", "*.{h5,bin}", "*.h5 *.bin", "*.BIN")),
         ("onxx", "onnx/model.onnx"),
@@ -142,7 +145,7 @@ async def test_a_mistyped_pattern_publishes_nothing(origin, tmp_path, typed, mea
 
 async def test_patterns_that_serve_other_models_are_only_mentioned(origin, tmp_path, caplog):
     source = write_folder(tmp_path / "m", dict.fromkeys(MODEL.split(), b"x"))
-    others = ["runs", "*.pt", "tf_model.h5", "shard-3.dat"]
+    others = ["runs", "*.pt", "tf_model.h5", "shard-3.dat", "*hart*"]
     assert await paths(origin, source, exclude=[*others, ".git"]) == MODEL.split()
     assert caplog.messages == [f"Nothing in the source matches --exclude {', '.join(map(repr, others))}."]
 

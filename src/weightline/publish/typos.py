@@ -6,6 +6,8 @@ from fnmatch import translate
 
 _FEWEST_LETTERS = 4
 """Shorter words are one slip from too many others: `*.pt` and `*.pth` are both meant."""
+_FEWEST_BEFORE_STAR = 7
+"""Part of a name is closer still: `*test*` to `best_model.bin`."""
 _LONGEST_PATTERN = 200
 
 
@@ -25,7 +27,8 @@ def _listed(pattern: str) -> list[str]:
 
 def _slips(pattern: str) -> Iterator[str]:
     """Another digit is another shard or precision, and no slip."""
-    if sum(map(str.isalnum, pattern)) < _FEWEST_LETTERS or len(pattern) > _LONGEST_PATTERN:
+    fewest = _FEWEST_BEFORE_STAR if re.search(r"[^/]\*$", pattern) else _FEWEST_LETTERS
+    if sum(map(str.isalpha, pattern)) < fewest or len(pattern) > _LONGEST_PATTERN:
         return
     for at in range(len(pattern) + 1):
         before, letter, after = pattern[:at], pattern[at : at + 1], pattern[at + 1 :]
