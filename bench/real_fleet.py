@@ -6,18 +6,20 @@ One cluster serves all cases. Each is played and checked as `weightline bench --
 """
 
 import argparse
+import multiprocessing
+import os
 import signal
-import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
 from pathlib import Path
 from random import Random
 
 from msgspec.structs import replace
 
-from weightline.client import WeightlineError
+from weightline.client import Client, WeightlineError
 from weightline.lab.bench.run import bench_existing_cluster
 from weightline.lab.blueprint import Kind, options_of_fleet
 from weightline.lab.cluster import LocalCluster
@@ -25,6 +27,7 @@ from weightline.lab.scratch import scratch_folder
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import FaultEvent, StartEvent, Workload
 from weightline.lab.workloads.parts import make_model
+from weightline.protocol.processor import take_precedence
 
 LINK_BYTES_PER_S = 1.25e6
 MODEL_BYTES = 50 * 10**6
@@ -76,40 +79,45 @@ def with_faults(workload: Workload, times_s: list[float], rng: Random) -> Worklo
 
 @contextmanager
 def probing(cluster: LocalCluster, filling: bool) -> Iterator[list[Counter[str]]]:
-    """Keeps asking for something that the leader has to commit, and watches the machines' states.
+    """Gives the worst figures, once it has ended. If disks are filled first, that time has its own."""
+    spawn, worst = multiprocessing.get_context("spawn"), list[Counter[str]]()
+    ours, theirs = spawn.Pipe()
+    spawn.Process(target=probe, args=(cluster.layout.cluster_file, filling, theirs)).start()
+    theirs.close()
+    with ours:
+        yield worst
+        ours.send("stop")
+        worst += ours.recv()
 
-    Gives the worst figures. If disks are filled first, that time has figures of its own.
-    """
-    worst, over = [Counter[str]()], threading.Event()
+
+def probe(cluster_file: Path, filling: bool, pipe: Connection) -> None:
+    """Keeps asking for something that the leader has to commit, and watches the machines' states."""
+    # A client that waits for a core among a thousand agents would time itself.
+    os.setsid()
+    take_precedence()
+    worst = [Counter[str]()]
 
     def note(name: str, value: float) -> None:
         worst[-1][name] = max(worst[-1][name], round(value, 2))
 
-    def probe() -> None:
-        with cluster.client() as client:
-            while not over.wait(0.1):
-                began = time.monotonic()
-                try:
-                    client.manage("uncordon", ["m0"])
-                except WeightlineError:
-                    worst[-1]["errors"] += 1
-                note("longest_answer_s", time.monotonic() - began)
-                note("process_ids", int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2]))
-                with suppress(WeightlineError):
-                    status = client.status()
-                    for state in ("silent", "dead"):
-                        note(state, status.machines.get(state, 0))
-                    note("live_starts", live := sum(status.starts.values()))
-                    if filling and len(worst) == 1 and worst[0]["live_starts"] and not live:
-                        worst.append(Counter())
-
-    thread = threading.Thread(target=probe)
-    thread.start()
-    try:
-        yield worst
-    finally:
-        over.set()
-        thread.join()
+    with Client.from_file(cluster_file) as client:
+        while not pipe.poll(0.1):
+            began = time.monotonic()
+            try:
+                client.manage("uncordon", ["m0"])
+            except WeightlineError:
+                worst[-1]["errors"] += 1
+            note("longest_answer_s", time.monotonic() - began)
+            note("process_ids", int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2]))
+            with suppress(WeightlineError):
+                status = client.status()
+                for state in ("silent", "dead"):
+                    note(state, status.machines.get(state, 0))
+                note("live_starts", live := sum(status.starts.values()))
+                if filling and len(worst) == 1 and worst[0]["live_starts"] and not live:
+                    worst.append(Counter())
+    with suppress(BrokenPipeError):
+        pipe.send(worst)
 
 
 def count_terms(cluster: LocalCluster) -> int:
