@@ -13,7 +13,7 @@ from weightline.lab.cluster import LocalCluster
 from weightline.protocol.authority import Authority
 from weightline.protocol.channel import Channel, connect
 from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Role
+from weightline.protocol.identity import Credentials, Role
 from weightline.protocol.messages import Heartbeat, Hello, ToAgent, Welcome
 from weightline.records.machines import Inventory
 from weightline.records.reports import Report
@@ -23,7 +23,9 @@ LATER = 10**9
 
 async def call(cluster: LocalCluster, name: str) -> tuple[Channel, asyncio.Queue]:
     configs, heard = cluster.layout.configs, asyncio.Queue()
-    credentials = Authority(configs / "authorities" / "nodes").issue(configs / name, Role.AGENT, name)
+    if not (configs / name).exists():
+        Authority(configs / "authorities" / "nodes").issue(configs / name, Role.AGENT, name)
+    credentials = Credentials(configs / name)
     address = cluster.nodes(Kind.CONTROLLER)[0].addresses["nodes"]
     decoder = msgpack.Decoder(ToAgent)
     channel = await connect(address, credentials.client_context(), lambda: Channel(decoder, Gate(), None))
@@ -58,6 +60,24 @@ async def test_an_agent_speaks_neither_for_another_machine_nor_for_another_incar
         copies = await asyncio.to_thread(eventually, lambda: list(client.copies()))
         assert [(copy.machine, copy.version) for copy in copies] == [("stranger", "true:1")]
         assert {each.name: each.fetched_bytes for each in client.machines()} == {"m0": 0, "stranger": 1}
+
+
+async def test_a_new_process_is_not_shown_with_the_disk_use_of_the_last(up):
+    cluster = await asyncio.to_thread(up, machines=0, controllers=1)
+    with cluster.client() as client:
+        channel, heard = await call(cluster, "m")
+        with closing(channel):
+            channel.send(Hello("first", 0, 0, SPEC))
+            welcome = await next_of(heard, Welcome)
+            channel.send(Report("m", welcome.incarnation, 1, welcome.generation, 0, used_bytes=9))
+            await asyncio.to_thread(eventually, lambda: client.status().used_bytes == 9)
+        while True:
+            channel, heard = await call(cluster, "m")
+            with closing(channel):
+                channel.send(Hello("second", 0, 0, SPEC))
+                if isinstance(await heard.get(), Welcome):
+                    break
+        assert [machine.used_bytes for machine in client.machines()] == [client.status().used_bytes] == [0]
 
 
 async def test_echoes_say_crowded_only_while_many_agents_arrive(up):

@@ -74,6 +74,9 @@ class Renderer:
     def machine(self, machine: Machine) -> views.MachineView:
         starts = self._state.starts_on.get(machine.name, {})
         report = self._core.telemetry.reports.get(machine.name)
+        if report and report.incarnation != machine.incarnation:
+            # An earlier process may have had a larger disk.
+            report = None
         inventory = self._state.inventories.get(machine.name)
         return views.MachineView(
             name=machine.name,
