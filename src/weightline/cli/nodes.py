@@ -7,7 +7,7 @@ from cyclopts import Parameter
 
 from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_rate, parse_size, split_commas
 from weightline.cli.output import print_json, print_table
-from weightline.protocol import config, logs
+from weightline.protocol import config, logs, processor
 
 
 def init(
@@ -67,6 +67,8 @@ def controller(*, dir: Path) -> None:
     dir
         The folder that `init` made for this controller.
     """
+    # On a starved host the imports alone would take a minute.
+    processor.take_precedence()
     from weightline.controller.process import run
     from weightline.install.renewal import keep_renewing, renew_controller
 

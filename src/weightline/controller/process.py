@@ -11,7 +11,6 @@ from weightline.protocol.node import run_until_stopped
 
 
 def run(config: ControllerConfig) -> None:
-    processor.take_precedence()
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
