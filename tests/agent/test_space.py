@@ -2,7 +2,7 @@
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent.events import FetchFailed, Welcomed
+from weightline.policy.agent.events import CapRaised, FetchFailed, Welcomed
 from weightline.policy.agent.layout import Budget
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -126,6 +126,16 @@ def test_when_others_fill_the_file_system_a_start_evicts_what_it_lacks_or_gets_a
         scene.agent.tell(FetchFailed(job, Reason(Code.NO_DISK_SPACE, "full"), shortfall))
         scene.settle()
         assert (scene.phase(start), scene.inventory) == (phase, ("new:1", "x:1"))
+
+
+def test_a_cap_that_rose_is_used_before_anything_is_evicted():
+    scene = Scene(1000 * MB)
+    scene.cache(model("old", 600))
+    scene.agent.cap_bytes = 2000 * MB
+    scene.agent.tell(CapRaised(scene.agent.cap_bytes))
+    start = scene.queue(model("new", 1200))
+    scene.settle()
+    assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("new:1", "old:1"))
 
 
 def test_all_the_room_that_is_advertised_can_be_used():

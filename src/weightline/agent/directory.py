@@ -15,6 +15,7 @@ from weightline.records.units import format_bytes
 
 log = logging.getLogger(__name__)
 
+_WORTHWHILE_GROWTH = 1.05
 FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
 """Empty: a name cannot be torn or rot."""
 CONTROLLERS_FILE = "controllers"
@@ -39,21 +40,42 @@ def claim(path: str) -> Path:
     return root
 
 
-def cap_that_fits(root: Path, cap_bytes: int) -> int:
-    """The scheduler books disks by their caps, so none may promise more than its file system can hold."""
-    usage = shutil.disk_usage(root)
-    # This leaves out what is reserved for root. A file system without a size gives 0.
-    room = usage.used + usage.free
-    if not 0 < room < cap_bytes:
-        return cap_bytes
-    log.warning(
-        "--disk is %s, but the file system under %s holds only %s, so that is the cap; "
-        "mount the disk that is meant for weights, or lower --disk",
-        format_bytes(cap_bytes),
-        root,
-        format_bytes(room),
-    )
-    return room
+class Cap:
+    """The scheduler books disks by their caps, so none may promise more than its file system can hold.
+
+    A lowered one rises again, since a pool that others fill, as in ZFS, is small only for a while.
+    """
+
+    def __init__(self, root: Path, wanted_bytes: int) -> None:
+        self._root = root
+        self._wanted_bytes = wanted_bytes
+        self.bytes = self._measure()
+        if self.bytes < wanted_bytes:
+            log.warning(
+                "--disk is %s, but the file system under %s holds only %s, so that is the cap; "
+                "mount the disk that is meant for weights, or lower --disk",
+                format_bytes(wanted_bytes),
+                root,
+                format_bytes(self.bytes),
+            )
+
+    def rose(self) -> bool:
+        """Only by steps that are worth telling the catalog of."""
+        if self.bytes == self._wanted_bytes:
+            return False
+        try:
+            found = self._measure()
+        except OSError:
+            return False
+        if found < min(self._wanted_bytes, self.bytes * _WORTHWHILE_GROWTH):
+            return False
+        self.bytes = found
+        return True
+
+    def _measure(self) -> int:
+        usage = shutil.disk_usage(self._root)
+        # This leaves out what is reserved for root. A file system without a size gives 0.
+        return min(self._wanted_bytes, usage.used + usage.free or self._wanted_bytes)
 
 
 def make_folders(root: Path) -> None:

@@ -49,7 +49,6 @@ async def _serve(config: AgentConfig, config_file: Path | None) -> None:
         message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
         raise WeightlineError(Code.BAD_CONFIG, message)
     root = directory.claim(config.dir)
-    config = replace(config, disk_bytes=directory.cap_that_fits(root, config.disk_bytes))
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         await Agent(config, root, config_file, watcher, tasks).start(cleanup)
@@ -68,7 +67,8 @@ class Agent:
         watcher: RuntimesWatcher,
         tasks: asyncio.TaskGroup,
     ) -> None:
-        self._config = config
+        self._cap = directory.Cap(root, config.disk_bytes)
+        self._config = config = replace(config, disk_bytes=self._cap.bytes)
         self._root = root
         self._watcher = watcher
         self._tasks = tasks
@@ -188,7 +188,9 @@ class Agent:
                 log.warning("cannot save who the controllers are: %s", error)
 
     def _tick(self) -> None:
-        if self._watcher.refresh():
+        if rose := self._cap.rose():
+            self._emit(events.CapRaised(self._cap.bytes))
+        if self._watcher.refresh() or rose:
             self._link.set_spec(self._spec())
         self._emit(self._storage.tick())
 
@@ -200,8 +202,8 @@ class Agent:
         return MachineSpec(
             rack=config.rack,
             gpus=config.gpus,
-            disk_bytes=layout.Budget.of_cap(config.disk_bytes).weights_bytes,
-            disk_cap_bytes=config.disk_bytes,
+            disk_bytes=layout.Budget.of_cap(self._cap.bytes).weights_bytes,
+            disk_cap_bytes=self._cap.bytes,
             peer_address=config.peer_address,
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},
             default_runtime=config.default_runtime,

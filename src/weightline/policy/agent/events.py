@@ -122,6 +122,10 @@ class InspectionFailed(Data):
     message: str
 
 
+class CapRaised(Data):
+    cap_bytes: int
+
+
 class DamageSuspected(Data):
     digest: str
 
@@ -158,6 +162,7 @@ Event = (
     | FetchFailed
     | Inspected
     | InspectionFailed
+    | CapRaised
     | DamageSuspected
     | ServerLaunched
     | ServerReady

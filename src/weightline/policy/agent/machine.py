@@ -143,6 +143,9 @@ class AgentState:
                     self.holdings.checked(version, self.incarnation)
             case events.InspectionFailed():
                 self.inspector.failed(event, now)
+            case events.CapRaised():
+                self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
+                self.store.ledger.capacity_bytes = Budget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
                 self.inspector.suspect(event.digest)
             case events.ServerLaunched():
