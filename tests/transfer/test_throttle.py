@@ -3,7 +3,7 @@ import math
 
 import pytest
 
-from weightline.transfer.throttle import MAX_BOOST, MIN_PART_BYTES, PARTS, Throttle
+from weightline.transfer.throttle import LEAST_BYTES, PARTS, Throttle
 
 MIB = 1024 * 1024
 
@@ -27,21 +27,19 @@ class Origin:
             self.in_flight -= length
 
 
-def throttle_at(bytes_per_s: float, late: int = 0) -> Throttle:
+def throttle_at(bytes_per_s: float) -> Throttle:
     throttle = Throttle()
-    throttle.expect(bytes_per_s, False)
-    for _ in range(late):
-        throttle.expect(bytes_per_s, True)
+    throttle.share_bytes_per_s = bytes_per_s
     return throttle
 
 
 async def test_on_a_slow_link_ranges_come_whole_and_in_order_with_little_in_flight() -> None:
-    origin, throttle, lengths = Origin(), throttle_at(1), [MIB + 1, 7, 3 * MIN_PART_BYTES]
+    origin, throttle, lengths = Origin(), throttle_at(1), [MIB + 1, 7, LEAST_BYTES]
     offsets = [sum(lengths[:index]) for index in range(len(lengths))]
     ranges = await asyncio.gather(*map(throttle.read, offsets, lengths, [origin.read] * len(lengths)))
     assert [at for parts in ranges for part in parts for at in part] == [*range(sum(lengths))]
     assert origin.asked == sorted(origin.asked)
-    assert origin.most_in_flight <= 1.5 * PARTS * MIN_PART_BYTES
+    assert origin.most_in_flight <= 1.5 * LEAST_BYTES
 
 
 @pytest.mark.parametrize("bytes_per_s", [1e9, math.inf])
@@ -49,16 +47,6 @@ async def test_a_fast_or_uncontended_link_is_left_alone(bytes_per_s: float) -> N
     origin, throttle = Origin(), throttle_at(bytes_per_s)
     await asyncio.gather(*(throttle.read(index * 8 * MIB, 8 * MIB, origin.read) for index in range(8)))
     assert (len(origin.asked), origin.most_in_flight) == (8, 64 * MIB)
-
-
-async def test_a_reader_that_keeps_peers_waiting_asks_for_more_until_it_no_longer_does() -> None:
-    origin, throttle = Origin(), throttle_at(1, late=100)
-    await throttle.read(0, MIB, origin.read)
-    assert origin.asked[0] == (0, MAX_BOOST * MIN_PART_BYTES)
-    for _ in range(100):
-        throttle.expect(1, False)
-    await throttle.read(0, MIB, origin.read)
-    assert origin.asked[-1][1] == MIN_PART_BYTES
 
 
 @pytest.mark.parametrize("cancelled", [False, True])

@@ -13,7 +13,7 @@ from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router
-from weightline.transfer.share import HEADROOM, LinkShare
+from weightline.transfer.share import LinkShare
 from weightline.transfer.sources import OriginSource, PeerSource, Source
 from weightline.transfer.station import Station
 from weightline.transfer.stripes import Piece
@@ -69,7 +69,7 @@ class Feed:
         self._stop = stop
         self._outranked = outranked
         self._feeds = feeds
-        self._share = LinkShare()
+        self._share = LinkShare(stripe)
         self._wake = threading.Event()
         self._source: Source | None = None
         self._meter = copy.meters[stripe]
@@ -78,7 +78,6 @@ class Feed:
         self._chunk_bytes = 0
         self._advanced_at = self._help_at = self._fit_at = 0.0
         self._help_window = 1
-        self._kept_peers_waiting = False
         self._origin_wrongs = 0
         self._turn_s = TURN_S[0]
         self._turn_began_at = 0.0
@@ -211,11 +210,15 @@ class Feed:
         if now >= self._fit_at and not self._station.config.link_bytes_per_s:
             self._fit_at = now + IDLE_S
             states = [feed.state(now) for feed in self._feeds]
-            share = self._share.even_share(states)
-            late = self._kept_peers_waiting and states[self._stripe].bytes_per_s < HEADROOM * share
-            self._kept_peers_waiting = False
-            contended = any(isinstance(feed.reading, Peer) for feed in self._feeds)
-            source.expect(share if contended else math.inf, late)
+            if self.reading != ORIGIN:
+                source.expect(self._share.from_peer(states, now))
+            elif any(feed._needs_a_peer(now) for feed in self._feeds):
+                source.expect(self._share.from_origin(states, now))
+            else:
+                source.expect(math.inf)
+
+    def _needs_a_peer(self, now: float) -> bool:
+        return self._stripes.lacking_bytes[self._stripe] > 0 and isinstance(self._router.choose(now), Peer)
 
     def _ask(self, source: Source, helping: bool) -> None:
         now = time.monotonic()
@@ -296,7 +299,8 @@ class Feed:
             self._stop.wait(delay)
         elif delay > 0:
             time.sleep(delay)
-        self._kept_peers_waiting |= self._station.shelf.is_awaited(piece.file.entry.digest, piece.chunk)
+        if self._station.shelf.is_awaited(piece.file.entry.digest, piece.chunk):
+            self._share.waited_for_at = time.monotonic()
         self._copy.keep(piece, data)
         self._turn_is_barren &= piece.chunk == CHUNK_LIST
         self.reason = self.last_fault = None

@@ -1,21 +1,65 @@
-"""Each stripe's share of the machine's link, which nobody has stated. Pure."""
+"""How much of the machine's link, which nobody has stated, one stripe should reach for. Pure.
 
+A feed that reaches for too much fills the link's queues. Acknowledgements wait there too, so that slows the
+feeds of other machines. So each starts from an even share, and leans above it only while it falls short.
+"""
+
+import math
 from collections.abc import Sequence
 
 from weightline.records.plans import StripeState
 
 MIN_MEASURED_S = 0.3
-HEADROOM = 1.05
-"""A stripe may want this much more than its share, or a share that is too low would never rise."""
+SURE_S = 0.7
+"""Over a shorter span, a few chunks that end together look faster than the link."""
+STEP = 1.07
+WAITED_FOR_S = 3.0
+LEAF_PACE = 0.9
+FORWARDING_PACE = 0.97
+"""Higher, since a whole subtree is as slow as this feed. At 1, every feed of a full link would lean."""
+READER_PACE = 1.05
+"""Over 1, or a share that the origin's own delays have set too low would never rise."""
+BUSY = 0.75
+MOST_FROM_PEER = 1.5
+"""Twice did no better, and overflows more queues."""
+LEAST_FROM_ORIGIN = 0.3
+MOST_FROM_ORIGIN = 16.0
 
 
 class LinkShare:
-    def __init__(self) -> None:
+    """Ask it about ten times a second. It gives 0 until some stripe has been measured."""
+
+    def __init__(self, stripe: int) -> None:
+        self.waited_for_at = -math.inf
+        """When a peer was last waiting for the chunk that came."""
+        self._stripe = stripe
+        self._asked_at = -math.inf
+        self._lean = 1.0
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
-    def even_share(self, stripes: Sequence[StripeState]) -> float:
-        """Among those that flow. It is 0 until one has been measured."""
-        rates = [each.bytes_per_s for each in stripes if each.measured_s > MIN_MEASURED_S]
-        self._link_bytes_per_s = max(self._link_bytes_per_s, sum(rates))
-        return self._link_bytes_per_s / max(len(rates), 1)
+    def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
+        even, _ = self._measure(stripes)
+        pace = FORWARDING_PACE if now < self.waited_for_at + WAITED_FOR_S else LEAF_PACE
+        late = stripes[self._stripe].bytes_per_s < pace * even
+        self._lean = min(max(self._lean * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
+        return even * self._lean
+
+    def from_origin(self, stripes: Sequence[StripeState], now: float) -> float:
+        """The origin is never starved, so its reader eases off until it just keeps ahead of its peers."""
+        even, busy = self._measure(stripes)
+        waited_for, self._asked_at = self.waited_for_at > self._asked_at, now
+        if not busy or (waited_for and stripes[self._stripe].bytes_per_s < READER_PACE * even):
+            self._lean = min(max(self._lean * STEP, 1), MOST_FROM_ORIGIN)
+        elif even:
+            self._lean = max(self._lean / STEP, LEAST_FROM_ORIGIN)
+        return even * self._lean
+
+    def _measure(self, stripes: Sequence[StripeState]) -> tuple[float, bool]:
+        """An even share for the stripes that flow, and whether they keep the link busy."""
+        flowing = [each for each in stripes if each.measured_s > MIN_MEASURED_S]
+        total = sum(each.bytes_per_s for each in flowing)
+        link = max(self._link_bytes_per_s, total)
+        if all(each.measured_s > SURE_S for each in flowing):
+            self._link_bytes_per_s = link
+        return link / max(len(flowing), 1), total >= BUSY * link

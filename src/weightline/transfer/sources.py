@@ -42,11 +42,8 @@ class Source(Protocol):
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask, at that rate."""
 
-    def expect(self, bytes_per_s: float, late: bool) -> None:
-        """Tells it its share of the link, ten times a second: 0 while that is unknown.
-
-        It is `late` if it gets no more than that and keeps peers waiting.
-        """
+    def expect(self, bytes_per_s: float) -> None:
+        """Tells it its share of the link, ten times a second: 0 while that is unknown."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
@@ -96,7 +93,7 @@ class PeerSource:
     def window_bytes(self, bytes_per_s: float) -> float:
         return min(bytes_per_s * 0.05, 16 * MIB)
 
-    def expect(self, bytes_per_s: float, late: bool) -> None:
+    def expect(self, bytes_per_s: float) -> None:
         if bytes_per_s:
             self._wire.stream.limit_in_flight(bytes_per_s)
 
@@ -145,11 +142,11 @@ class OriginSource:
         # Ranges in flight tend to end together, which looks far faster than the link. Asking on that evidence
         # would leave nothing to forward for seconds, so the rate since the start decides.
         steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)
-        self._ahead_bytes = min(steady, 2 * AHEAD_S * bytes_per_s)
+        self._ahead_bytes = min(steady, 2 * AHEAD_S * bytes_per_s, 4 * self._throttle.in_flight_bytes)
         return min(self._ahead_bytes, self._station.read_ahead.share_bytes)
 
-    def expect(self, bytes_per_s: float, late: bool) -> None:
-        self._throttle.expect(bytes_per_s, late)
+    def expect(self, bytes_per_s: float) -> None:
+        self._throttle.share_bytes_per_s = bytes_per_s
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         # Where room and not the link limits the window, fewer and longer ranges fill it at less cost.

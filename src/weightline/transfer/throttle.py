@@ -12,11 +12,10 @@ T = TypeVar("T")
 
 PARTS = 3
 """In flight at once. With fewer, the link idles while the next request is on its way."""
-MIN_PART_BYTES = 32 * 1024
-QUEUE_S = 0.03
-"""Under half of a peer's, whose bytes and acknowledgements pass the queues of two machines and not one."""
-STEP = 1.07
-MAX_BOOST = 16.0
+QUEUE_S = 0.045
+"""About half of a peer's, whose bytes and acknowledgements pass the queues of two machines and not one."""
+FIRST_BYTES = 128 * 1024
+LEAST_BYTES = 32 * 1024
 
 
 class Throttle:
@@ -27,17 +26,17 @@ class Throttle:
     """
 
     def __init__(self) -> None:
-        self._share_bytes_per_s = math.inf
+        self.share_bytes_per_s = math.inf
+        """Set from any thread. It is 0 while unknown, and infinite with no rival."""
         self._alone_bytes_per_s = self._least_s = 0.0
-        self._boost = 1.0
         self._line = asyncio.Lock()
         self._room = asyncio.Semaphore(PARTS)
 
-    def expect(self, bytes_per_s: float, late: bool) -> None:
-        """From any thread, ten times a second. The share is 0 while unknown, and infinite with no rival."""
-        self._share_bytes_per_s = bytes_per_s
-        # An origin whose answers vary needs more in flight than its quickest answer suggests.
-        self._boost = min(self._boost * STEP, MAX_BOOST) if late else max(self._boost / STEP, 1)
+    @property
+    def in_flight_bytes(self) -> float:
+        bytes_per_s = self.share_bytes_per_s or self._alone_bytes_per_s
+        count = max(bytes_per_s * (2 * self._least_s + QUEUE_S) or FIRST_BYTES, LEAST_BYTES)
+        return count if count < MAX_IN_FLIGHT_BYTES else math.inf
 
     async def read(
         self, offset: int, length: int, read: Callable[[int, int], Coroutine[Any, Any, T]]
@@ -47,10 +46,9 @@ class Throttle:
         try:
             async with self._line:
                 while length:
-                    limited = self._part_bytes() * PARTS < MAX_IN_FLIGHT_BYTES
-                    if limited:
+                    if limited := self.in_flight_bytes < math.inf:
                         await self._room.acquire()
-                    count = -(-length // max(round(length / self._part_bytes()), 1)) if limited else length
+                    count = -(-length // max(round(length * PARTS / self.in_flight_bytes), 1))
                     parts.append(asyncio.create_task(self._time(read, offset, count)))
                     if limited:
                         parts[-1].add_done_callback(lambda _: self._room.release())
@@ -61,11 +59,6 @@ class Throttle:
         finally:
             for part in parts:
                 part.cancel()
-
-    def _part_bytes(self) -> float:
-        bytes_per_s = self._share_bytes_per_s or self._alone_bytes_per_s
-        in_flight = bytes_per_s * (2 * self._least_s + QUEUE_S)
-        return max(in_flight / PARTS, MIN_PART_BYTES) * self._boost
 
     async def _time(self, read: Callable[[int, int], Coroutine[Any, Any, T]], offset: int, count: int) -> T:
         began_at = time.monotonic()
