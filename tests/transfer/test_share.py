@@ -4,7 +4,13 @@ from itertools import count
 import pytest
 
 from weightline.records.plans import StripeState
-from weightline.transfer.share import LEAST_FROM_ORIGIN, MOST_FROM_ORIGIN, MOST_FROM_PEER, LinkShare
+from weightline.transfer.share import (
+    FORWARDING,
+    LEAST_FROM_ORIGIN,
+    MOST_FROM_ORIGIN,
+    MOST_FROM_PEER,
+    LinkShare,
+)
 
 Ask = Callable[[LinkShare, Sequence[StripeState], float], float]
 PEER, ORIGIN = LinkShare.from_peer, LinkShare.from_origin
@@ -44,9 +50,9 @@ def test_a_rate_over_a_short_span_is_used_but_not_remembered() -> None:
 @pytest.mark.parametrize(
     ("ask", "own", "other", "waited_for", "lean"),
     [
-        (PEER, 1000, 10, True, 1),
+        (PEER, 1000, 10, False, 1),
         (PEER, 930, 1000, False, 1),
-        (PEER, 930, 1000, True, MOST_FROM_PEER),
+        (PEER, 930, 1000, True, FORWARDING),
         (PEER, 10, 10, False, MOST_FROM_PEER),
         (ORIGIN, 1000, 1000, False, LEAST_FROM_ORIGIN),
         (ORIGIN, 1200, 800, True, LEAST_FROM_ORIGIN),

@@ -13,15 +13,15 @@ MIN_MEASURED_S = 0.3
 SURE_S = 0.7
 """Over a shorter span, a few chunks that end together look faster than the link."""
 STEP = 1.07
-WAITED_FOR_S = 3.0
-LEAF_PACE = 0.9
-FORWARDING_PACE = 0.97
-"""Higher, since a whole subtree is as slow as this feed. At 1, every feed of a full link would lean."""
+FORWARDING_S = 3.0
+FORWARDING = 1.3
+"""A feed that peers wait for gets this much more, since a whole subtree is as slow as it is."""
+PEER_PACE = 0.9
+"""Near 1, every feed of a full link would lean."""
 READER_PACE = 1.05
 """Over 1, or a share that the origin's own delays have set too low would never rise."""
 BUSY = 0.75
-MOST_FROM_PEER = 1.5
-"""Twice did no better, and overflows more queues."""
+MOST_FROM_PEER = 1.4
 LEAST_FROM_ORIGIN = 0.3
 MOST_FROM_ORIGIN = 16.0
 
@@ -40,10 +40,9 @@ class LinkShare:
 
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
         even, _ = self._measure(stripes)
-        pace = FORWARDING_PACE if now < self.waited_for_at + WAITED_FOR_S else LEAF_PACE
-        late = stripes[self._stripe].bytes_per_s < pace * even
+        late = stripes[self._stripe].bytes_per_s < PEER_PACE * even
         self._lean = min(max(self._lean * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
-        return even * self._lean
+        return even * self._lean * (FORWARDING if now < self.waited_for_at + FORWARDING_S else 1)
 
     def from_origin(self, stripes: Sequence[StripeState], now: float) -> float:
         """The origin is never starved, so its reader eases off until it just keeps ahead of its peers."""

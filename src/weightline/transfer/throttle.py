@@ -15,7 +15,7 @@ PARTS = 3
 QUEUE_S = 0.045
 """About half of a peer's, whose bytes and acknowledgements pass the queues of two machines and not one."""
 FIRST_BYTES = 128 * 1024
-LEAST_BYTES = 32 * 1024
+LEAST_BYTES = 48 * 1024
 
 
 class Throttle:
