@@ -5,7 +5,7 @@ queues and drops packets, shares itself out by connection, and delays acknowledg
 The striped trees need nearly every link all the time, so they should feel all of that. They do.
 
 Every cluster below was made with `init`, `controller`, `origin` and `agent`, and was told no rate unless a row says so.
-`bench/real_machines/host.sh` is one host's part; `namespaces.sh` plays it on one machine under `tc` caps.
+`bench/real_machines/host.sh` is one host's part; `namespaces.sh` plays it on one machine under the `tc` caps of `links.sh`.
 
 ## On 314 virtual machines
 
@@ -71,9 +71,9 @@ A machine that reads the origin does so over about five connections, against one
 own link, and its children's requests and acknowledgements waited behind that, so the top of a tree ran at 1.8 MB/s where
 2.9 was due. Weakening the peer connections alone made it worse, which confirmed it.
 
-A fixed rate is no answer, since nobody knows the link. `transfer/share.py` holds the reader to 1.1 times the machine's
+A fixed rate is no answer, since nobody knows the link. Until [the first hop](first-hop.md) was mended, `transfer/share.py` held the reader to 1.1 times the machine's
 fastest other stripe, and only while a peer has chunks ready that are not getting through. Its first form could follow a
-passing lull all the way down and get the reader blamed as slow, so it now keeps an even share of the best total seen.
+passing lull all the way down and get the reader blamed as slow, so it then kept an even share of the best total seen.
 25 replicas of 125 MB at 50 Mbit/s, four runs each, p99 over the floor:
 
 | Stripes | Without | With |
@@ -177,9 +177,9 @@ helps only where queues hold few packets, and 80 ms was chosen on queues of 50 m
 window starves a connection whose acknowledgements wait behind data going the other way. The first form also set the clamp on
 fast links, where `bench/relay.py` lost up to 7%. Those are now left alone: 3.68-3.71 GB/s against 3.47-3.82 without the change.
 
-### Where it stands
+### Where that left it
 
-Both attempts to start virtual machines for the new code were refused, so the 1.45 has not been measured again. In namespaces,
+Both attempts to start virtual machines for that code were refused. In namespaces,
 at commit `f7046c1`, with 11 cores to themselves, 300 replicas of 50 MB on 330 machines at 20 Mbit/s and an MTU of 9,000:
 
 | Case | p99 over the floor | Copies from the origin |
@@ -190,13 +190,10 @@ at commit `f7046c1`, with 11 cores to themselves, 300 replicas of 50 MB on 330 m
 | Clean, with `LULL_S=0.3` | 1.21, 1.22, 1.27 | 1.00 |
 | libtorrent, with those lulls | 1.30, 1.43, 1.31 | 4.1-4.2 |
 
-### What is still wrong
-
-**Lulls add up along a tree.** `LULL_S=0.3` takes about 2% of each link. On 99 machines with two stripes it left the burst at
-1.24, 1.29 and 1.27, and 1.28 and 1.26 with deaths; 0.1.0 beside it took 1.31, 1.26, 1.26, 1.49 and 1.30. No link has anything to
-spare, so a machine ends as late as the unluckiest sequence of lulls above it, and pacing cannot shorten that (1.23, one run, with agents
-capped at 96%). The tunnels' dips look much the same, so we expect the virtual machines near 1.25, on either side. Taking a late
-chunk from a second source, as a swarm does, is the design to try next.
+`LULL_S=0.3` takes about 2% of each link. On 99 machines with two stripes it left the burst at 1.24, 1.29 and 1.27, and 1.28 and 1.26
+with deaths; 0.1.0 beside it took 1.31, 1.26, 1.26, 1.49 and 1.30. Pacing did not shorten that (1.23, one run, with agents capped at 96%).
+We concluded that lulls add up along a tree, expected the virtual machines near 1.25, and released 0.2.0. Nine of them then took
+**1.62, 1.33 and 1.52**, with no depth to speak of. [The first hop](first-hop.md) has the cause and the cure.
 
 ## Wrong guesses
 
