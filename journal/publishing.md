@@ -101,7 +101,8 @@ Those who have many versions should publish side by side: eight threads on one c
 
 Single slow runs of a large file follow the stand-in's CPU time, not the disk: 1.11, 1.15, 1.57 and 1.88 s with 1.7, 1.3, 2.5 and 2.3 s of CPU, while a probe's syncs never waited over 20 ms.
 That is the mark of [memory that the host has taken back](verify-before-pin.md#why-skipping-the-re-read-looked-slower), so the benchmark now touches memory before each stage.
-The one run of 5.05x for 128 MiB did not come again in 30 tries, which took 0.15 to 0.31 s.
+The one run of 5.05x for 128 MiB did not come again in 30 tries, which took 0.15 to 0.31 s, nor in 23 runs of the benchmark (0.79-1.24x).
+The bare upload of the small versions now runs in one event loop and took 0.8 s against 5.1 s for publishing them, so that ratio is 6.8 although a publish is no slower.
 
 The stand-in syncs after each part. Syncing only at the end gave 1.18 s against 1.48 s for one file, but 3.04 s against 2.02 s
 for four, and a run with `posix_fadvise` did not finish in the time allowed. The noise was as large as the differences, so this is

@@ -51,7 +51,8 @@ our parallel re-read hides it. The benchmark always ran "by hand" after a serial
 (`bench/memory.py`). That helps but is no cure while others use the machine. In a mixed order, eight runs by hand took 2.04 to 3.01 s and six trusting
 ones 2.09 to 2.94 s, the slowest of each with 1.7 and 1.4 s in the kernel, and the agent added 0.06 to 0.10 s to the server's own time.
 
-So the honest comparison is with the best runs by hand, which take the disk's 2.0 s.
+So the honest comparison is with the best runs by hand, which take the disk's 2.0 s. In a calmer hour five runs each took 2.02-2.03 s by hand and 2.05-2.07 s trusting.
+With `--untouched`, which lets the memory lie free, by hand took 2.97 s and trusting 2.73 s, and the re-read won with 2.36 s (one run).
 
 ## Small pages
 
@@ -71,6 +72,7 @@ start is enough for read-ahead to carry on in that size. `MADV_POPULATE_READ` re
 
 What is left is arithmetic: the disk's 2.0 s, the server's 0.3 to 0.4 s over cached pages, and under 0.1 s of ours. To overlap the first two, the server would
 have to run before the last byte is checked, with its reads held back by fanotify or FUSE. Promise 1 says that it does not start before then, so we did not build that.
+The serial server now takes 1.17x (2.36-2.46 s in five runs); in a busier series it took 1.22x.
 
 ## Verifying under a server that maps its files
 

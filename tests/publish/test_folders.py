@@ -43,7 +43,7 @@ async def test_a_snapshot_of_links_gives_the_bytes_of_their_targets(origin, tmp_
     with pytest.raises(WeightlineError, match=r"'vocab\.json' is a broken link"):
         await paths(origin, str(snapshot))
     assert await paths(origin, str(snapshot), exclude=["vocab.json"]) == ["config.json", "model.dat"]
-    for mistake in (cache.parent, cache, cache / "blobs", cache / "snapshots", snapshot / ".."):
+    for mistake in (cache, cache / "blobs", cache / "snapshots", snapshot / ".."):
         with pytest.raises(WeightlineError, match="not one model"):
             await paths(origin, str(mistake))
 

@@ -28,7 +28,7 @@ class Folder(Source):
             raise bad_file(path, "is not a folder or file that exists; for a hub's model write hf://ORG/REPO")
         if _is_hub_cache(given.resolve()):
             raise bad_file(
-                path, "is a Hugging Face cache, not one model; give a folder under a model's snapshots/"
+                path, "is a Hugging Face cache, not one model; give one of the folders under snapshots/"
             )
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
@@ -91,9 +91,9 @@ class Folder(Source):
 
 
 def _is_hub_cache(folder: Path) -> bool:
-    """The cache's root, a model's folder in it, or the folder of that model's blobs or snapshots."""
-    models = [folder.parent if folder.name in ("blobs", "snapshots") else folder, *folder.glob("models--*")]
-    return any(model.name.startswith("models--") and os.path.isdir(model / "snapshots") for model in models)
+    """A model's folder in it, or its blobs or snapshots. Not the root, which a server can use as it is."""
+    model = folder.parent if folder.name in ("blobs", "snapshots") else folder
+    return model.name.startswith("models--") and os.path.isdir(model / "snapshots")
 
 
 def _holds_only_bookkeeping(folder: str) -> bool:
