@@ -15,3 +15,6 @@ A slip of two letters still only gets the warning.
 
 The join token of 0.1.0 still never expires. It is in fleets' images, and ending it at an upgrade would stop new machines from joining with nobody having
 asked for that. Controllers now log each use, so an operator can see when it is safe to withdraw.
+
+At first the lowered cap stayed until the next restart. The fault suite (seed 408, `--overlaps`) then restarted an agent while its file system was squeezed,
+and the machine went on with a quarter of its disk. Pools that are shared do the same, so the cap now rises again.
