@@ -84,6 +84,9 @@ Both now use `O_DIRECT`, which also stops the scrub from emptying the cache of a
 learn which chunks to fetch, and the cache would show it the good pages. So a fetch first drops the cache of any file that it finds. The same experiment now reports
 the damage, and the disk is right a few seconds after the server stops.
 
+The flag alone was not enough. ext4 with `data=journal` accepts it and reads the cache: `verify` took none of 14 MB from the disk, where 0.2.0 took all.
+A direct read of one byte must fail, so where it succeeds the pages are dropped as before.
+
 ## Threads or processes
 
 We guessed that threads would scale, since both `preadv` and BLAKE3 release the interpreter lock. 2 GB, median of three:

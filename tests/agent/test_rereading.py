@@ -69,6 +69,12 @@ def test_a_verification_reads_the_disk_under_a_server_that_maps_the_file(cached)
         assert bytes_from_the_disk(lambda: verification.chunk_lists([cached])) >= entry.bytes
 
 
+def test_a_verification_reads_the_disk_where_direct_reads_use_the_cache(cached, monkeypatch):
+    monkeypatch.setattr(os, "O_DIRECT", 0)
+    verification = rereading.Pass(Limiter(None), from_disk=True)
+    assert bytes_from_the_disk(lambda: verification.chunk_lists([cached])) >= cached[1].bytes
+
+
 def test_a_repair_reads_what_the_disk_holds(cached, tmp_path):
     path, entry = cached
     disk = Disk(tmp_path)

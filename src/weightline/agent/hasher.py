@@ -26,10 +26,10 @@ def hash_span(span: Span, buffer: memoryview) -> bytes | int:
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
         try:
-            if from_disk:
-                # Dropping the cache would not do: the pages that a running server has mapped would stay.
-                kernel.bypass_cache(descriptor)
-            else:
+            # Dropping the cache is second best: the pages that a running server has mapped stay.
+            if dropping := from_disk and not kernel.bypass_cache(descriptor):
+                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
+            if not from_disk:
                 os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
                 # Read-ahead begins with small pages and grows them slowly, so a span would get little else.
                 # A server then takes a quarter longer to read them, and ten times as long to map them.
@@ -37,6 +37,8 @@ def hash_span(span: Span, buffer: memoryview) -> bytes | int:
             for offset in range(start, stop, len(piece)):
                 count = os.preadv(descriptor, [piece], offset)
                 hashes.append(hash_chunks(piece[: min(count, stop - offset)], chunk_bytes))
+            if dropping:
+                os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
         finally:
             os.close(descriptor)
     except OSError as error:

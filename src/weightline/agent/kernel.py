@@ -1,6 +1,7 @@
 """System calls that Python lacks. Conda's builds lack more than others, as they are made for old systems."""
 
 import ctypes
+import errno
 import mmap
 import os
 
@@ -37,9 +38,15 @@ def cache_huge_page(descriptor: int, offset: int) -> None:
     libc.munmap(address, size)
 
 
-def bypass_cache(descriptor: int) -> None:
-    """A file system that refuses, like an older tmpfs, has nothing beneath its cache to read."""
+def bypass_cache(descriptor: int) -> bool:
+    """Says whether it is sure to have. Some file systems agree and use the cache all the same."""
     libc.fcntl(descriptor, _F_SETFL, os.O_DIRECT)
+    try:
+        os.pread(descriptor, 1, 0)
+    except OSError as error:
+        # A disk cannot read one byte.
+        return error.errno == errno.EINVAL
+    return False
 
 
 def trim_heap() -> None:
