@@ -11,6 +11,7 @@ Each of these was accepted in silence. The question each time was whether a refu
 
 "Nearly" is one wrong, missing, extra or swapped letter, another case, or another tool's syntax. We chose that over a similarity score, by which
 `tf_model.h5` is close to `model.h5`. Digits do not count, since they tell shards and precisions apart, and neither do words of under four letters (seven before a `*`).
+Nor do a few formats and precisions: `--exclude '*.jsonl'` was refused for every model, as a slip for `config.json`.
 A slip of two letters still only gets the warning.
 
 The join token of 0.1.0 still never expires. It is in fleets' images, and ending it at an upgrade would stop new machines from joining with nobody having

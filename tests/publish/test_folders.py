@@ -120,7 +120,7 @@ async def test_patterns_for_another_format_make_no_version_without_weights(origi
     assert len(await paths(origin, source, include=["*.safetensors", "*.bin", "*.json"])) == 2
 
 
-MODEL = "config.json model.bin model.pth onnx/model.onnx private/keys.txt shard-2.dat"
+MODEL = "config.json model.bin model.pth onnx/model.onnx private/keys.txt shard-2.dat w-Q4_K_M.dat w-f16.dat"
 
 
 @pytest.mark.parametrize(
@@ -145,7 +145,7 @@ async def test_a_mistyped_pattern_publishes_nothing(origin, tmp_path, typed, mea
 
 async def test_patterns_that_serve_other_models_are_only_mentioned(origin, tmp_path, caplog):
     source = write_folder(tmp_path / "m", dict.fromkeys(MODEL.split(), b"x"))
-    others = ["runs", "*.pt", "tf_model.h5", "shard-3.dat", "*hart*"]
+    others = ["runs", "*.pt", "tf_model.h5", "shard-3.dat", "*hart*", "*.jsonl", "*Q4_K_L.dat", "*bf16.dat"]
     assert await paths(origin, source, exclude=[*others, ".git"]) == MODEL.split()
     assert caplog.messages == [f"Nothing in the source matches --exclude {', '.join(map(repr, others))}."]
 

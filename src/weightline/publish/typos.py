@@ -9,6 +9,8 @@ _FEWEST_LETTERS = 4
 _FEWEST_BEFORE_STAR = 7
 """Part of a name is closer still: `*test*` to `best_model.bin`."""
 _LONGEST_PATTERN = 200
+_OWN_WORDS = re.compile(r"json[lc]|bf16|fp16|q\d_[01k]", re.IGNORECASE)
+"""Formats and precisions that are one slip from another, as `*.jsonl` is from `config.json`."""
 
 
 def near_misses(pattern: str) -> re.Pattern[str]:
@@ -28,7 +30,11 @@ def _listed(pattern: str) -> list[str]:
 def _slips(pattern: str) -> Iterator[str]:
     """Another digit is another shard or precision, and no slip."""
     fewest = _FEWEST_BEFORE_STAR if re.search(r"[^/]\*$", pattern) else _FEWEST_LETTERS
-    if sum(map(str.isalpha, pattern)) < fewest or len(pattern) > _LONGEST_PATTERN:
+    if (
+        sum(map(str.isalpha, pattern)) < fewest
+        or len(pattern) > _LONGEST_PATTERN
+        or _OWN_WORDS.search(pattern)
+    ):
         return
     for at in range(len(pattern) + 1):
         before, letter, after = pattern[:at], pattern[at : at + 1], pattern[at + 1 :]
