@@ -1,4 +1,4 @@
-"""What release 0.1.0 stored opens whole. That release is taken from the repository's history, and run."""
+"""What earlier releases stored opens whole. Each is taken from the repository's history, and run."""
 
 import json
 import subprocess
@@ -11,7 +11,7 @@ import pytest
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
 
-RELEASE = "b18e873"
+RELEASES = {"0.1.0": "b18e873", "0.2.0": "7bf008f"}
 MACHINES = ("gpu1", "gpu2")
 FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}
 SETTLED = ["running", "running", "stopped", "stopped"]
@@ -24,18 +24,18 @@ LASTING = {
 }
 
 
-@pytest.fixture(scope="module")
-def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    folder = tmp_path_factory.mktemp("release")
+@pytest.fixture(scope="module", params=RELEASES)
+def release(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder, commit = tmp_path_factory.mktemp("release"), RELEASES[request.param]
     repository = Path(__file__).parents[2]
-    subprocess.run(["git", "archive", "-o", folder / "src.tar", RELEASE, "src"], cwd=repository, check=True)
+    subprocess.run(["git", "archive", "-o", folder / "src.tar", commit, "src"], cwd=repository, check=True)
     subprocess.run(["tar", "-xf", "src.tar"], cwd=folder, check=True)
     return folder / "src"
 
 
 @pytest.fixture
 def old(release: Path) -> Iterator[RealCluster]:
-    """A cluster that 0.1.0 made and runs, with every kind of record."""
+    """A cluster that the release made and runs, with every kind of record."""
     with real_cluster(release=release) as cluster:
         assert psutil.Process(cluster.processes["c0"].pid).environ()["PYTHONPATH"] == str(release)
         for name in (*MACHINES, "sold"):
@@ -45,7 +45,7 @@ def old(release: Path) -> Iterator[RealCluster]:
         cluster.run("forget", "sold")
         for version in ("served:1", "idle:1", "cold:1", "retired:1", "purged:1"):
             source = write_model(source_of(cluster, version), FILES, version)
-            cluster.run("publish", version, source, "--warm", 0)
+            cluster.run("publish", version, source, "--warm", 0, "--include", "*", "--include", ".hidden")
         cluster.run("retire", "retired:1")
         cluster.run("retire", "purged:1")
         cluster.run("purge", "purged:1")
