@@ -136,6 +136,7 @@ class Mesh:
                     address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER), DIAL_TIMEOUT_S
                 )
                 if channel.peer.name == name:
+                    log.info("connected to controller %s", name)
                     self._outbound[name] = channel
                     self._heard_by_s[name] = self._clock.awake_s
                     channel.on_close = lambda: self._drop(self._outbound, name)
