@@ -34,6 +34,15 @@ def test_posing_as_many_programs_gains_no_places_and_no_precedence(programs):
         assert flood(places, calls, [Caller("b", 0)]) == [(Caller("b", 0), 0)]
 
 
+def test_small_neighbours_cost_a_busy_program_only_the_places_that_they_hold():
+    places = Places(120)
+    with ExitStack() as calls:
+        flood(places, calls, [Caller("a", number) for number in range(20)])
+        assert [backlog for _, backlog in flood(places, calls, [Caller("a", "busy")] * 600)] == [
+            *range(20, 60)
+        ]
+
+
 def test_a_modest_program_passes_a_flood_from_its_own_source():
     places, modest = Places(120), Caller("a", "modest")
     with ExitStack() as calls:

@@ -19,13 +19,14 @@ class Places:
     """A limit on calls in progress, of which each source may hold only as many as are still free.
 
     So one flooding source gets half of the places, two get a third each, and a modest one always finds room.
-    The programs at one source divide its share, so posing as many gains nothing.
+    Posing as many programs gains nothing, but a modest one passes a flood from its own source.
     """
 
     def __init__(self, count: int) -> None:
         self.taken = 0
         self._count = count
         self._held: dict[Hashable, Counter[Hashable]] = {}
+        self._held_at: Counter[Hashable] = Counter()
 
     def has_room_for(self, caller: Caller) -> bool:
         return self._backlog(caller) < self._count - self.taken
@@ -36,22 +37,24 @@ class Places:
         backlog = self._backlog(caller)
         programs = self._held.setdefault(caller.source, Counter())
         self.taken += 1
+        self._held_at[caller.source] += 1
         programs[caller.program] += 1
         try:
             yield backlog
         finally:
             self.taken -= 1
+            self._held_at[caller.source] -= 1
             programs[caller.program] -= 1
             if not programs[caller.program]:
                 del programs[caller.program]
             if not programs:
-                del self._held[caller.source]
+                del self._held[caller.source], self._held_at[caller.source]
 
     def _backlog(self, caller: Caller) -> int:
-        """What its source would hold besides this call, if each program there held as many as this one."""
+        """Its source's other calls, but no more than if each program there had as many as this one."""
         if programs := self._held.get(caller.source):
             held = programs[caller.program]
-            return (held + 1) * (len(programs) + (not held)) - 1
+            return min(self._held_at[caller.source], (held + 1) * (len(programs) + (not held)) - 1)
         return 0
 
 
