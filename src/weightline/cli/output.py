@@ -21,8 +21,12 @@ def printable(text: str) -> str:
 
 
 def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    print_columns([_cells(column) for column in zip(headings, *rows, strict=True)])
+
+
+def print_columns(texts: Iterable[list[str]]) -> None:
     """Plain columns, which print quickly however many rows there are, and which awk can read."""
-    columns = [_cells(column) for column in zip(headings, *rows, strict=True)]
+    columns = list(map(_printable_cells, texts))
     layout = "".join(f"%-{max(map(len, column))}s  " for column in columns)
     print("\n".join([(layout % line).rstrip() for line in zip(*columns, strict=True)]))
 
@@ -39,7 +43,10 @@ def format_seconds(seconds: float) -> str:
 
 
 def _cells(column: Iterable[object]) -> list[str]:
-    cells = ["-" if value is None else str(value) or "-" for value in column]
+    return ["-" if value is None else str(value) or "-" for value in column]
+
+
+def _printable_cells(cells: list[str]) -> list[str]:
     if "".join(cells).isprintable():
         return cells
     return [printable(cell.replace("\n", " ")) for cell in cells]

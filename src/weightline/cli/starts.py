@@ -19,7 +19,7 @@ from weightline.cli.options import (
     parse_pairs,
     split_commas,
 )
-from weightline.cli.output import format_counts, format_seconds, print_json, print_table, printable
+from weightline.cli.output import format_counts, format_seconds, print_columns, print_json, printable
 from weightline.client import Client
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
@@ -176,22 +176,18 @@ def logs(id: str, /, *, tail: str = "64KiB", cluster: ClusterOption = None, json
 def print_starts(found: Iterable[StartView], json: bool) -> None:
     if json:
         return print_json(Page(list(found)))
-    now = time.time()
-    listed = cache(lambda gpus: ",".join(map(str, gpus)))
-    return print_table(
-        ("ID", "VERSION", "STATE", "MACHINE", "GPUS", "AGE", "DETAIL"),
-        (
-            (
-                each.id,
-                each.version,
-                each.state,
-                each.machine,
-                listed(each.gpus),
-                format_seconds(max(0, now - each.created_at)),
-                _detail(each),
-            )
-            for each in found
-        ),
+    now, rows = time.time(), list(found)
+    listed = cache(lambda gpus: ",".join(map(str, gpus)) or "-")
+    return print_columns(
+        [
+            ["ID", *[each.id for each in rows]],
+            ["VERSION", *[each.version for each in rows]],
+            ["STATE", *[each.state for each in rows]],
+            ["MACHINE", *[each.machine or "-" for each in rows]],
+            ["GPUS", *[listed(each.gpus) for each in rows]],
+            ["AGE", *[format_seconds(max(0, now - each.created_at)) for each in rows]],
+            ["DETAIL", *[_detail(each) or "-" for each in rows]],
+        ]
     )
 
 
