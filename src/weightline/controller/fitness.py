@@ -1,6 +1,7 @@
 """Whether this controller is any use to an agent."""
 
 import logging
+import math
 
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
@@ -32,6 +33,7 @@ class Fitness:
         self._mesh = mesh
         self._revision = 0
         self._advanced_s = 0.0
+        self._advanced_at = -math.inf
         self._goal = 0
         self._goal_set_s = 0.0
 
@@ -42,13 +44,18 @@ class Fitness:
 
     @property
     def hold_calls_s(self) -> float:
-        """A call outlasts a failover. Holding it in a longer outage would only pile calls up."""
-        return HOLD_CALLS_S if self.still_s < ISOLATED_S else HOLD_CALLS_IN_OUTAGE_S
+        """A call outlasts a failover. Holding it in a longer outage would only pile calls up.
+
+        Callers wait by the real clock, so this does not go by `awake_s`.
+        """
+        in_outage = self._clock.now() - self._advanced_at >= ISOLATED_S
+        return HOLD_CALLS_IN_OUTAGE_S if in_outage else HOLD_CALLS_S
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s
         if catalog.revision != self._revision:
             self._revision, self._advanced_s = catalog.revision, awake_s
+            self._advanced_at = self._clock.now()
         ahead = max((pulse.revision for name, pulse in mesh.pulses.items() if mesh.hears(name)), default=0)
         if catalog.revision >= self._goal or ahead < self._goal:
             self._goal, self._goal_set_s = ahead, awake_s
