@@ -46,5 +46,11 @@ The whole controller process held 484 MB. `status`, `explain` and filters on mac
 catalog and so has no index. They work in slices of about 1 ms, and only one such slice runs in each turn of the loop however many callers
 there are. `explain` stalled the loop for 18 ms until it was sliced too, and for 3 ms afterwards.
 
-Formatting 40,100 rows took 175 ms of CPU a cell at a time, and takes 120 a column at a time (shared). The whole command still takes 309 ms
-at best, over its 300. Commands print plain columns, and import rich only to draw progress on a terminal.
+Formatting 40,100 rows took 175 ms of CPU a cell at a time, and takes 120 a column at a time (shared). The whole command then took 309 ms
+at best, over its 300. Building views by position, and the columns without a tuple for each row, came later. Commands print plain columns, and import rich only to draw progress on a terminal.
+
+## Indexing a history
+
+Of the 2 s that a filtered list waited after a load, over half went on sorting each of 250,000 ids into three lists, most of which nobody reads before the
+next load. Ids are now appended, and sorted when their list is first used: 1.20 s of CPU became 0.54 s (a busy machine). Reading the history from etcd and decoding it remain.
+Keeping the indexes in etcd would remove those too, but would add keys to every commit that ends a start, and was not built.

@@ -34,7 +34,7 @@ flood, and over HTTPS each refusal would have cost a handshake.
 | Question | Chosen | Rejected, unbuilt |
 |---|---|---|
 | Who gets a place? | A caller may hold only as many as are still free, so there is always room for a modest one | A fixed quota: enough callers still fill the lane. A ticket in the 429 for those who wait: only our client would use it |
-| Who is a caller? | Address, token and `User-Agent` | The token alone: a cluster has few. It is no defence against a token holder who varies the header |
+| Who is a caller? | Address, token and `User-Agent` | The token alone: a cluster has few. Varying the header dodged this at first; see below |
 | What bounds a turn? | At most 256 refusals leave in each. A connection asks again only after its answer, so only the flood waits | Pausing a refused connection for its `Retry-After`: its next refusal would take a second |
 | Who goes first at the leader? | A start lets later ones pass for 4 ms for each call that its caller has in progress | A smaller limit for each caller: in an outage its calls would queue for seconds behind each other |
 
@@ -51,3 +51,11 @@ alternating runs:
 
 Fewer starts are served, because the leader now spends its time on refusals that used to wait in the kernel. What ordinary clients still
 wait is the leader's cycle: it also takes its fifth of the flood, and it fetches the flooded version ahead onto thousands of machines.
+
+## Posing as many callers
+
+A flood with a new `User-Agent` on each call was a crowd of modest callers: it could fill every place, and none of its starts yielded at the leader.
+Dropping the header would have put a runaway script and the autoscaler on the same host into one queue. So shares now go to an address and token, and its programs
+divide that share: a call counts as if each program there held as many places as its own, but never as more than they really hold. (Without that bound, 100 small neighbours
+had a busy program refused at 19 calls.) A flood gets half of the places however it names itself, and a modest program beside
+one runaway still passes it. A modest program on the same host and token as a flood that does vary the header is not told apart from it.

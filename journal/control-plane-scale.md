@@ -52,6 +52,16 @@ controller has a mirror they all keep their callers waiting, and each greets at 
 The client had the same habit: against slow controllers it sent a copy of each call to all five within 2.8 s. Once a majority is
 silent, the cause is not one dead controller, so it now waits four times as long.
 
+A handshake takes 2.1 ms at each end (a busy machine). Leaving the authority's certificate out of it saved 7%, and Python's `ssl` has no switch for that.
+What helped was to make fewer while the fleet arrives. An agent's standby connection competed with others' first ones, so echoes now say when a controller is crowded, and it waits.
+An agent on which the door hung up dialled the next controller at once, so now it pauses for up to 3 s. With 7,000 machines on 11 cores, two alternating runs, together with
+[the controllers' priority](starvation.md):
+
+| Until all are ready, s | First connections | After a cut of the whole fleet | After a restart of all controllers |
+|---|---|---|---|
+| 0.2.0 | 17.3, 19.1 | 13.4, 16.6 | 24.8, 26.9 |
+| Now | 12.4, 16.1 | 12.8, 13.2 | 16.6, 18.0 |
+
 ## A deaf leader
 
 The worst single fault is a controller that leads both the scheduler and etcd, and can send but not receive. etcd's followers still hear it,
@@ -110,6 +120,21 @@ Restarting every controller took 22 s at 2,000 machines and 25 s at 10,000, so l
 at 10,000 showed why: replicas rejoin one after another, 6.2 s each, and the catalog opens with the fourth. Three other things were wrong
 at that point, and [keeping the leader free](free-leader.md) follows them up: a controller that lost its agents, a leader whose core was
 full, and failovers of over 3 s.
+
+## Why a replica takes 6 s to rejoin
+
+It has the catalog after 1.5 s, and then does nothing. A starting etcd proposes an entry that names itself, and opens its client port once it has applied that entry.
+A learner proposes as soon as it hears the leader, so the entry is usually inside the snapshot that it is sent next, and is never applied on its own. etcd tries again after 5 s plus two election
+timeouts, which no flag shortens. A young catalog has no snapshot and is copied through the log, which is why a restart takes either about 2 s or about 6 s for each replica. 3.5.30 does the same.
+
+| Option | Why it was not built |
+|---|---|
+| While the catalog is closed, promote learners as soon as etcd allows, and wait only for the last | Saves about 10 s with five controllers. But members would vote before they have been seen to catch up |
+| Judge from the learner's log on disk that it has caught up | Saves about 14 s. But the old copy would be deleted on our own reading of a running etcd's files |
+
+Controllers also have to get through each other's doors among the agents: at 10,000 machines their twenty links took 5 s. A caller's role is known only after its handshake.
+
+Servers run on through a restart of all controllers, so we kept the simple rule and its seconds.
 
 ## Weeks of starts
 

@@ -76,7 +76,7 @@ and in the second in which 300 servers launch: the one host's cores are full.
 
 To check, the same seed was played with the controllers, the player and the machine that takes the warm starts kept on 4 of the 22 cores.
 The slowest of the 48 warm starts then took 74 ms, and the bursts 1.07 times their floor against 1.10. Each was one run, half an hour
-apart, so the host's other load differed too.
+apart, so the host's other load differed too. [A profile](starvation.md#warm-starts-beside-three-bursts) later showed where those cores go.
 
 ## 1,000 real agents
 

@@ -1,0 +1,78 @@
+# A controller that is short of processor time
+
+## The problem
+
+Two runs failed in the same way. Under 15 busy loops a core, with the fault suite at `nice` 5 or 10, answers took over 10 s and the lead
+passed round and round. With 1,000 real agents filling their disks on 22 cores, the lead changed ten times and 494 machines were silent at once.
+
+Both repeat on fewer cores at the same ratio. A controller's clock for blaming others, `awake_s`, left out only standstills of over 0.25 s.
+A starved process rarely stands still for that long: it runs for 3 ms and waits for 100. So each standby found that the leader had been quiet
+for 0.8 s of its own full-speed time, took over, and was as slow itself. Doubling the patience after each change did not help, because it applied
+only while the leader's pulses arrived in time, and they were late too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer limits for everyone | Breaks the 3 s failover. Not built |
+| Patience that follows the recent gaps between commits | An election in etcd is such a gap, and would slow the next real failover. Not built |
+| The leader announces that it is starved | Backwards: a starved leader should be replaced if a standby is not. Not built |
+| **Leave the controller's own waits for a core out of its clock** | The kernel counts them (`/proc/thread-self/schedstat`). One line then stretches every limit that blames another node: the lead, the mesh's redialling, fitness and silence. The clock keeps at least a tenth of its pace |
+| **Raise the controller's priority where that is allowed** | It removes the cause, but needs root or the unit's `Nice=`. Linux may share a core out by session first, so the session's weight is raised too |
+| **Do less when idle** | The supervisor asked etcd three things ten times a second. It now asks one, and the others twice a second while nothing changes |
+
+Fencing is untouched: these limits decide only when a standby tries.
+
+## What each gave
+
+Fault suite, seed 8, `--hosts --controllers 5 --machines 6`, 180 s, 15 loops a core on 4 cores (3 for the last row), the whole suite under `nice`. One run each.
+A slower suite gets through fewer faults, so the rows did not have the same number.
+
+| `nice` | Code | Terms | Controllers sent their agents away | `slow_answer` | The client's longest stall, s |
+|---|---|---|---|---|---|
+| 5 | 0.2.0 | 13 | 17 times | **7** | 12.5 |
+| 5 | The clock and less polling, with priority denied | 4 | 2 times | **32** | 13.5 |
+| 10 | All three | 2 | 4 times | **Stopped unfinished at 400 s** | 10.0 |
+
+The lead was now steady, and the late answers stayed. They were the client's: it shares its event loop with the code that injects faults, and stood still for 13.4 s
+of the 13.5 to 16.8 s of most late calls, during one power loss. At `nice` 10 it stood still for 232 s of 337, and for all but half a second of each late call.
+[The fault suite](fault-testing.md#starvation) can therefore now starve the nodes and not the client.
+
+That at once found a real fault. At `nice` 10 a restarted controller took 57 to 90 s over its imports, because it raised its priority only after them.
+
+The slow clock also did harm. It told a controller when an outage had outlasted a failover, after which calls are held for 1 s and not 6. With priority denied,
+restarted controllers went on holding calls, whose handshakes had already taken about 4 s: 16 of 9,598 answers came after 10.1 to 10.8 s. That limit now goes by the
+real clock, and a controller that has never had a mirror holds no call for long.
+
+Without priority, a controller on 2% of a core is still slow: the median answer took 1.7 s, against 1.3 s before. Its profile is flat, mostly system calls for
+batches that already grow under pressure, so nothing more was tried.
+
+`python -m bench.real_fleet --machines 500 --seed 61 mixed` on 11 cores, one run each. Three changes of leader are the run's own faults.
+
+| | Changes of leader | Most machines silent | Longest answer while filling, s |
+|---|---|---|---|
+| 0.2.0 | 19 | 380 | 6.8 |
+| Now | 3 | 6 | 5.6 |
+
+We blamed that answer on the probe, which shared the player's interpreter. That was mostly wrong: from a process of its own, with priority, it took 4.4 s
+(3 changes of leader, 2 machines silent). With 45 agents a core, ten steps of `nice` still leave the leader only about a sixth of one. We did not trace the call itself.
+
+## Warm starts beside three bursts
+
+We took the slow warm starts of `three-bursts` for the cost of handshakes and of starting interpreters. `perf`, with 165 agents on 11 cores, said otherwise:
+
+| Moment | Where the cores went |
+|---|---|
+| The first 3 s | As in the rest of the burst, plus 4 CPU-seconds for starting keepers. Handshakes hardly show |
+| The rest of the burst | 8 cores in transfer threads, for 0.94 GB/s. The interpreter has 44% of that and the kernel 33%, since each small chunk wakes several threads. The cipher has 7% |
+| The second in which the servers launch | 80 ms for each: 24 hashing, 23 in the kernel, mostly mapping and unmapping the files, 9 starting Python, and the rest in agents and controllers |
+
+So the launch is mostly work that the workload asks for, and a warm start that falls into it gets a fair share of a full core at each of its steps.
+The controllers' priority takes their steps out of that, and a keeper no longer imports `enum` (17.7 to 13.1 ms, on a busy machine).
+With 110 agents on 11 cores, the slowest warm start took 0.75 s before and 0.44 s after (seed 21), and 0.47 s on another seed.
+
+| Tried or considered, for 128 MiB | Outcome |
+|---|---|
+| `MADV_POPULATE_READ`, or `read` with `POSIX_FADV_NOREUSE` | 53-56 ms and 45-47 ms, against 43-44 |
+| The server keeps its files mapped | 34-36 ms, but that only moves the cost past the moment that is timed |
+| The server hashes at a low priority, or runs inside its keeper | Either would serve only the built-in server on a shared host. Not built |
