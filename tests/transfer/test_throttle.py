@@ -3,7 +3,8 @@ import math
 
 import pytest
 
-from weightline.transfer.throttle import LEAST_BYTES, PARTS, Throttle
+from weightline.transfer import throttle as throttling
+from weightline.transfer.throttle import FAR_AFTER, LEAST_BYTES, PARTS, QUICK_S, Throttle
 
 MIB = 1024 * 1024
 
@@ -33,7 +34,10 @@ def throttle_at(bytes_per_s: float) -> Throttle:
     return throttle
 
 
-async def test_on_a_slow_link_ranges_come_whole_and_in_order_with_little_in_flight() -> None:
+async def test_on_a_slow_link_ranges_come_whole_and_in_order_with_little_in_flight(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(throttling, "QUICK_S", math.inf)
     origin, throttle, lengths = Origin(), throttle_at(1), [MIB + 1, 7, LEAST_BYTES]
     offsets = [sum(lengths[:index]) for index in range(len(lengths))]
     ranges = await asyncio.gather(*map(throttle.read, offsets, lengths, [origin.read] * len(lengths)))
@@ -43,8 +47,12 @@ async def test_on_a_slow_link_ranges_come_whole_and_in_order_with_little_in_flig
 
 
 @pytest.mark.parametrize("bytes_per_s", [1e9, math.inf])
-async def test_a_fast_or_uncontended_link_is_left_alone(bytes_per_s: float) -> None:
+async def test_a_fast_or_uncontended_link_is_left_alone(
+    bytes_per_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(throttling, "QUICK_S", math.inf)
     origin, throttle = Origin(), throttle_at(bytes_per_s)
+    await throttle.read(0, MIB, Origin().read)
     await asyncio.gather(*(throttle.read(index * 8 * MIB, 8 * MIB, origin.read) for index in range(8)))
     assert (len(origin.asked), origin.most_in_flight) == (8, 64 * MIB)
 
@@ -63,3 +71,15 @@ async def test_a_range_that_fails_or_is_cancelled_stops_and_frees_its_room(cance
         assert len(origin.asked) <= 2 * PARTS
     assert await throttle.read(1, 5, origin.read) == [range(1, 6)]
     assert origin.in_flight == 0
+
+
+async def test_a_far_origin_is_let_go_after_a_few_small_requests() -> None:
+    origin, throttle = Origin(), throttle_at(1)
+
+    async def read_slowly(offset: int, length: int) -> range:
+        await asyncio.sleep(2 * QUICK_S)
+        return await origin.read(offset, length)
+
+    await throttle.read(0, 10 * MIB, read_slowly)
+    assert len(origin.asked) <= FAR_AFTER + PARTS
+    assert throttle.in_flight_bytes == math.inf

@@ -293,6 +293,9 @@ class Feed:
 
     def _keep(self, piece: Piece, data: memoryview, peer: Peer | None) -> None:
         due = self._station.inbound.reserve(piece.size, peer.rack if peer else None)
+        if peer is None:
+            now = time.monotonic()
+            due = max(due, self._share.reserve(piece.size, [feed.state(now) for feed in self._feeds], now))
         if not piece.file.matches(piece.chunk, data):
             self._reject(piece, peer)
         if (delay := due - time.monotonic()) > IDLE_S:

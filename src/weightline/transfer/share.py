@@ -20,10 +20,14 @@ PEER_PACE = 0.9
 """Near 1, every feed of a full link would lean."""
 READER_PACE = 1.05
 """Over 1, or a share that the origin's own delays have set too low would never rise."""
-BUSY = 0.75
 MOST_FROM_PEER = 1.4
 LEAST_FROM_ORIGIN = 0.3
-MOST_FROM_ORIGIN = 16.0
+MOST_FROM_ORIGIN = 3.0
+HEADROOM = 1.1
+STARVED = 0.4
+SAVINGS_S = 0.3
+MAX_PAUSE_S = 0.5
+"""The other stripes may have stalled for a reason that waiting will not cure."""
 
 
 class LinkShare:
@@ -35,30 +39,42 @@ class LinkShare:
         self._stripe = stripe
         self._asked_at = -math.inf
         self._lean = 1.0
+        self._due = 0.0
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
-        even, _ = self._measure(stripes)
+        even = self._even(stripes)
         late = stripes[self._stripe].bytes_per_s < PEER_PACE * even
         self._lean = min(max(self._lean * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
         return even * self._lean * (FORWARDING if now < self.waited_for_at + FORWARDING_S else 1)
 
     def from_origin(self, stripes: Sequence[StripeState], now: float) -> float:
         """The origin is never starved, so its reader eases off until it just keeps ahead of its peers."""
-        even, busy = self._measure(stripes)
+        even = self._even(stripes)
         waited_for, self._asked_at = self.waited_for_at > self._asked_at, now
-        if not busy or (waited_for and stripes[self._stripe].bytes_per_s < READER_PACE * even):
+        if waited_for and stripes[self._stripe].bytes_per_s < READER_PACE * even:
             self._lean = min(max(self._lean * STEP, 1), MOST_FROM_ORIGIN)
         elif even:
             self._lean = max(self._lean / STEP, LEAST_FROM_ORIGIN)
         return even * self._lean
 
-    def _measure(self, stripes: Sequence[StripeState]) -> tuple[float, bool]:
-        """An even share for the stripes that flow, and whether they keep the link busy."""
+    def reserve(self, count: int, stripes: Sequence[StripeState], now: float) -> float:
+        """When bytes from the origin may pass: at once, unless a peer has chunks that the link holds up.
+
+        This is all that restrains the reader of a far origin, which has many connections to a peer's one.
+        """
+        others = [each for number, each in enumerate(stripes) if number != self._stripe]
+        if not any(o.source and o.measured_s > MIN_MEASURED_S and o.starved < STARVED for o in others):
+            return now
+        bytes_per_s = HEADROOM * max(1, self._even(stripes), *(other.bytes_per_s for other in others))
+        self._due = min(max(self._due, now - SAVINGS_S) + count / bytes_per_s, now + MAX_PAUSE_S)
+        return self._due
+
+    def _even(self, stripes: Sequence[StripeState]) -> float:
+        """A share for each stripe that flows."""
         flowing = [each for each in stripes if each.measured_s > MIN_MEASURED_S]
-        total = sum(each.bytes_per_s for each in flowing)
-        link = max(self._link_bytes_per_s, total)
+        link = max(self._link_bytes_per_s, sum(each.bytes_per_s for each in flowing))
         if all(each.measured_s > SURE_S for each in flowing):
             self._link_bytes_per_s = link
-        return link / max(len(flowing), 1), total >= BUSY * link
+        return link / max(len(flowing), 1)

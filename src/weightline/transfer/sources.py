@@ -139,6 +139,8 @@ class OriginSource:
         station.read_ahead.readers.add(self)
 
     def window_bytes(self, bytes_per_s: float) -> float:
+        if self._throttle.probing:
+            self._opened_at = time.monotonic()
         # Ranges in flight tend to end together, which looks far faster than the link. Asking on that evidence
         # would leave nothing to forward for seconds, so the rate since the start decides.
         steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)

@@ -1,6 +1,7 @@
 """Keeping a read of the origin to its share of a link that peers use too."""
 
 import asyncio
+import logging
 import math
 import time
 from collections.abc import Callable, Coroutine
@@ -8,14 +9,19 @@ from typing import Any, TypeVar
 
 from weightline.transfer.stream import MAX_IN_FLIGHT_BYTES
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 PARTS = 3
 """In flight at once. With fewer, the link idles while the next request is on its way."""
 QUEUE_S = 0.045
 """About half of a peer's, whose bytes and acknowledgements pass the queues of two machines and not one."""
-FIRST_BYTES = 128 * 1024
 LEAST_BYTES = 48 * 1024
+QUICK_S = 0.035
+NEAR_AFTER = 6
+FAR_AFTER = 9
+"""So many quick or slow answers, whichever comes first, tell them apart. The first three also connect."""
 
 
 class Throttle:
@@ -23,19 +29,31 @@ class Throttle:
 
     Left alone, the origin fills the machine's inbound queue. The acknowledgements of what the machine
     forwards wait in that queue, so the top of the tree runs slow, and all the rest with it.
+
+    A far origin, such as a cloud's bucket, is left alone: it needs many bytes in flight, and bills each
+    request. Only an idle link shows which kind it is, so the first requests are tiny.
     """
 
     def __init__(self) -> None:
         self.share_bytes_per_s = math.inf
         """Set from any thread. It is 0 while unknown, and infinite with no rival."""
+        self._quick = self._slow = 0
         self._alone_bytes_per_s = self._least_s = 0.0
         self._line = asyncio.Lock()
         self._room = asyncio.Semaphore(PARTS)
 
     @property
+    def probing(self) -> bool:
+        return self.share_bytes_per_s < math.inf and self._quick < NEAR_AFTER and self._slow < FAR_AFTER
+
+    @property
     def in_flight_bytes(self) -> float:
+        if self.probing:
+            return LEAST_BYTES
+        if self._quick < NEAR_AFTER:
+            return math.inf
         bytes_per_s = self.share_bytes_per_s or self._alone_bytes_per_s
-        count = max(bytes_per_s * (2 * self._least_s + QUEUE_S) or FIRST_BYTES, LEAST_BYTES)
+        count = max(bytes_per_s * (2 * self._least_s + QUEUE_S), LEAST_BYTES)
         return count if count < MAX_IN_FLIGHT_BYTES else math.inf
 
     async def read(
@@ -64,6 +82,11 @@ class Throttle:
         began_at = time.monotonic()
         part = await read(offset, count)
         took_s = time.monotonic() - began_at
+        if self.probing and count <= LEAST_BYTES:
+            self._quick += took_s < QUICK_S
+            self._slow += took_s >= QUICK_S
+            if self._slow == FAR_AFTER:
+                log.info("the origin takes %d ms to answer, so it is read in long ranges", took_s * 1000)
         self._least_s = min(self._least_s or took_s, took_s)
         self._alone_bytes_per_s = PARTS * count / took_s
         return part
