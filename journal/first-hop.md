@@ -25,7 +25,7 @@ second figure of each cell every connection also stalls that often. The 90th per
 | Trees that ignore racks, and so are shallower | 1.09, 1.15 | 1.07, 1.11 | 1.07, 1.08 |
 
 Lending gains nothing: a starved machine's source is about as far behind in the other stripes as the machine is. The swarm agreed. On 99
-machines at 50 Mbit/s it took 1.11 clean and 1.17 with lulls, where the trees took 1.07 and 1.18. So no design was worth more than 2% against
+machines at 50 Mbit/s it took 1.11 clean and 1.17 with lulls, where the trees took 1.07 and 1.18 (before `links.sh` lost packets, as below). So no design was worth more than 2% against
 these lulls, apart from more stripes, while runs with four and eight stripes were losing 15% more than the model.
 
 ## What the virtual machines' counters said
@@ -62,16 +62,36 @@ On nine of them the two readers drew 18 to 30 MB/s from the origin where 12.5 wa
 | The reader has 90 ms in flight, in small requests | 1.19 | | Still too much: its bytes pass one machine's queues, a peer's pass two |
 | The reader has 45 ms in flight | 1.05, 1.05, 1.05 | | Everyone ends within 0.3 s |
 
-The last is the design, but no fixed figure holds. In a run where the share was estimated lower the reader starved its tree (1.10), and
-with a fixed floor in a run where it came out higher the reader ran ahead again (1.45). So it eases off while it is ahead, and goes straight back
+The last is the design, but no fixed figure holds. In one run the reader starved its tree (1.10), and in others with
+a fixed floor it ran ahead again (1.45, 1.46). So it eases off while it is ahead, and goes straight back
 up when a peer has had to wait for a chunk. Two mistakes on the way: looking only at the last chunk missed most waits, since a range
 brings several (1.20-1.27), and climbing back in steps of 7% was too slow (1.17, 1.24).
 
 Clamping the origin's sockets would need no extra requests, but its client does not show them. Small requests took the virtual origin from
 about 20% of its core to 30%, and are used only while a peer competes for a link under about 100 MB/s a stripe.
 
-With requests delayed like a bucket's (20 ms and a long tail, 57 ms on average), nine machines took 1.08 and 1.06 with two and four stripes, against
-1.27 and 1.23. At 800 Mbit/s the careful start costs 0.3 s (1.16 against 1.14, on a floor of 10 s).
+### A far origin
+
+One trial with requests delayed like a bucket's (20 ms and a long tail, 57 ms on average) looked fine: nine machines took 1.08 and 1.06 with two and
+four stripes, against 1.27 and 1.23. Longer delays and faster links did not. While every stripe waits for the origin, the best rate seen is only
+what the throttle let through, so it crept up in steps of 7%. Five or six machines unless marked, floors of 6 to 12 s, with the delay drawn evenly:
+
+| Link, delay | 0.2.0 | Always throttled | Let go if its quickest answer is slow | **Probed first** |
+|---|---|---|---|---|
+| 400 Mbit/s, 100-200 ms | 1.13, 1.13, 1.12 | 2.08 | 1.19 | 1.19 |
+| 400 Mbit/s, 10-200 ms | 1.28, 1.24, 1.25 | 1.74 | 1.62 | 1.33 |
+| 2.5 Gbit/s, 20-100 ms | 1.23, 1.21 | 1.66 | | 1.24 |
+| 100 Mbit/s, 20-100 ms, nine machines | 1.27, 1.39 | | 1.16 | 1.18 |
+
+On a busy link a far origin cannot be told from a full queue, so the reader begins with 48 KiB in flight and counts quick and slow answers. A far origin
+is then read as in 0.2.0, with the same ranges and the same pause; without the pause the second row took 1.47. The probe costs three of its round trips,
+0.2 to 0.8 s. Also tried: letting go of any reader that stays late. One hiccup then set a near reader flooding for good (1.32).
+
+The verdict can be wrong. A reader that is short of CPU, or takes over midway on a busy link, finds a near origin far. Forcing that verdict, and with no
+pause, nine machines took 1.17 in place of 1.06. The log says when an origin is found far.
+
+It can be wrong the other way too. An origin whose answers take 25 ms at the median, with a long tail, passes as near, and three requests cannot ride out that tail.
+At 1 Gbit/s, 0.2.0 took 1.12 and this 1.24 for 1 GB (1.19 and 1.79, 1.15 and 1.44 on shared cores), and 1.13 and 1.31 for 3 GB, with four times the requests.
 
 ### The same fault at every full uplink
 
@@ -97,6 +117,33 @@ a queue of 100 ms, 11 cores to themselves:
 | 1.6 times, and no window grows | 1.148 | 1.196, 1.200 |
 
 On 13 machines it costs about 1% (1.058, 1.072, 1.069 against 1.054, 1.062, 1.064), since the leaves pay and there are few spares.
+
+## Where it stands
+
+A queue of 100 ms unless marked, and 11 cores to themselves. "Before the probe" is `77967d4`, and the last column is `5b4e10a`.
+
+| Case | 0.2.0 | Before the probe | Now |
+|---|---|---|---|
+| 33 machines, full scale, an origin 7 ms away | 1.61 | 1.06 | 1.08, 1.08, 1.06, 1.05 |
+| 330, an eighth | 1.41 | 1.13, 1.11 | 1.15 (on a slower host: 205 CPU-s against 140 and 176) |
+| The same with lulls | | 1.18 | 1.20 (likewise) |
+| The same with 5% killed | | 1.13 | |
+| The same, clean, by the swarm | | 1.30, with 16% sent twice and 4.7 copies into a rack | |
+| 66, an eighth, 5% at quarter speed (shared cores) | 1.45, 1.44, 1.40 | 1.17, 1.13, 1.14 | |
+| 99 at 50 Mbit/s, a queue of 50 ms, lulls, 4 stripes | 1.18, 1.21, 1.26 | 1.22, 1.16, 1.20 | |
+| The same, 8 stripes | 1.25, 1.26, 1.24 | 1.25, 1.23, 1.22 | |
+| From request to ready server: 330, an eighth, a floor of 40 s, short of CPU | | | 1.24, 1.27; 1.29 with deaths |
+| The same on 220, with CPU to spare | | 1.10; 1.16 with deaths (before forwarded stripes were favoured) | 1.13, 1.14, 1.12; 1.13 with deaths |
+
+Of the 2.5 s by which 330 machines passed a floor of 20 s, headers and acknowledgements account for about 0.4 s by arithmetic, and filling nine levels for 0.8 s by
+the fluid model. The traces put about 0.3 s before the first hop. The rest is lost a little at a time, most of it at the reader. Lulls add about 1.1 s, of which a
+machine's own are 0.45 s.
+
+In the lab, where agents cap themselves, none of this code runs. Five workloads of `bench/fanout.py` (66 machines, and `large-model` whole) stayed within 0.003 of 0.2.0.
+
+**Still wrong.** Eight stripes on a queue that holds seven packets gain nothing: their least windows alone overflow it, and 5 to 6% is sent twice. Segments of 9 kB
+cured that loss in a trial (0.2%) but cost CPU on every link. Windows give way to other traffic that keeps a queue full. Slow machines at the tops of the trees still
+cost a verdict's time.
 
 ## On virtual machines
 
