@@ -92,6 +92,8 @@ pause, nine machines took 1.17 in place of 1.06. The log says when an origin is 
 
 It can be wrong the other way too. An origin whose answers take 25 ms at the median, with a long tail, passes as near, and three requests cannot ride out that tail.
 At 1 Gbit/s, 0.2.0 took 1.12 and this 1.24 for 1 GB (1.19 and 1.79, 1.15 and 1.44 on shared cores), and 1.13 and 1.31 for 3 GB, with four times the requests.
+That is how a bucket in the same region behaves, so an origin that is object storage is now never probed or throttled. The cost remains for
+`weightline origin` with such delays, which includes files that it has adopted in place in a bucket.
 
 ### The same fault at every full uplink
 

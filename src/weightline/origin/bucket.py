@@ -51,6 +51,7 @@ class Bucket:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"the origin {access.url!r} is not an s3://, gs://, az:// or https:// URL"
             )
+        self.is_object_storage = self._scheme in BUCKET_SCHEMES
         self._gate = gate
         self._given_token = token
         self._trouble = trouble
@@ -219,7 +220,7 @@ class Bucket:
         if self._authorities is not None:
             client["root_certificate"] = self._authorities
         options: Any = dict(self.access.options)
-        if self._scheme in BUCKET_SCHEMES:
+        if self.is_object_storage:
             endpoint = options.get("endpoint") or os.environ.get("AWS_ENDPOINT_URL", "")
             if allow_http := options.pop("allow_http", None) or os.environ.get("AWS_ALLOW_HTTP"):
                 client["allow_http"] = allow_http

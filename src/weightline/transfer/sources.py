@@ -148,7 +148,9 @@ class OriginSource:
         return min(self._ahead_bytes, self._station.read_ahead.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
-        self._throttle.share_bytes_per_s = bytes_per_s
+        # A bucket may answer quickly at first, but it has a long tail and bills each request.
+        if not self._station.origin.bucket.is_object_storage:
+            self._throttle.share_bytes_per_s = bytes_per_s
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         # Where room and not the link limits the window, fewer and longer ranges fill it at less cost.

@@ -30,8 +30,8 @@ class Throttle:
     Left alone, the origin fills the machine's inbound queue. The acknowledgements of what the machine
     forwards wait in that queue, so the top of the tree runs slow, and all the rest with it.
 
-    A far origin, such as a cloud's bucket, is left alone: it needs many bytes in flight, and bills each
-    request. Only an idle link shows which kind it is, so the first requests are tiny.
+    A far origin is left alone, since it needs many bytes in flight. Only an idle link shows which kind it is,
+    so the first requests are tiny.
     """
 
     def __init__(self) -> None:
