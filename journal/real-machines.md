@@ -195,6 +195,20 @@ with deaths; 0.1.0 beside it took 1.31, 1.26, 1.26, 1.49 and 1.30. Pacing did no
 We concluded that lulls add up along a tree, expected the virtual machines near 1.25, and released 0.2.0. Nine of them then took
 **1.62, 1.33 and 1.52**, with no depth to speak of. [The first hop](first-hop.md) has the cause and the cure.
 
+## On 312 virtual machines, with the first hop mended
+
+One-core agents at `5b4e10a`, 500 MB at 100 Mbit/s, from request to ready server. Plain TCP gave 12.25 MB/s.
+
+| Case | p99 over the floor | Copies from the origin | Sent over received |
+|---|---|---|---|
+| Clean | 1.21, 1.23, 1.21 (medians 1.18-1.20) | 1.00 | 1.02 |
+| 17 machines and the leader killed, 285 replicas | 1.24 | 1.00 | |
+| libtorrent, one run | 1.46 (median 1.18; some had not finished after 60 s) | 4.3 | 1.42 |
+
+The target of 1.25 is met, by less than the namespaces promised (1.12-1.14 on 220). The median machine received 10 to 11.7 MB/s, and about 2% was
+lost on the way, where nine machines with fixed windows lost 0.2%. The wider windows may be overflowing some queues; that was not tried either way.
+No reader found the origin far.
+
 ## Wrong guesses
 
 - That the request window of 50 ms was too short for a queueing link. It is never under five chunks, which is far more.
