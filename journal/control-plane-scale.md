@@ -62,6 +62,9 @@ An agent on which the door hung up dialled the next controller at once, so now i
 | 0.2.0 | 17.3, 19.1 | 13.4, 16.6 | 24.8, 26.9 |
 | Now | 12.4, 16.1 | 12.8, 13.2 | 16.6, 18.0 |
 
+The work is put off, not removed. At 10,000 machines all were ready after 17.8 and 19.6 s, against 29.6 and 29.8, but spreading them then took 10 to 11 s, against 2 to 3.
+In those seconds one run had 619 machines silent at once, and in another a warm start's p99 was 660 ms. The light agents share their cores with the controllers, and now yield to them.
+
 ## A deaf leader
 
 The worst single fault is a controller that leads both the scheduler and etcd, and can send but not receive. etcd's followers still hear it,

@@ -44,6 +44,10 @@ The slow clock also did harm. It told a controller when an outage had outlasted 
 restarted controllers went on holding calls, whose handshakes had already taken about 4 s: 16 of 9,598 answers came after 10.1 to 10.8 s. That limit now goes by the
 real clock, and a controller that has never had a mirror holds no call for long.
 
+**With priority denied and the client unstarved, the run still fails.** The one run after that fix was worse: 903 late answers, and no convergence after a restart of all five.
+One controller answered nothing for 70 s. It looks like a collapse: callers that time out come back with new TLS handshakes, which take all of its 2% of a core.
+The likely cure is to put the API behind the newest-first doorway that agents use. That changes what every client sees in a flood, and has not been tried.
+
 Without priority, a controller on 2% of a core is still slow: the median answer took 1.7 s, against 1.3 s before. Its profile is flat, mostly system calls for
 batches that already grow under pressure, so nothing more was tried.
 
@@ -69,7 +73,8 @@ We took the slow warm starts of `three-bursts` for the cost of handshakes and of
 
 So the launch is mostly work that the workload asks for, and a warm start that falls into it gets a fair share of a full core at each of its steps.
 The controllers' priority takes their steps out of that, and a keeper no longer imports `enum` (17.7 to 13.1 ms, on a busy machine).
-With 110 agents on 11 cores, the slowest warm start took 0.75 s before and 0.44 s after (seed 21), and 0.47 s on another seed.
+With 110 agents on 11 cores, the slowest warm start took 0.75 s before and 0.44 s after (seed 21), and 0.47 s on another seed. Three more seeds, after other
+work on the transfer, gave 0.10, 0.12 and 0.22 s. Only a start or two fall into the launch, so the figure depends much on the seed.
 
 | Tried or considered, for 128 MiB | Outcome |
 |---|---|
