@@ -74,7 +74,8 @@ We took the slow warm starts of `three-bursts` for the cost of handshakes and of
 So the launch is mostly work that the workload asks for, and a warm start that falls into it gets a fair share of a full core at each of its steps.
 The controllers' priority takes their steps out of that, and a keeper no longer imports `enum` (17.7 to 13.1 ms, on a busy machine).
 With 110 agents on 11 cores, the slowest warm start took 0.75 s before and 0.44 s after (seed 21), and 0.47 s on another seed. Three more seeds, after other
-work on the transfer, gave 0.10, 0.12 and 0.22 s. Only a start or two fall into the launch, so the figure depends much on the seed.
+work on the transfer, gave 0.10, 0.12 and 0.22 s. Only a start or two fall into the launch, so the figure depends much on chance:
+with 165 agents, the profiled run above had the priority and took 0.89 s, and 0.2.0 took 0.63 s.
 
 | Tried or considered, for 128 MiB | Outcome |
 |---|---|
