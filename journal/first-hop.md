@@ -94,6 +94,8 @@ It can be wrong the other way too. An origin whose answers take 25 ms at the med
 At 1 Gbit/s, 0.2.0 took 1.12 and this 1.24 for 1 GB (1.19 and 1.79, 1.15 and 1.44 on shared cores), and 1.13 and 1.31 for 3 GB, with four times the requests.
 That is how a bucket in the same region behaves, so an origin that is object storage is now never probed or throttled. The cost remains for
 `weightline origin` with such delays, which includes files that it has adopted in place in a bucket.
+With a stand-in counted as object storage, five machines side by side with 0.2.0 took 1.11 against 1.13 (400 Mbit/s, 100-200 ms) and 1.26 against 1.26 (10-200 ms).
+At 1 Gbit/s and 0-25 ms they took 1.13 against 1.14 for 3 GB, and 1.21 and 1.41 against 1.26 and 1.20 for 1 GB. Requests were within 14%. The long tail was not run again.
 
 ### The same fault at every full uplink
 
