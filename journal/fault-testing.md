@@ -55,10 +55,13 @@ All runs shared a 32-core machine with other work, at load averages from 30 to 5
 | Seed 204, `--hosts`, replacing controllers | `no_convergence`: a machine stayed `dead` | All three controllers were replaced within a minute, and the machine then lost its store, which held the only current list of them. Its renewals had already been failing on the old list | Fixed: the list is kept with the credentials |
 | Seed 206, full disks and crashes | `disk_over_cap` x2: up to 9,396,224 bytes | The traceback of a write that found no space kept a deleted file open | Fixed: it is closed when the fetch ends |
 | Seed 8, `--hosts`, 18 busy loops a core | `slow_answer` x2: 10.3 and 11.7 s | A controller woke from a 14 s pause, stood still for 3.5 s more, and only then began to count its 8 s | Fixed: recent stand-stills count against the deadline |
-| The same, 15 loops a core, at `nice` 5 | `slow_answer` x15: 503s after 10.1 to 11.6 s | Many short stand-stills left the 8 s deadline too little slack | The deadline is now 6 s. **The run still fails**; see [Starvation](#starvation) |
+| The same, 15 loops a core, at `nice` 5 | `slow_answer` x15: 503s after 10.1 to 11.6 s | Many short stand-stills left the 8 s deadline too little slack | The deadline is now 6 s, and controllers take priority; see [Starvation](#starvation) |
 | Seed 212, `--hosts --disasters` | `no_convergence`: `restore` was refused for good | After a replacement, controllers that lost their data went back to the members in their configuration, and waited for the replaced one | Fixed: the members are kept with the credentials |
 | Seed 212 again | `stop_ignored` x20: 200, with the state `running` | Stops were under way across a `restore`, whose catalog lacked their starts | Fixed: 503. We first loosened the check, since a restore gives up promise 3, and then took that back |
 | The same, and seed 215 | `gpu_booked_twice` x1 and x3, for about 20 ms in the event stream | Just after a restore, a stale record or a late adoption shared a GPU with another start. No two servers shared one | Fixed: see [adoption after a restore](adoption-after-restore.md). In 0.2.0 the check spared starts in doubt for 20 s; it is strict again |
+| Seed 405, `--hosts --disasters`, baa1fa0 | `version_lost` x5 | A version that was published and purged after the backup was not recovered | Fixed: see [adoption after a restore](adoption-after-restore.md) |
+| Seed 408, `--overlaps`, 0390bba | `disk_over_cap` x1 | An agent restarted on a shrunken file system and lowered its cap, which was shown beside its predecessor's use. The cap also stayed low for good | Fixed: old reports are not shown, and the cap rises again |
+| Seed 8, `--busy 15 --nice 10`, f41ba67 | `no_convergence` | Restarted controllers did their imports before they raised their priority | Fixed; see [Starvation](#starvation) for the runs that still fail |
 
 The suite was wrong in these cases. Only the first and the last three changed a check, and each had an independent review.
 
@@ -199,6 +202,36 @@ New seeds, each run once, up to five side by side on 11 cores. **No violation.**
 
 On 28939ef the suite again reported each safeguard that was switched off: `pinned_copy_changed` x92, `gpu_booked_twice` x122, `wrong_bytes` x337 and `start_lost` x72.
 
+### The third closing check
+
+All were judged with the narrower excuses. Seeds 212 and 215 are those that had shown a GPU booked twice.
+
+| Seed and options | Commit | Faults | Of those, during a fetch | Starts | Servers | Violations |
+|---|---|---|---|---|---|---|
+| 401, `--hosts --disasters --machines 4 --link 500kB/s`, 420 s | 7bf008f | 229 | 111 | 3,525 | 927 | 0 |
+| 402, `--machines 6`, 170 s | 7bf008f | 107 | 36 | 4,589 | 2,836 | 0 |
+| 403, `--hosts --disasters --overlaps --machines 4`, 240 s | a169bca | 219 | 90 | 5,796 | 2,721 | 0 |
+| 404, `--overlaps --machines 6`, 170 s | a169bca | 139 | 60 | 7,058 | 4,440 | 0 |
+| 405, `--upgrade-from` 0.2.0 `--overlaps --controllers 5 --machines 4 --link 500kB/s`, 420 s | f71296a | 314 | 164 | 4,087 | 829 | 0 |
+| 212 again | 873b186 | 266 | 98 | 7,523 | 3,790 | 0 |
+| 215 again | f41ba67 | 197 | 93 | 7,521 | 4,695 | 0 |
+| 408, `--overlaps --machines 16 --link 500kB/s`, 300 s | 0390bba | 215 | 136 | 11,082 | 5,342 | **1** |
+| 408 again, after the fix | 3874144 | 222 | 126 | 10,820 | 4,885 | 0 |
+| 409, `--hosts --disasters --overlaps --controllers 5 --link 500kB/s`, 400 s | 5110272 | 316 | 182 | 6,581 | 2,203 | 0 |
+| 410, `--hosts --overlaps --machines 10 --link 1MB/s`, on etcd 3.5.30, 420 s | 0e63494 | 360 | 195 | 12,112 | 6,026 | 0 |
+| 411, `--disasters --overlaps --machines 12 --link 300kB/s`, 420 s | 7592d52 | 298 | 162 | 8,313 | 3,069 | 0 |
+| 412, `--upgrade-from` 0.2.0 `--disasters --link 500kB/s`, 360 s | b121f87 | 219 | 110 | 6,550 | 2,520 | 0 |
+| 413, `--hosts --overlaps --machines 10 --link 500kB/s`, 360 s | daf85b9 | 305 | 174 | 6,867 | 1,924 | 0 |
+| 501, `--hosts --disasters --overlaps --controllers 5 --machines 6`, 420 s | bd61b81 | 319 | 141 | 9,914 | 6,226 | 0 |
+| 502, `--overlaps --machines 10 --link 500kB/s`, 400 s | bd61b81 | 288 | 174 | 8,372 | 3,065 | 0 |
+| 503, `--machines 6`, 480 s | 4bfba1d | 277 | 108 | 12,292 | 7,300 | 0 |
+| 504, `--hosts --disasters --overlaps --machines 6 --link 1MB/s`, 480 s | 4bfba1d | 334 | 174 | 6,681 | 2,569 | 0 |
+| 505, `--upgrade-from` 0.2.0 `--controllers 5 --machines 5`, 480 s | 4bfba1d | 290 | 96 | 7,371 | 3,675 | 0 |
+
+**The last three are on the final code: 901 faults and 26,344 starts, no violation.** On it the suite again reported each safeguard that was switched off:
+`pinned_copy_changed` x95, `gpu_booked_twice` x388, `wrong_bytes` x315 and `start_lost` x84. The simulation passed 10,000 new seeds (from 200,000; 169,065 faults)
+on bd61b81, which lacks one change to reading buckets, and 2,000 more on the final code.
+
 ### Starvation
 
 Seed 8, `--hosts --controllers 5 --machines 6`, on 11 cores that it shared with nothing but `while :; do :; done` loops, which began with the load.
@@ -218,6 +251,28 @@ during 17 of them, and for 2.8 s during the other. So that run shows neither tha
 
 At `nice` 10, as in the first failure, a thread gets about 0.7% of a core. The client stood still for 378 s of about 380, so it could neither time an answer nor finish a fault on a
 controller; 592 of its 854 calls got no answer. The lead still changed every ten seconds or so. **The 10 s promise does not hold there, and neither does a steady leader.**
+
+Controllers [have since changed](starvation.md): they raise their priority, and do not count their own waits for a core against others.
+Since a client that stands still can time nothing, `--busy` starves the nodes alone. The faults and limits are the same, and the client sends more.
+We kept running the original form too. All these runs have 15 loops a core on 11 cores, for 180 s.
+
+| Who is at that `nice` | `nice` | Controllers may take priority | Commit | Faults | Starts | Servers | Result |
+|---|---|---|---|---|---|---|---|
+| The whole suite | 5 | Yes | 0e63494 | 71 | 1,910 | 421 | Clean |
+| The whole suite | 5 | Yes | 4bfba1d | 34 | 1,170 | 304 | **`slow_answer` x19**, 10.2 to 12.0 s |
+| The whole suite | 10 | Yes | daf85b9 | 10 | 755 | 58 | **`slow_answer` x226, `no_convergence`** |
+| The nodes | 5 | Yes | 873b186 | 110 | 2,308 | 292 | Clean, once the rule for a starved agent's start was mended |
+| The nodes | 5 | Yes | 4bfba1d | 119 | 2,249 | 88 | Clean |
+| The nodes | 10 | Yes | f41ba67 | 36 | 282 | 0 | **`no_convergence`** |
+| The nodes | 10 | Yes | 3874144, with that fixed | 114 | 2,843 | 31 | Clean |
+| The nodes | 5 | No | 0e63494 | 108 | 886 | 304 | **`slow_answer` x16**, 10.1 to 10.8 s |
+| The nodes | 5 | No | daf85b9 | 49 | 149 | 54 | **`slow_answer` x903, `no_convergence`** |
+
+- In each of those 19 late calls the client itself stood still for all but 0.5 s or less. So the original form says little about the product, whether it passes or fails.
+- With the whole suite at `nice` 10 the client stood still for 254 of 336 s. The controllers' logs show all five voting 43 s after their restart, which the client failed to see in 90 s.
+- At `nice` 10 the promises hold, but little runs: agents take no priority, and launched 31 servers for 2,843 starts.
+- **Without priority the product fails.** In the last run a restarted controller answered no call for 70 s and kept the catalog closed. We suspect that callers who
+  timed out and came back took all its time in handshakes. No run gave a wrong answer.
 
 Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
@@ -243,6 +298,8 @@ The logs' "promise is damaged" is the suite's doing, here and under `--hosts`: i
 
 ## Not covered
 
+- An origin in a bucket. Every run here uses Weightline's own.
+- Whether a deployment's replica was stopped for a good reason. The load changes deployments too often to tell.
 - Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
 - Wrong clocks on most controllers at once.
 - etcd reads the clock without libc, so it sees no jumps.
