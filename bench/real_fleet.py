@@ -19,6 +19,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from bench.play import threads_on_host
 from weightline.client import Client, WeightlineError
 from weightline.lab.bench.run import bench_existing_cluster
 from weightline.lab.blueprint import Kind, options_of_fleet
@@ -108,7 +109,7 @@ def probe(cluster_file: Path, filling: bool, pipe: Connection) -> None:
             except WeightlineError:
                 worst[-1]["errors"] += 1
             note("longest_answer_s", time.monotonic() - began)
-            note("process_ids", int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2]))
+            note("process_ids", threads_on_host())
             with suppress(WeightlineError):
                 status = client.status()
                 for state in ("silent", "dead"):
