@@ -71,9 +71,10 @@ A machine that reads the origin does so over about five connections, against one
 own link, and its children's requests and acknowledgements waited behind that, so the top of a tree ran at 1.8 MB/s where
 2.9 was due. Weakening the peer connections alone made it worse, which confirmed it.
 
-A fixed rate is no answer, since nobody knows the link. Until [the first hop](first-hop.md) was mended, `transfer/share.py` held the reader to 1.1 times the machine's
+A fixed rate is no answer, since nobody knows the link. `transfer/share.py` holds the reader to 1.1 times the machine's
 fastest other stripe, and only while a peer has chunks ready that are not getting through. Its first form could follow a
-passing lull all the way down and get the reader blamed as slow, so it then kept an even share of the best total seen.
+passing lull all the way down and get the reader blamed as slow, so it now keeps an even share of the best total seen.
+That pause remains, and is all that restrains a far origin's reader; a near one is also [throttled](first-hop.md).
 25 replicas of 125 MB at 50 Mbit/s, four runs each, p99 over the floor:
 
 | Stripes | Without | With |
