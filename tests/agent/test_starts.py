@@ -167,13 +167,14 @@ def test_a_server_that_is_never_ready_is_stopped_and_keeps_its_pin_until_it_has_
     assert (scene.phase(start), scene.holding(start).reason.code) == (Phase.EXITED, Code.NOT_READY)
 
 
-def test_a_draining_server_gets_no_signal_before_its_time():
+@pytest.mark.parametrize("clock_ahead_s", [0, 60, -60])
+def test_a_draining_server_gets_no_signal_until_the_scheduler_ends_the_drain(clock_ahead_s):
     scene = Scene()
     start = scene.run(MODEL)
-    scene.change(start, state=State.STOPPING, stop_at=scene.now + 5)
+    scene.change(start, state=State.STOPPING, stop_at=scene.now - clock_ahead_s + 5)
     scene.wait(4)
     assert not scene.agent.servers[start].stopping
-    scene.wait(1)
+    scene.change(start, stop_at=None)
     assert scene.agent.servers[start].stopping
 
 

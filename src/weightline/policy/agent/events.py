@@ -140,6 +140,15 @@ class ServerReady(Data):
     start_id: str
 
 
+class ServerTrouble(Data):
+    """What is wrong with a live server, such as a failing probe, or None once nothing is."""
+
+    start_id: str
+    reason: Reason | None
+    fatal: bool = False
+    """The server is to be stopped, and its start fails with this reason."""
+
+
 class ServerExited(Data):
     """The server and all its descendants are gone, or it could not be launched."""
 
@@ -166,5 +175,6 @@ Event = (
     | DamageSuspected
     | ServerLaunched
     | ServerReady
+    | ServerTrouble
     | ServerExited
 )

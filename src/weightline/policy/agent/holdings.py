@@ -18,7 +18,7 @@ from weightline.policy.agent.actions import (
     RecordPin,
     StopServer,
 )
-from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched
+from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerTrouble
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
@@ -42,6 +42,8 @@ class Hold:
     """Only a last look at its files stands between it and its launch."""
     endpoint: str | None = None
     reason: Reason | None = None
+    trouble: Reason | None = None
+    """What is wrong with its live server at present."""
     deadline: float = inf
     ready_timeout_s: float = inf
 
@@ -138,11 +140,18 @@ class Holdings:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
             hold.phase = Phase.READY
 
+    def troubled(self, event: ServerTrouble) -> None:
+        if (hold := self.holds.get(event.start_id)) and hold.phase in ALIVE:
+            if event.fatal and hold.phase is not Phase.STOPPING:
+                self._stop(hold, event.reason)
+            else:
+                hold.trouble = event.reason
+
     def exited(self, event: ServerExited) -> None:
         hold = self.holds[event.start_id]
         if hold.phase is not Phase.STOPPING:
             hold.reason = event.reason
-        hold.phase = Phase.EXITED
+        hold.phase, hold.trouble = Phase.EXITED, None
 
     def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], now: float) -> None:
         for hold in self.holds.values():
@@ -166,7 +175,7 @@ class Holdings:
                 phase,
                 endpoint,
                 folder,
-                hold.reason,
+                hold.trouble or hold.reason,
                 start.deployment,
             )
 
@@ -177,12 +186,13 @@ class Holdings:
         if ordered and ordered.state is State.RUNNING:
             # It was ready for an earlier agent process, so its deadline has been met.
             hold.phase = Phase.READY
-        if hold.start.name in self._lost or (
-            ordered and ordered.state is State.STOPPING and now >= (ordered.stop_at or -inf)
-        ):
+        # The scheduler ends a drain by clearing `stop_at`, so its clock is never compared with this one.
+        drained = ordered and ordered.state is State.STOPPING and ordered.stop_at is None
+        if drained or hold.start.name in self._lost:
             self._stop(hold, None)
         elif hold.phase is Phase.STARTING and now >= hold.deadline:
-            message = f"the server was not ready within {hold.ready_timeout_s:g} s; see its logs"
+            why = f": {hold.trouble.message}" if hold.trouble else "; see its logs"
+            message = f"the server was not ready within {hold.ready_timeout_s:g} s{why}"
             self._stop(hold, Reason(Code.NOT_READY, message))
 
     def _consider(self, hold: Hold, incarnation: int, sound: bool, now: float) -> None:
@@ -215,7 +225,7 @@ class Holdings:
         return [name for name, h in self.holds.items() if h.phase in ALIVE and wanted & set(h.start.gpus)]
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
-        hold.phase, hold.reason = Phase.STOPPING, reason
+        hold.phase, hold.reason, hold.trouble = Phase.STOPPING, reason, None
         self._agenda.add(StopServer(hold.start.name))
 
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:

@@ -152,6 +152,8 @@ class AgentState:
                 self.holdings.launched(event, now)
             case events.ServerReady():
                 self.holdings.ready(event.start_id)
+            case events.ServerTrouble():
+                self.holdings.troubled(event)
             case events.ServerExited():
                 self.holdings.exited(event)
 
