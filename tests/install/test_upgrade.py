@@ -7,11 +7,13 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec import msgpack
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
+from weightline.catalog import codec
 
-RELEASES = {"0.1.0": "b18e873", "0.2.0": "7bf008f"}
+RELEASES = {"0.3.0": "2a279bf"}
 MACHINES = ("gpu1", "gpu2")
 FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}
 SETTLED = ["running", "running", "stopped", "stopped"]
@@ -74,6 +76,11 @@ def inodes(cluster: RealCluster) -> dict[Path, int]:
     return {path: path.stat().st_ino for path in cluster.root.glob("gpu*/store/copies/**/*.bin")}
 
 
+def stored_formats(cluster: RealCluster) -> set[int]:
+    labels = [codec.unseal(b"label", path.read_bytes()) for path in cluster.root.glob("c?/**/label")]
+    return {msgpack.decode(label)["format"] for label in labels}
+
+
 def server_ids(cluster: RealCluster) -> set[int]:
     folders = {p.pid: p.info["environ"] or {} for p in psutil.process_iter(["environ"])}
     return {pid for pid, seen in folders.items() if str(cluster.root) in seen.get("WEIGHTLINE_MODEL_DIR", "")}
@@ -123,11 +130,13 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
 
     old.release = None
     for name in old.controllers:
+        assert stored_formats(old) == {1}
         old.stop(name)
         old.start("controller", name)
         old.await_voters()
         old.await_ready(*MACHINES)
         check_it_serves(old, "idle:1")
+    eventually(lambda: stored_formats(old) == {2})
     old.stop("gpu1")
     old.start("agent", "gpu1", "--label", "site=b")
     eventually(lambda: stored(old)["machines"][0][2:] == ["ready", 4, {"site": "b"}])

@@ -26,6 +26,7 @@ from weightline.protocol.known import KnownControllers
 from weightline.protocol.link import Link
 from weightline.protocol.node import run_until_stopped
 from weightline.records.guidance import Guidance
+from weightline.records.levels import LEVEL
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -208,6 +209,7 @@ class Agent:
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},
             default_runtime=config.default_runtime,
             labels=config.labels,
+            level=LEVEL,
         )
 
 

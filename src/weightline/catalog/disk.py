@@ -14,7 +14,6 @@ from weightline.catalog import codec, wal
 from weightline.catalog.news import EMPTY, Membership, Position
 from weightline.protocol.files import write_secret
 from weightline.records.base import Data
-from weightline.records.catalog import CATALOG_FORMAT
 from weightline.records.reasons import Code, WeightlineError
 
 _LOCK_WAIT_S = 5.0
@@ -89,9 +88,7 @@ class ReplicaDisk:
     def adopt(self, copy: Path, header: codec.Header) -> None:
         """From here on `copy` is the one that counts."""
         old = self.label
-        label = Label(
-            CATALOG_FORMAT, copy.name, header.generation, header.membership, header.era, self.series
-        )
+        label = Label(header.format, copy.name, header.generation, header.membership, header.era, self.series)
         if label == old:
             return
         self._write("label", label)

@@ -18,10 +18,11 @@ async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None
     """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
     await etcd.status()
     serials: dict[str, str] = {}
+    catalog_format = CATALOG_FORMAT
     if stored := await etcd.get(codec.HEADER_KEY):
         earlier = codec.decode_header(stored)
         rejoin.learn(earlier.membership)
-        serials = earlier.serials
+        serials, catalog_format = earlier.serials, earlier.format
     elif founding.term is not None:
         raise codec.DamagedError(codec.HEADER_KEY)
     for pairs in read_backup(backup) if backup else ():
@@ -36,7 +37,7 @@ async def found(etcd: Etcd, rejoin: Rejoin, founding: Found, backup: Path | None
     if founding.after_loss:
         await _forget_what_may_have_moved_on(etcd, request)
     header = codec.Header(
-        CATALOG_FORMAT,
+        catalog_format,
         founding.generation,
         rejoin.own.membership,
         founding.voters_needed,

@@ -123,7 +123,7 @@ class Member:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
 
     async def _settle_header(self, header: codec.Header, heard: dict[str, ReplicaNews]) -> bool:
-        """Forgets controllers that have left, notes certificates, and ends an operator's exception."""
+        """Forgets controllers that have left, notes certificates and levels, and ends an exception."""
         membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
         voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
         leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)
@@ -132,7 +132,14 @@ class Member:
         needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
         known = header.serials | {name: news.serial for name, news in heard.items() if news.serial}
         serials = {member.name: known[member.name] for member in membership.members if member.name in known}
-        settled = replace(header, membership=membership, voters_needed=needed, serials=serials)
+        level = min(heard[member.name].level if member.name in heard else 1 for member in membership.everyone)
+        settled = replace(
+            header,
+            format=max(header.format, level),
+            membership=membership,
+            voters_needed=needed,
+            serials=serials,
+        )
         if settled == header:
             return False
         stored = await self.etcd.get(codec.HEADER_KEY)

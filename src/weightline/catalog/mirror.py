@@ -11,7 +11,7 @@ from aetcd import rpc
 from weightline.catalog import codec
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled, slices
 from weightline.policy.state import CatalogState, Transition
-from weightline.records.catalog import Change, Deletion, Fence
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
 _TURN_S = 0.5
@@ -23,6 +23,7 @@ class Mirror:
         self.state = CatalogState()
         self.revision = 0
         self.generation = 0
+        self.format = CATALOG_FORMAT
         self.fence: Fence | None = None
         self.loaded = False
         self.loads = 0
@@ -57,6 +58,8 @@ class Mirror:
                     )
                 elif pair.key == codec.FENCE_KEY:
                     fence = codec.decode_fence(pair.value)
+                elif pair.key == codec.HEADER_KEY:
+                    self.format = codec.decode_header(pair.value).format
         return fence, changes
 
     def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
@@ -89,7 +92,7 @@ class Mirror:
             async for part in slices(changes):
                 first += map(self.state.apply, part)
             changes = []
-        self.revision, self.generation = revision, header.generation
+        self.revision, self.generation, self.format = revision, header.generation, header.format
         self.fence = codec.decode_fence(fence) if fence else None
         self.loads += 1
         async for transitions in slices(first):

@@ -106,3 +106,4 @@ class ReplicaNews(Data, tag="replica"):
     lead: Lead | None = None
     serial: str = ""
     """Of its etcd certificate."""
+    level: int = 1

@@ -13,7 +13,6 @@ from weightline.catalog.etcd import Etcd, UnavailableError
 from weightline.catalog.news import Membership, Override
 from weightline.catalog.store import Catalog
 from weightline.protocol.config import MemberConfig
-from weightline.records.catalog import CATALOG_FORMAT
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 
@@ -23,7 +22,9 @@ _OPENING_S = 600.0
 async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
     """The whole catalog at one revision, no older than the call. Writes go on meanwhile."""
     etcd = catalog.connection()
-    info = BackupInfo(CATALOG_FORMAT, catalog.generation, await etcd.latest_revision(2.0), time())
+    revision = await etcd.latest_revision(2.0)
+    header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
+    info = BackupInfo(header.format, header.generation, revision, time())
     return write_backup(info, _pages(etcd, info.revision))
 
 

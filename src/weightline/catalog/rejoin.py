@@ -22,6 +22,7 @@ from weightline.catalog.news import (
 )
 from weightline.catalog.roster import Seat, voters_needed
 from weightline.records.base import Data
+from weightline.records.levels import LEVEL
 
 NEWS_LASTS_S = 2.0
 OVERRIDE_LASTS_S = 60.0
@@ -67,7 +68,9 @@ class Rejoin:
         self, name: str, membership: Membership, may_bootstrap: bool, new_spell: Callable[[], str]
     ) -> None:
         self.name = name
-        self.own = ReplicaNews(Phase.STOPPED, new_spell(), membership, may_bootstrap=may_bootstrap)
+        self.own = ReplicaNews(
+            Phase.STOPPED, new_spell(), membership, may_bootstrap=may_bootstrap, level=LEVEL
+        )
         self.seats: Sequence[Seat] = ()
         """etcd's membership, as the running member has it."""
         self.promised = 0

@@ -128,7 +128,7 @@ class Attempt:
         if response.headers.get_content_type() != "application/json":
             raise HTTPException(f"HTTP {response.status} {response.reason}, not from a Weightline controller")
         reason = msgspec.json.decode(self.body, type=Failure).reason
-        self.error = WeightlineError(reason.code, reason.message)
+        self.error = WeightlineError.of(reason)
         if reason.code is Code.CATALOG_UNAVAILABLE:
             self.retry_after_s = RETRY_S
         elif reason.code is Code.OVERLOADED:

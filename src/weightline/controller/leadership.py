@@ -96,7 +96,7 @@ class Leadership:
                     self.scheduler.observe(new, now)
                 elif old:
                     self.scheduler.observe(Deletion(type(old), old.name), now)
-            self.scheduler.committed(catalog.generation, catalog.revision, now)
+            self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
 
     def start_over(self) -> None:
         self._broken = True
@@ -195,7 +195,7 @@ class Leadership:
     def _rebuild(self) -> None:
         catalog, telemetry, now = self._catalog, self._telemetry, self._clock.now()
         self.scheduler = Scheduler(self._settings, Random())
-        self.scheduler.committed(catalog.generation, catalog.revision, now)
+        self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
         latest: list[Inventory | Report] = [*telemetry.inventories.values(), *telemetry.reports.values()]
         for news in latest:

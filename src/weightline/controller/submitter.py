@@ -45,7 +45,7 @@ class Submitter:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
         outcome = decided.outcome
         if outcome.refusal:
-            raise WeightlineError(outcome.refusal.code, outcome.refusal.message)
+            raise WeightlineError.of(outcome.refusal)
         if len(repeated) < len(outcome.repeated):
             raise WeightlineError(Code.STARTS_EXPIRED, "this key's starts have ended and are no longer kept")
         return Outcome(repeated) if repeated else outcome

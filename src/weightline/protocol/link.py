@@ -243,7 +243,7 @@ class Link:
             if now - self._name_refused_at < NAME_WAIT_S:
                 return self._rng.uniform(0.1, 0.3)
         if reason and reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED):
-            raise WeightlineError(reason.code, reason.message)
+            raise WeightlineError.of(reason)
         return self._backoff(self._failures) if self._failures else 0.0
 
     def _backoff(self, failures: int) -> float:

@@ -3,11 +3,13 @@
 from weightline.records.base import Data
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.versions import Version
 
-CATALOG_FORMAT = 1
+CATALOG_FORMAT = LEVEL
+"""The newest that this release reads. A catalog keeps an older one while any controller is older."""
 
 
 class Fence(Data):

@@ -18,6 +18,7 @@ class MachineSpec(Data):
     """The params that each runtime lets a start set."""
     default_runtime: str | None = None
     labels: dict[str, str] = {}
+    level: int = 1
 
 
 class Duty(StrEnum):

@@ -32,6 +32,8 @@ class Manifest(Data):
     version: str
     files: tuple[FileEntry, ...]
     """Sorted by path."""
+    folders: tuple[str, ...] = ()
+    """The empty ones, sorted. They are no part of a version's identity."""
 
     @property
     def bytes(self) -> int:

@@ -1,11 +1,13 @@
 """Why something was refused, failed or is waiting."""
 
-from enum import StrEnum
+from typing import Self
 
-from msgspec import Struct
+from weightline.records.base import Data, OpenEnum
 
 
-class Code(StrEnum):
+class Code(OpenEnum):
+    """Clients of 0.3.0 fail on any other value, so a new kind of trouble gets a `Reason.cause` instead."""
+
     # The request itself.
     BAD_REQUEST = "bad_request"
     TOO_LARGE = "too_large"
@@ -50,17 +52,23 @@ class Code(StrEnum):
     BAD_RELEASE = "bad_release"
 
 
-class Reason(Struct, frozen=True, gc=False):
+class Reason(Data):
     code: Code
     message: str
+    cause: str | None = None
+    """A finer cause than `code`, for programs. Any release may add values."""
 
 
 class WeightlineError(Exception):
     """An expected failure whose message is fit to show a user."""
 
-    def __init__(self, code: Code, message: str) -> None:
-        super().__init__(code, message)
-        self.reason = Reason(code, message)
+    def __init__(self, code: Code, message: str, cause: str | None = None) -> None:
+        super().__init__(code, message, cause)
+        self.reason = Reason(code, message, cause)
+
+    @classmethod
+    def of(cls, reason: Reason) -> Self:
+        return cls(reason.code, reason.message, reason.cause)
 
     def __str__(self) -> str:
         return self.reason.message

@@ -5,7 +5,7 @@ from enum import StrEnum
 from weightline.records.base import Data
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
-from weightline.records.starts import StartSpec
+from weightline.records.starts import Owner, StartSpec
 
 
 class Phase(StrEnum):
@@ -37,6 +37,8 @@ class Holding(Data):
     model_dir: str | None = None
     reason: Reason | None = None
     deployment: str | None = None
+    owner: Owner | None = None
+    cache_dir: str | None = None
 
 
 class CopyWork(Data):

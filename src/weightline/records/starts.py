@@ -1,12 +1,10 @@
 """One replica of a version, from request to end."""
 
-from enum import StrEnum
-
-from weightline.records.base import Data
+from weightline.records.base import Data, OpenEnum
 from weightline.records.reasons import Reason
 
 
-class State(StrEnum):
+class State(OpenEnum):
     QUEUED = "queued"
     PLACED = "placed"
     RUNNING = "running"
@@ -34,6 +32,30 @@ class StartSpec(Data):
     params: dict[str, str] = {}
     labels: dict[str, str] = {}
     """Labels that the machine must carry."""
+    with_versions: dict[str, str] = {}
+    """Further versions for the same server, by the name that its runtime uses. All are pinned, or none."""
+    machine: str | None = None
+    """The only machine that it may run on."""
+
+    @property
+    def versions(self) -> tuple[str, ...]:
+        """Every version that it pins, once each, the main one first."""
+        if not self.with_versions:
+            return (self.version,)
+        return tuple(dict.fromkeys((self.version, *self.with_versions.values())))
+
+    @property
+    def level(self) -> int:
+        """What the controllers and the machine's agent need in order to understand all of it."""
+        return 2 if self.with_versions or self.machine else 1
+
+
+class Owner(Data):
+    """A Kubernetes Pod that holds a start's pin, in place of a server that the agent launches."""
+
+    namespace: str
+    name: str
+    uid: str
 
 
 class Start(Data, tag="start"):
@@ -61,6 +83,9 @@ class Start(Data, tag="start"):
     stop_at: float | None = None
     """While `stopping`: no SIGTERM before this time, so that traffic can drain."""
     ended_at: float | None = None
+    owner: Owner | None = None
+    cache_dir: str | None = None
+    """The folder on its machine that its runtime sees as `{cache_dir}`."""
 
 
 class EndedStart(Data, tag="ended"):

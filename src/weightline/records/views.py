@@ -1,10 +1,10 @@
 """What the HTTP API takes and gives. Outside programs rely on these names."""
 
-from enum import StrEnum
 from typing import Annotated, Generic, TypeVar, dataclass_transform
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
+from weightline.records.base import OpenEnum
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
 from weightline.records.reasons import Reason
 from weightline.records.starts import State
@@ -155,7 +155,7 @@ class Purged(View):
     freed_bytes: int
 
 
-class MachineState(StrEnum):
+class MachineState(OpenEnum):
     READY = "ready"
     SILENT = "silent"
     DEAD = "dead"

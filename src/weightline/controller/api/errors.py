@@ -34,7 +34,7 @@ _HEADERS = {401: {"WWW-Authenticate": "Bearer"}, 429: {"Retry-After": "1"}, 503:
 def failure_response(reason: Reason) -> web.Response:
     status = _STATUS_OF.get(reason.code, 409)
     # A message may quote bytes from a URL or a header that are not text.
-    printable = Reason(reason.code, reason.message.encode(errors="replace").decode())
+    printable = Reason(reason.code, reason.message.encode(errors="replace").decode(), reason.cause)
     return web.Response(
         body=msgspec.json.encode(Failure(printable)),
         status=status,

@@ -2,12 +2,13 @@
 
 import re
 from difflib import get_close_matches
-from typing import Any, get_args, get_type_hints
+from typing import Any
 
 import msgspec
 from aiohttp import web
 
 from weightline.controller.api.routes import Route
+from weightline.records.base import OpenEnum
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -47,6 +48,10 @@ def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
         raise _invalid("query", error, kind) from None
     if nulls := [name for name in given if getattr(query, name) is None]:
         raise WeightlineError(Code.BAD_REQUEST, f"`{nulls[0]}` cannot be null; leave it out instead")
+    for name in given:
+        if isinstance(value := getattr(query, name), OpenEnum) and value not in (known := list(type(value))):
+            message = f"bad query: `{name}` cannot be {shown(value)}; use {', '.join(known)}"
+            raise WeightlineError(Code.BAD_REQUEST, message)
     return query
 
 
@@ -72,7 +77,4 @@ def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struc
         return WeightlineError(
             Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}"
         )
-    if wrong := re.fullmatch(r"Invalid enum value .* - at `(\w+)`", message):
-        expected = get_type_hints(kind)[wrong[1]]
-        message += f"; use {', '.join((*get_args(expected), expected)[0])}"
     return WeightlineError(Code.BAD_REQUEST, f"bad {part}: {message}")

@@ -139,7 +139,7 @@ async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
         raise WeightlineError(Code.CONFLICT, f"{id} has no logs: it is {start.state} and was never launched")
     answer = await api.core.ask(start.machine, ReadLogs(id, query.max_bytes))
     if answer.refusal:
-        raise WeightlineError(answer.refusal.code, answer.refusal.message)
+        raise WeightlineError.of(answer.refusal)
     return views.Logs(id, start.machine, answer.text)
 
 

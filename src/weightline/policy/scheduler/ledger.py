@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from weightline.policy.state import CatalogState
-from weightline.records.catalog import Change, Deletion, MirroredRecord
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Report
@@ -23,6 +23,7 @@ class Ledger:
         self.working_s = 0.0
         """Advances only while the catalog commits, so that an outage runs down no deadline."""
         self.generation = 0
+        self.format = CATALOG_FORMAT
         self.revision = 0
         self.epoch = 0
         self.listeners: list[Callable[[MirroredRecord | None, MirroredRecord | None], None]] = []

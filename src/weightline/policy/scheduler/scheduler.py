@@ -20,7 +20,7 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.policy.state import CatalogState
 from weightline.records import commands
-from weightline.records.catalog import Change, MirroredRecord
+from weightline.records.catalog import CATALOG_FORMAT, Change, MirroredRecord
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.limits import MAX_QUEUED_STARTS
@@ -74,10 +74,12 @@ class Scheduler:
         self._ledger.now = now
         self._ledger.observe(change)
 
-    def committed(self, generation: int, revision: int, now: float) -> None:
+    def committed(
+        self, generation: int, revision: int, now: float, catalog_format: int = CATALOG_FORMAT
+    ) -> None:
         """After every transaction, whoever wrote it."""
         ledger = self._ledger
-        ledger.now = now
+        ledger.now, ledger.format = now, catalog_format
         restored = generation != ledger.generation
         ledger.committed(generation, revision)
         if restored:

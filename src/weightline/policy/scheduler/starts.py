@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner, Spot
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.ledger import Ledger
+from weightline.records.levels import require_format
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State, start_id
 
@@ -21,7 +22,8 @@ class Starts:
         self._created = 0
 
     def resolve(self, spec: StartSpec) -> StartSpec:
-        version = self._ledger.version(spec.version)
+        require_format(self._ledger.format, spec.level, "`with` and `machine`")
+        version, *_ = map(self._ledger.version, spec.versions)
         return replace(spec, gpus=version.gpus) if spec.gpus is None else spec
 
     def admit(
