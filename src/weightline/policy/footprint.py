@@ -1,0 +1,108 @@
+"""The room that a copy of a version takes on a disk. The agent and the planner both count with it."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import json
+
+from weightline.records.manifests import FileEntry, Manifest
+
+BLOCK_BYTES = 4096
+SMALL_FILE_BYTES = 64 * 1024
+"""A file up to this size is never shared between copies, and needs no stored chunk list."""
+_HASH_BYTES = 32
+_RECORD_HEADER_BYTES = 9
+_FOLDER_ENTRY_BYTES = 12
+
+
+class Room(NamedTuple):
+    """An amount of a file system. It is full when either part runs out."""
+
+    bytes: int = 0
+    inodes: int = 0
+
+    def plus(self, other: "Room") -> "Room":
+        return Room(self.bytes + other.bytes, self.inodes + other.inodes)
+
+    def minus(self, other: "Room") -> "Room":
+        return Room(self.bytes - other.bytes, self.inodes - other.inodes)
+
+    def fits_in(self, other: "Room") -> bool:
+        return self.bytes <= other.bytes and self.inodes <= other.inodes
+
+
+class Footprint(NamedTuple):
+    """A machine holds `own` once for each copy, and each entry of `shared` once for all its copies."""
+
+    own: Room
+    shared: dict[str, Room]
+    """By digest."""
+
+    @property
+    def total(self) -> Room:
+        return self.own.plus(total_of(self.shared.values()))
+
+
+def footprint(manifest: Manifest) -> Footprint:
+    """It takes time in proportion to the number of files, so keep the result."""
+    shared = shareable_files(manifest)
+    private = (file_room(file) for file in manifest.files if shared.get(file.digest) is not file)
+    own = overhead(manifest).plus(total_of(private))
+    return Footprint(own, {digest: file_room(file) for digest, file in shared.items()})
+
+
+def shareable_files(manifest: Manifest) -> dict[str, FileEntry]:
+    """The files that may be hard links to another copy's, by digest. All others are private to the copy.
+
+    A copy links to a file once at most, so no version can bring a file near the limit on links.
+    """
+    if refuses_links(manifest):
+        return {}
+    return {file.digest: file for file in reversed(manifest.files) if file.bytes > SMALL_FILE_BYTES}
+
+
+def refuses_links(manifest: Manifest) -> bool:
+    """ONNX does not load a file that has more than one link."""
+    return any(file.path.lower().endswith(".onnx") for file in manifest.files)
+
+
+def file_room(file: FileEntry) -> Room:
+    """The file and its chunk list."""
+    hashes = stored_list_bytes(file)
+    return Room(in_blocks(file.bytes) + in_blocks(hashes), 2 if hashes else 1)
+
+
+def stored_list_bytes(file: FileEntry) -> int:
+    """The size of the file's chunk list on the disk, or 0 if none is stored."""
+    return -(-file.bytes // file.chunk_bytes) * _HASH_BYTES if file.bytes > SMALL_FILE_BYTES else 0
+
+
+def overhead(manifest: Manifest) -> Room:
+    """The copy's folders and its record of the manifest."""
+    folders = subfolders(manifest)
+    entries = Counter(dict.fromkeys(["", *folders], 2 * _FOLDER_ENTRY_BYTES))
+    for path in (*folders, *(file.path for file in manifest.files)):
+        parent, _, name = path.rpartition("/")
+        # The blocks of an indexed folder may be only half full.
+        entries[parent] += 2 * (_FOLDER_ENTRY_BYTES + len(name.encode()))
+    record = _RECORD_HEADER_BYTES + len(json.encode(manifest))
+    return Room(in_blocks(record) + sum(map(in_blocks, entries.values())), 1 + len(entries))
+
+
+def subfolders(manifest: Manifest) -> list[str]:
+    """Every folder inside a copy, parents first."""
+    found: set[str] = set()
+    for folder in (*manifest.folders, *(file.path.rpartition("/")[0] for file in manifest.files)):
+        while folder and folder not in found:
+            found.add(folder)
+            folder = folder.rpartition("/")[0]
+    return sorted(found)
+
+
+def in_blocks(size: int) -> int:
+    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def total_of(rooms: Iterable[Room]) -> Room:
+    return Room(*map(sum, zip(*rooms, strict=True)))
