@@ -1,8 +1,15 @@
 """A number of replicas to keep running."""
 
+import hashlib
+
+from msgspec import UNSET, UnsetType, msgpack
+
 from weightline.records.base import Data
-from weightline.records.reasons import Reason
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import StartSpec
+
+UNPLACEABLE = "unplaceable"
+"""The cause in a deployment's reason while no machine of the fleet could ever run its release."""
 
 
 class RollLimits(Data):
@@ -12,19 +19,62 @@ class RollLimits(Data):
     drain_s: float = 5.0
     """How long a replica is `stopping` before it gets SIGTERM."""
 
+    def check(self) -> None:
+        if self.max_surge == 0 and self.max_unavailable == 0:
+            message = "with `max_surge` and `max_unavailable` both 0 no roll could begin; raise one"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+
 
 class Deployment(Data, tag="deployment"):
+    """What was asked for, and what the scheduler has learnt of it. A release is one value of `spec`."""
+
     name: str
     spec: StartSpec
     replicas: int
     limits: RollLimits
     updated_at: float
+    """When `spec`, `replicas` or `limits` last changed."""
     last_good: StartSpec | None = None
-    """The spec that last ran at full count: what a halted roll goes back to."""
+    """The release that last served at full count: what a halted roll goes back to."""
+    previous: StartSpec | None = None
+    """The good release before `last_good`, kept until that one has shown that it does not crash."""
     failures: int = 0
-    """Replicas of `spec` that failed since one last proved healthy."""
+    """Servers that ended before they had served, since the count was last served in full."""
+    crashes: int = 0
+    """Servers that ended soon after they had begun to serve, since the release was last steady."""
     retry_at: float = 0.0
     halted: bool = False
+    """The servers of `spec` kept failing, so `last_good` runs instead."""
     reason: Reason | None = None
     restored: bool = False
     """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
+
+    @property
+    def target(self) -> StartSpec:
+        """The release that all replicas should run."""
+        return self.last_good if self.halted and self.last_good else self.spec
+
+    @property
+    def needs_operator(self) -> bool:
+        """Whether `spec` will not come to run by itself. The API calls this `halted`."""
+        return self.halted or (self.reason is not None and self.reason.cause == UNPLACEABLE)
+
+    @property
+    def etag(self) -> str:
+        """Changes with the desired state and with nothing else, also across a deletion or a restore."""
+        desired = msgpack.encode([self.spec, self.replicas, self.limits, self.updated_at], order="sorted")
+        return hashlib.blake2b(desired, digest_size=8).hexdigest()
+
+
+class DeploymentChanges(Data):
+    """A partial update, with the rules of JSON Merge Patch: what is unset stays, and None is the default."""
+
+    version: str | UnsetType = UNSET
+    replicas: int | UnsetType = UNSET
+    gpus: int | UnsetType | None = UNSET
+    runtime: str | UnsetType | None = UNSET
+    params: dict[str, str | None] | UnsetType | None = UNSET
+    labels: dict[str, str | None] | UnsetType | None = UNSET
+    max_surge: int | UnsetType | None = UNSET
+    max_unavailable: int | UnsetType | None = UNSET
+    drain_s: float | UnsetType | None = UNSET

@@ -19,6 +19,8 @@ class MachineSpec(Data):
     default_runtime: str | None = None
     labels: dict[str, str] = {}
     level: int = 1
+    runtime_digests: dict[str, str] = {}
+    """Of each runtime's present definition."""
 
 
 class Duty(StrEnum):

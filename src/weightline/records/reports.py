@@ -39,6 +39,8 @@ class Holding(Data):
     deployment: str | None = None
     owner: Owner | None = None
     cache_dir: str | None = None
+    runtime_digest: str | None = None
+    """Of the runtime's definition when its server was launched. Release 0.3.0 recorded none."""
 
 
 class CopyWork(Data):

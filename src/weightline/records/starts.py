@@ -1,7 +1,10 @@
 """One replica of a version, from request to end."""
 
+from msgspec import json
+
 from weightline.records.base import Data, OpenEnum
-from weightline.records.reasons import Reason
+from weightline.records.limits import MAX_SPEC_BYTES
+from weightline.records.reasons import Code, Reason, WeightlineError
 
 
 class State(OpenEnum):
@@ -49,6 +52,15 @@ class StartSpec(Data):
         """What the controllers and the machine's agent need in order to understand all of it."""
         return 2 if self.with_versions or self.machine else 1
 
+    def check(self) -> None:
+        size = len(json.encode([self.params, self.labels]))
+        if size > MAX_SPEC_BYTES:
+            message = f"`params` and `labels` take {size} bytes; the limit is {MAX_SPEC_BYTES}"
+            raise WeightlineError(Code.TOO_LARGE, message)
+        if any("\0" in value for value in self.params.values()):
+            message = "`params` become a server's arguments, so cannot hold a NUL"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+
 
 class Owner(Data):
     """A Kubernetes Pod that holds a start's pin, in place of a server that the agent launches."""
@@ -81,11 +93,13 @@ class Start(Data, tag="start"):
     placed_at: float | None = None
     running_at: float | None = None
     stop_at: float | None = None
-    """While `stopping`: no SIGTERM before this time, so that traffic can drain."""
+    """Set while traffic drains from a `stopping` server. It gets SIGTERM once this is cleared."""
     ended_at: float | None = None
     owner: Owner | None = None
     cache_dir: str | None = None
     """The folder on its machine that its runtime sees as `{cache_dir}`."""
+    drain_s: float | None = None
+    """How long the drain lasts. Schedulers time it themselves, because the wall clock may be set."""
 
 
 class EndedStart(Data, tag="ended"):

@@ -219,8 +219,27 @@ class DeploymentBody(Body):
     drain_s: Annotated[float, Meta(ge=0, le=3600)] = 5.0
 
 
+class DeploymentPatch(Body):
+    """What is left out stays, and null gives the default. `params` and `labels` are changed by name."""
+
+    version: Name | UnsetType = UNSET
+    replicas: Annotated[int, Meta(ge=0, le=MAX_REPLICAS)] | UnsetType = UNSET
+    gpus: Gpus | UnsetType | None = UNSET
+    runtime: Name | UnsetType | None = UNSET
+    params: dict[str, str | int | float | None] | UnsetType | None = UNSET
+    labels: dict[str, str | None] | UnsetType | None = UNSET
+    key: Name | None = None
+    max_surge: Count | UnsetType | None = UNSET
+    max_unavailable: Count | UnsetType | None = UNSET
+    drain_s: Annotated[float, Meta(ge=0, le=3600)] | UnsetType | None = UNSET
+
+
 class DeploymentView(View):
-    """`counts` covers its live starts by state; `up_to_date`, those running as now specified."""
+    """`counts` covers its live starts by state, and `serving` those that should get traffic.
+
+    `up_to_date` counts those that serve as now specified, under the present definition of their runtime.
+    `settled` says that the last change is complete. `etag` is the value for If-Match.
+    """
 
     name: str
     version: str
@@ -237,6 +256,9 @@ class DeploymentView(View):
     halted: bool
     reason: Reason | None
     updated_at: float
+    serving: int = 0
+    settled: bool = False
+    etag: str = ""
 
 
 class ControllerView(View):
