@@ -26,7 +26,7 @@ from weightline.agent.processes import light_python
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 from weightline.policy.agent import layout
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_bytes, parse_rate
 
 SHARDS = 4
 LIE_FREE_S = 6
@@ -126,7 +126,7 @@ def compare(client: Client, folder: Path, runtime: str, prepare: Callable[[Path]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", type=parse_bytes, default="2GB")
-    parser.add_argument("--cap", type=parse_bytes)
+    parser.add_argument("--cap", type=parse_rate)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--untouched", action="store_true")
     options = parser.parse_args()

@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.api import Http
 from tests.support.clusters import eventually, publish
+from weightline.client import ClusterFile
 from weightline.controller.api.routes import Lane
 from weightline.controller.api.server import MAX_IN_PROGRESS, ROUTES
 from weightline.protocol import config
@@ -29,15 +30,26 @@ def tokens_file(cluster):
 
 def test_every_call_needs_a_token_of_its_role(cluster):
     tokens = {role: listed[0] for role, listed in tomllib.loads(tokens_file(cluster).read_text()).items()}
-    too_low = {"read": [], "start": ["read"], "admin": ["read", "start"]}
+    roles = ["metrics", "read", "start", "admin"]
     for route in ROUTES:
         path = route.path.replace("{", "").replace("}", "")
         for token in ("", "wrong", "\xff", tokens["join"]):
             assert Http(cluster, token=token)(route.method, path).refusal == (401, "unauthorized"), path
-        for role in too_low[route.role]:
+        for role in roles[: roles.index(route.role)]:
             assert Http(cluster, token=tokens[role])(route.method, path).refusal == (403, "forbidden"), path
         assert route.role != "read" or route.method == "GET" or path == "/v1/lookups"
     assert Http(cluster, token=tokens["read"])("GET", "/v1/machines").status == 200
+
+
+def test_the_token_for_scraping_opens_only_metrics(cluster):
+    [token] = config.load(tokens_file(cluster), config.Tokens).metrics
+    scraper = Http(cluster, token=token)
+    assert scraper("GET", "/metrics").status == 200
+    assert scraper("GET", "/v1/starts/s-1/logs").refusal == (403, "forbidden")
+    assert [route.path for route in ROUTES if route.role == "metrics"] == ["/metrics"]
+    scraper.url = ClusterFile.load(cluster.layout.cluster_file).origin
+    assert scraper("GET", "/metrics").status == 200
+    assert scraper("GET", "/weights?list-type=2").status == 403
 
 
 def test_a_token_can_be_added_and_withdrawn_without_a_restart(cluster):

@@ -118,6 +118,12 @@ def test_bad_addresses_are_refused_before_anything_is_sent(api, cause):
         Client(api, "token")
 
 
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_a_cluster_file_that_windows_saved_is_read(tmp_path, encoding):
+    (tmp_path / "cluster.json").write_text('{"token": "t",\r\n "api": ["https://c:1"]}', encoding)
+    assert ClusterFile.load(tmp_path).api == ("https://c:1",)
+
+
 def test_cluster_file_errors_name_the_cause_and_never_the_token(tmp_path, monkeypatch):
     monkeypatch.delenv("WEIGHTLINE_CLUSTER", raising=False)
     with pytest.raises(WeightlineError, match="--cluster FILE"):

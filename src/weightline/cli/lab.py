@@ -12,7 +12,7 @@ from weightline.cli.output import print_json, print_table, printable
 from weightline.lab.blueprint import Policy, load_fleet, options_of_fleet
 from weightline.lab.cluster import Action, LocalCluster
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_setting
 
 if TYPE_CHECKING:
     from weightline.lab.bench.report import Report
@@ -76,7 +76,7 @@ def up(
         "runtimes": runtimes and str(runtimes.expanduser().absolute()),
         "dead_after_s": dead_after,
         "policy": policy,
-        **{name: parse_bytes(text) for name, text in quantities.items() if text is not None},
+        **{name: parse_setting(name, text) for name, text in quantities.items() if text is not None},
     }
     options = options_of_fleet(load_fleet(fleet)) if fleet else {}
     cluster = LocalCluster(folder)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_rate, parse_size, split_commas
+from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_quantity, split_commas
 from weightline.cli.output import print_json, print_table
 from weightline.protocol import config, logs, processor
 
@@ -44,8 +44,8 @@ def init(
         [host for hosts in controller for host in hosts.split(",")],
         origin,
         parse_pairs("--origin-option", split_commas(origin_option)),
-        link_bytes_per_s=parse_rate("--link", link) if link else None,
-        origin_bytes_per_s=parse_rate("--origin-rate", origin_rate) if origin_rate else None,
+        link_bytes_per_s=_parse_rate("--link", link) if link else None,
+        origin_bytes_per_s=_parse_rate("--origin-rate", origin_rate) if origin_rate else None,
     )
     cluster_file, join_token = dir / "cluster.json", dir / "join.token"
     if json:
@@ -147,13 +147,13 @@ def agent(
     given = {
         "name": name,
         "gpus": gpus,
-        "disk_bytes": disk and parse_size("--disk", disk),
+        "disk_bytes": disk and parse_quantity("--disk", "disk_bytes", disk, real=True),
         "dir": store and str(store.expanduser().absolute()),
         "rack": rack,
         "runtimes_file": runtimes and str(runtimes.expanduser().absolute()),
         "default_runtime": default_runtime,
         "labels": label and parse_pairs("--label", split_commas(label)),
-        "link_bytes_per_s": link and parse_rate("--link", link),
+        "link_bytes_per_s": link and _parse_rate("--link", link),
     }
     logs.configure(name or "agent")
     settings = machine.prepare(
@@ -183,6 +183,10 @@ def origin(*, dir: Path) -> None:
     settings = config.load(_config_file(dir), config.OriginConfig)
     logs.configure("origin")
     run(settings)
+
+
+def _parse_rate(option: str, text: str) -> int:
+    return parse_quantity(option, "bytes_per_s", text, real=True)
 
 
 def _config_file(folder: Path) -> Path:

@@ -7,7 +7,7 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_setting
 
 ClusterOption = Annotated[
     str | None, Parameter(name="--cluster", help="The cluster.json file. Default: $WEIGHTLINE_CLUSTER.")
@@ -39,17 +39,12 @@ def split_commas(words: Iterable[str] | None) -> list[str]:
     return [part for word in words or () for part in re.split(r",\s*(?=[\w./-]+=)", word)]
 
 
-def parse_size(option: str, text: str, example: str = "3.5TB") -> int:
-    """For a real disk or network. One of a few bytes was meant in some other unit."""
-    if (count := parse_bytes(text)) <= _FEWEST_BYTES and text.strip()[-1].isdigit():
-        raise WeightlineError(Code.BAD_REQUEST, f"{option} {text} is in bytes; add a unit, as in {example}")
+def parse_quantity(option: str, setting: str, text: str, *, real: bool = False) -> int:
+    """Reads an option that gives that setting. For `real` hardware, a small bare number lacks its unit."""
+    try:
+        count = parse_setting(setting, text)
+    except WeightlineError as error:
+        raise WeightlineError(Code.BAD_REQUEST, f"{option} {error}") from None
+    if real and count <= _FEWEST_BYTES and text.strip()[-1].isdigit():
+        raise WeightlineError(Code.BAD_REQUEST, f"{option} {text} is in bytes; add a unit")
     return count
-
-
-def parse_rate(option: str, text: str) -> int:
-    """Networks are sold as `100G` in bits, and disks in bytes."""
-    if bare := re.fullmatch(r"([\d.]+ ?[kmgt])(/s)?", text.strip(), re.IGNORECASE):
-        raise WeightlineError(
-            Code.BAD_REQUEST, f"{option} {text} is ambiguous; write {bare[1]}bit/s or {bare[1]}B/s"
-        )
-    return parse_size(option, text, "100Gbit/s")

@@ -10,7 +10,7 @@ from cyclopts import Parameter, validators
 from weightline.cli.options import Flag, JsonOption
 from weightline.cli.output import print_json, print_table
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_disk
 
 _PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 
@@ -106,7 +106,7 @@ def simulate(
         )
     loaded = load(workload)
     if disk is not None:
-        loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=max(1, parse_bytes(disk))))
+        loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=parse_disk(disk)))
     settings = PlannerSettings(policy, without=frozenset(map(Lever, without or ())))
     if warming_writes is not None:
         settings = replace(settings, warming_writes_per_day=warming_writes)

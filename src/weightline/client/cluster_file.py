@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from weightline.records.base import Data
+from weightline.records.documents import read_json
 from weightline.records.reasons import Code, WeightlineError
 
 CLUSTER_VARIABLE = "WEIGHTLINE_CLUSTER"
@@ -36,11 +37,9 @@ class ClusterFile(Data):
         if file.is_dir():
             file /= "cluster.json"
         try:
-            cluster = msgspec.json.decode(file.read_bytes(), type=cls)
-        except OSError as error:
-            raise WeightlineError(Code.BAD_CONFIG, f"cannot read {file}: {error.strerror}") from None
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise WeightlineError(Code.BAD_CONFIG, f"{file} is not a cluster file: {error}") from None
+            cluster = read_json(file, cls, "cluster file", warn=False)
+        except WeightlineError as error:
+            raise WeightlineError(Code.BAD_CONFIG, str(error)) from None
         if cluster.ca_file is None:
             return cluster
-        return msgspec.structs.replace(cluster, ca_file=str(file.parent / cluster.ca_file))
+        return msgspec.structs.replace(cluster, ca_file=str(file.parent / Path(cluster.ca_file).expanduser()))

@@ -12,6 +12,7 @@ ORIGIN_PORT = 7400
 CONTROLLER_PORT = 7401
 AGENT_PORT = 7410
 _HOST_NAME = re.compile(r"[a-z0-9_]([a-z0-9_.-]*[a-z0-9])?")
+_IPV4 = re.compile(r"[0-9.]+")
 
 
 @dataclass(frozen=True)
@@ -49,10 +50,13 @@ class Site:
         )
 
     def listen(self, offset: int = 0) -> str:
-        """Every interface: on its own host a name often resolves to loopback, or to an address behind NAT."""
+        """Every interface: on its own host a name often resolves to loopback, or to an address behind NAT.
+
+        A name may have addresses of either family, and `::` takes both.
+        """
         if is_loopback(self.host):
             return self.address(offset)
-        return Site("::" if ":" in self.host else "0.0.0.0", self.port).address(offset)
+        return Site("0.0.0.0" if _IPV4.fullmatch(self.host) else "::", self.port).address(offset)
 
     @property
     def url(self) -> str:

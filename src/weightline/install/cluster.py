@@ -53,6 +53,7 @@ class Installation:
         self._nodes = Authority.create(authorities / "nodes")
         self._etcd = Authority.create(authorities / "etcd")
         self.tokens = Tokens(
+            metrics=(_new_token(),),
             read=(_new_token(),),
             start=(_new_token(),),
             admin=(_new_token(),),

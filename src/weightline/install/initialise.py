@@ -85,8 +85,14 @@ def member_at(name: str, site: Site) -> MemberConfig:
 
 
 def listeners_at(site: Site) -> dict[str, Any]:
-    keys = ("listen_api", "listen", "listen_etcd_client", "listen_etcd_peer")
-    return {key: site.listen(offset) for offset, key in enumerate(keys)}
+    # To etcd, 0.0.0.0 means both address families, and it works on a host without IPv6 too.
+    etcd = site if ":" in site.host or is_loopback(site.host) else Site("0.0.0.0", site.port)
+    return {
+        "listen_api": site.listen(0),
+        "listen": site.listen(1),
+        "listen_etcd_client": etcd.listen(2),
+        "listen_etcd_peer": etcd.listen(3),
+    }
 
 
 def _is_bucket(origin: str) -> bool:

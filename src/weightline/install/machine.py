@@ -161,7 +161,7 @@ def _addresses(host: str, port: int, may_be_translated: bool) -> dict[str, Any]:
 
 def _read_token(path: Path) -> str:
     try:
-        return path.read_text(errors="replace").strip()
+        return path.read_text("utf-8-sig", "replace").strip()
     except OSError as error:
         # The path is not shown: it may be the token itself, given by mistake.
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read the token file: {error.strerror}") from None

@@ -1,5 +1,6 @@
 """The folder of a controller that takes another's place."""
 
+import json
 import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -43,9 +44,9 @@ def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, si
     if home.exists():
         raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
     # Not `config.load`, which would tie the relative paths to this machine.
-    table = tomllib.loads(template.read_text()) | listeners_at(site)
-    controller = msgspec.convert(
-        table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig
+    table = tomllib.loads(template.read_text("utf-8-sig")) | listeners_at(site)
+    controller = config.convert(
+        table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig, Path()
     )
     nodes, etcd = (Authority(template.parent / kind) for kind in ("nodes", "etcd"))
     home.mkdir(mode=0o700)
@@ -57,5 +58,5 @@ def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, si
 def update_cluster_file(folder: Path, members: Sequence[MemberConfig]) -> None:
     path = folder / "cluster.json"
     if path.exists():
-        described = msgspec.json.decode(path.read_bytes()) | {"api": [member.api for member in members]}
+        described = json.loads(path.read_bytes()) | {"api": [member.api for member in members]}
         write_secret(path, msgspec.json.format(msgspec.json.encode(described)) + b"\n", durable=True)

@@ -1,5 +1,6 @@
 """Turning a blueprint into each node's configuration and credentials."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -44,9 +45,9 @@ def amend(layout: Layout, blueprint: Blueprint) -> None:
     """Gives a cluster new options or a new place, and keeps its secrets."""
     for node in blueprint.of(Kind.ORIGIN, Kind.CONTROLLER, Kind.AGENT):
         path = layout.config(node.name)
-        table = msgspec.toml.decode(path.read_bytes()) | _settings(layout, blueprint, node)
+        table = msgspec.toml.decode(path.read_text("utf-8-sig")) | _settings(layout, blueprint, node)
         write_secret(path, msgspec.toml.encode({k: v for k, v in table.items() if v is not None}))
-    described = msgspec.json.decode(layout.cluster_file.read_bytes())
+    described = json.loads(layout.cluster_file.read_bytes())
     _write_json(layout.cluster_file, described | {"nodes": _describe_nodes(layout, blueprint)})
     _write_json(layout.blueprint, blueprint)
 

@@ -66,7 +66,7 @@ class StandIn:
         token = request.headers.get("authorization", "").removeprefix("Bearer ")
         role = self._tokens.role_of(token)
         reads = request.method in ("GET", "HEAD")
-        if role == "admin" or (reads and request.path == "/metrics" and role in ("read", "start")):
+        if role == "admin" or (reads and request.path == "/metrics" and role in ("metrics", "read", "start")):
             return
         if role is None and not self._is_read_token(token.encode(errors="replace")):
             raise web.HTTPUnauthorized(text="the token is not valid at the origin")

@@ -8,6 +8,7 @@ from typing import Generic, TypeVar, cast
 
 from msgspec import msgpack
 
+from weightline.protocol import lookup
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Identity, Role
 from weightline.protocol.messages import Heartbeat
@@ -133,7 +134,7 @@ class Channel(asyncio.Protocol, Generic[In]):
 async def connect(
     address: str, context: ssl.SSLContext, make: Callable[[], Channel[In]], timeout_s: float = 5.0
 ) -> Channel[In]:
-    """Raises OSError. Reaching the address and the handshake have `timeout_s` each.
+    """Raises OSError. Reaching the address and the handshake have `timeout_s` each, after the look-up.
 
     Cancelling a handshake would waste the other side's work, and can make uvloop write to a closed socket.
     """
@@ -142,7 +143,7 @@ async def connect(
     async with asyncio.timeout(timeout_s):
         while not (channel._gate.can_send and channel._gate.can_receive):
             await asyncio.sleep(POLL_S)
-        plain, idle = await loop.create_connection(asyncio.Protocol, host, port)
+    plain, idle = await _reach(host, port, timeout_s)
     secure = None
     if not plain.is_closing():
         secure = await loop.start_tls(
@@ -155,3 +156,17 @@ async def connect(
     if channel.closed:
         raise ConnectionError(f"{address} has the wrong role")
     return channel
+
+
+async def _reach(host: str, port: int, timeout_s: float) -> tuple[asyncio.Transport, asyncio.Protocol]:
+    loop, errors = asyncio.get_running_loop(), []
+    for address, limit_s in lookup.with_time_limits(await lookup.resolve_async(host), timeout_s):
+        try:
+            async with asyncio.timeout(limit_s):
+                connection = await loop.create_connection(asyncio.Protocol, address, port)
+        except OSError as error:
+            errors.append(error)
+        else:
+            lookup.note_reached(host, address)
+            return connection
+    raise errors[0]

@@ -13,17 +13,17 @@ from weightline.protocol.files import write_secret
 from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_seconds, parse_setting
 
 T = TypeVar("T")
 
 CONFIG_NAME = "config.toml"
 
 Size = Annotated[int, Meta(gt=0, extra={"kind": "size"})]
-"""Bytes, or bytes a second. A file may write it with units."""
+"""Bytes, or bytes a second if its key ends in `_per_s`. A file may write it with units."""
 FilePath = Annotated[str, Meta(min_length=1, extra={"kind": "path"})]
 Address = Annotated[str, Meta(extra={"kind": "address"})]
-Seconds = Annotated[float, Meta(gt=0)]
+Seconds = Annotated[float, Meta(gt=0, extra={"kind": "duration"})]
 
 
 @dataclass_transform(frozen_default=True, kw_only_default=True, field_specifiers=(field,))
@@ -125,7 +125,7 @@ class AgentConfig(Config, kw_only=True):
     gate_file: FilePath | None = None
     import_dirs: tuple[FilePath, ...] = ()
     """Folders searched for identical files before fetching."""
-    scrub_period_s: Annotated[float, Meta(ge=0)] = 7 * 86_400.0
+    scrub_period_s: Annotated[float, Meta(ge=0, extra={"kind": "duration"})] = 7 * 86_400.0
     """Each copy is re-read once in this time. 0 turns that off."""
     api: tuple[str, ...] = ()
     """The controllers' API, where the agent renews its certificate."""
@@ -156,6 +156,7 @@ Token = Annotated[str, Meta(min_length=16)]
 class Tokens(Config, kw_only=True):
     """Each role takes several, so that a new token can be handed out before the old one is withdrawn."""
 
+    metrics: tuple[Token, ...] = ()
     read: tuple[Token, ...] = ()
     start: tuple[Token, ...] = ()
     admin: tuple[Token, ...] = ()
@@ -181,6 +182,8 @@ def load(path: Path | str, kind: type[T]) -> T:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise WeightlineError(Code.BAD_CONFIG, f"{path} is not UTF-8 text; save it as UTF-8") from None
     except ValueError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"{path} is not valid TOML: {error}") from None
     try:
@@ -207,9 +210,9 @@ def _normalise(value: Any, expected: inspect.Type, key: str, folder: Path) -> An
             return None
         case inspect.UnionType(types=(only, inspect.NoneType())), _:
             return _normalise(value, only, key, folder)
-        case inspect.Metadata(extra={"kind": "size"}), str() | float():
+        case inspect.Metadata(extra={"kind": "size" | "duration" as kind}), str() | int() | float():
             try:
-                return parse_bytes(value)
+                return parse_setting(key, value) if kind == "size" else parse_seconds(value)
             except WeightlineError as error:
                 raise ValueError(f"`{key}`: {error}") from None
         case inspect.Metadata(extra={"kind": "path"}), str() if value:

@@ -2,6 +2,7 @@
 
 import socket
 
+from weightline.protocol import lookup
 from weightline.records.reasons import Code, WeightlineError
 
 BACKLOG = 4096
@@ -15,8 +16,14 @@ def listening_sockets(host: str, port: int) -> list[socket.socket]:
 
 
 def listening_socket(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    """`::` is every interface in both address families. Of a name's addresses, an IPv4 one is preferred."""
     try:
-        return socket.create_server((host, port), family=family, backlog=BACKLOG)
+        if host == "::" and socket.has_dualstack_ipv6():
+            return socket.create_server(
+                (host, port), family=socket.AF_INET6, backlog=BACKLOG, dualstack_ipv6=True
+            )
+        own = "0.0.0.0" if host in ("::", "") else min(lookup.resolve(host), key=lambda each: ":" in each)
+        family = socket.AF_INET6 if ":" in own else socket.AF_INET
+        return socket.create_server((own, port), family=family, backlog=BACKLOG)
     except OSError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"cannot listen on {host}:{port}: {error}") from None

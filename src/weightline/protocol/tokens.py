@@ -10,8 +10,8 @@ from weightline.records.reasons import WeightlineError
 
 log = logging.getLogger(__name__)
 
-TokenRole = Literal["read", "start", "admin", "join"]
-_ROLES: tuple[TokenRole, ...] = ("admin", "start", "read", "join")
+TokenRole = Literal["metrics", "read", "start", "admin", "join"]
+_ROLES: tuple[TokenRole, ...] = ("admin", "start", "read", "metrics", "join")
 
 
 class TokenFile:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_bytes
+from weightline.records.units import parse_setting
 
 T = TypeVar("T")
 
@@ -18,14 +18,16 @@ _QUANTITY_ENDINGS = ("bytes", "bytes_per_s")
 _MISSPELLING_LIKENESS = 0.7
 
 
-def read_json(path: Path | str, kind: type[T], what: str, within: str | None = None) -> T:
+def read_json(
+    path: Path | str, kind: type[T], what: str, within: str | None = None, *, warn: bool = True
+) -> T:
     """Sizes and rates may have units, and whole numbers may be written like 4e9.
 
-    A key that looks like a misspelling is an error. Other unknown keys are named and ignored.
+    A key that looks like a misspelling is an error. Other unknown keys are ignored, with a warning.
     If the file has the key `within`, only that part of it is read.
     """
     try:
-        document = json.loads(Path(path).read_bytes(), object_hook=_with_units, parse_constant=_refuse)
+        document = json.loads(Path(path).read_bytes(), object_pairs_hook=_with_units, parse_constant=_refuse)
         if isinstance(document, dict) and within in document:
             document = document[within]
         value = msgspec.convert(document, kind, strict=False)
@@ -34,7 +36,7 @@ def read_json(path: Path | str, kind: type[T], what: str, within: str | None = N
         raise WeightlineError(Code.BAD_REQUEST, f"cannot read the {what} {path}: {error.strerror}") from None
     except (ValueError, RecursionError) as error:
         raise WeightlineError(Code.BAD_REQUEST, f"{path} is not a valid {what}: {error}") from None
-    if ignored:
+    if ignored and warn:
         print(f"warning: ignoring unknown keys in {path}: {', '.join(ignored)}", file=sys.stderr)
     return value
 
@@ -55,11 +57,15 @@ def _unknown_keys(document: Any, value: object) -> Iterator[str]:
                 yield key
 
 
-def _with_units(table: dict[str, Any]) -> dict[str, Any]:
+def _with_units(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    table: dict[str, Any] = {}
+    for key, value in pairs:
+        if table.setdefault(key, value) != value:
+            raise ValueError(f"`{key}` is given twice")
     for key, value in table.items():
-        if key.endswith(_QUANTITY_ENDINGS) and isinstance(value, str):
+        if key.endswith(_QUANTITY_ENDINGS) and isinstance(value, str | int | float):
             try:
-                table[key] = parse_bytes(value)
+                table[key] = parse_setting(key, value)
             except WeightlineError as error:
                 raise ValueError(f"`{key}`: {error}") from None
     return table

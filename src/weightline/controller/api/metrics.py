@@ -19,7 +19,7 @@ IN_PROGRESS = Gauge("weightline_api_requests_in_progress", "Calls being answered
 routes = Routes()
 
 
-@routes("GET /metrics", "read", Lane.READ, "text/plain")
+@routes("GET /metrics", "metrics", Lane.READ, "text/plain")
 async def read_metrics(api: Api) -> web.Response:
     """Prometheus metrics of this controller, and of the cluster as it last saw it."""
     status = await sum_up(api, ClusterView(api.core.leader(), (), ()))

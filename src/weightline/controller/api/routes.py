@@ -8,7 +8,7 @@ from enum import StrEnum
 from typing import Any, Literal, TypeVar, get_type_hints
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
-Role = Literal["read", "start", "admin"]
+Role = Literal["metrics", "read", "start", "admin"]
 
 
 class Lane(StrEnum):

@@ -47,7 +47,7 @@ MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 
 OPEN_PATHS = ("/v1/enrolment", "/console")
 """Enrolment checks its own credentials, and the console's static files hold no data."""
 
-_RANK: dict[Role, int] = {"read": 0, "start": 1, "admin": 2}
+_RANK: dict[Role, int] = {"metrics": 0, "read": 1, "start": 2, "admin": 3}
 
 ROUTES = Routes(
     route
