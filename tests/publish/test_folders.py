@@ -188,7 +188,7 @@ async def test_sources_that_are_no_model(origin, tmp_path):
     [
         ({"m.safetensors": safetensors("a", "b")[:-1]}, "cut short: it has"),
         ({"m.safetensors": safetensors(*map(str, range(500)))[:-1]}, "cut short: it has"),
-        ({"m.safetensors": safetensors("a")[:30]}, "cut short inside"),
+        ({"m.safetensors": safetensors("a")[:30]}, "cut short inside its header"),
         ({"m.safetensors": safetensors("a") + b"x"}, "too long"),
         (
             {"m.safetensors": safetensors("a").replace(b"data_offsets", b"dataXoffsets")},
@@ -216,7 +216,7 @@ async def test_sound_and_synthetic_weights_pass_and_a_second_format_can_be_left_
     files = {f"random-{n}.safetensors": noise(n * 50, n) for n in range(1, 100)}
     files |= {
         "1.safetensors": safetensors("a"),
-        "zeros.safetensors": bytes(1000),
+        "zeros.dat": bytes(1000),
         "2.bin": b"2",
         "1.bin": b"1",
     }

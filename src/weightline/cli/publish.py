@@ -30,6 +30,7 @@ def publish(
     exclude: Patterns = None,
     in_place: Flag = False,
     repair: Flag = False,
+    allow_incomplete: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -54,6 +55,8 @@ def publish(
         Serve a versioned bucket's objects from where they are, without copying them.
     repair
         Upload every file again, for an origin that has lost or damaged a saved version.
+    allow_incomplete
+        Save a model that lacks some of its shards or external data, on purpose.
     """
     with Client.from_file(cluster) as client, _progress_bar() as on_progress:
         saved = client.publish(
@@ -65,6 +68,7 @@ def publish(
             exclude=exclude or (),
             in_place=in_place,
             repair=repair,
+            allow_incomplete=allow_incomplete,
             on_progress=on_progress,
         )
     if json:

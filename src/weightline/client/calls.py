@@ -172,6 +172,7 @@ class Client:
         exclude: Iterable[str] = (),
         in_place: bool = False,
         repair: bool = False,
+        allow_incomplete: bool = False,
         on_progress: "Callable[[Progress], None] | None" = None,
     ) -> views.VersionView:
         """Uploads a folder or URL to the origin, and returns once the version is saved."""
@@ -186,6 +187,7 @@ class Client:
             exclude=exclude,
             in_place=in_place,
             repair=repair,
+            allow_incomplete=allow_incomplete,
             on_progress=on_progress,
         )
 

@@ -1,105 +1,131 @@
 """Refusing a source that is already broken, and so would pass its own checksums, before anything is uploaded.
 
-Only what is plainly wrong is refused. A file whose name alone suggests a format is taken as it is.
+Only what the files or their names show to be wrong is refused. Bytes in no known format are accepted.
 """
 
-import posixpath
+import asyncio
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 
 import msgspec
 
+from weightline.chunks import Buffer
 from weightline.origin.tasks import in_parallel
+from weightline.publish.completeness import Completeness, beside
+from weightline.publish.formats import BrokenFile, Contents, Reader, read_contents
+from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
 
-WEIGHTS = (".safetensors", ".bin", ".gguf", ".pt", ".pth", ".ckpt", ".onnx", ".h5", ".msgpack")
+_WITH_HEADERS = (
+    *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
+    *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
+)
+"""Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
+WEIGHTS = (*_WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
+_ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
+_INDEX = re.compile(r"\.index(\.\w+)?\.json$")
+"""Diffusers puts a variant's name, such as fp16, before .json."""
 _POINTER_SIZES = range(100, 300)
 _POINTER = re.compile(rb"version https://git-lfs\.github\.com/spec/v1\r?\n")
-_ERROR_PAGE = re.compile(rb'\s*(<!doctype html|<html|(<\?xml[^>]*>\s*)?<error>|\{\s*"error"\s*:)', re.I)
-_MAX_PAGE_BYTES = 1024 * 1024
+_ERROR_PAGE = re.compile(
+    rb'(\xef\xbb\xbf)?\s*(<!doctype html|<html|(<\?xml[^>]*>\s*)?<error>|\{\s*"errors?"\s*:'
+    rb"|(404:? |entry |repository )?not found|invalid (username|credentials)|access to model )",
+    re.IGNORECASE,
+)
 _HEAD_BYTES = 4096
-_MAX_HEADER_BYTES = 100_000_000
-"""The safetensors format's own limit."""
-
-
-class _Tensor(msgspec.Struct):
-    data_offsets: tuple[int, int]
+_AT_ONCE = 16
 
 
 class _Index(msgspec.Struct):
     weight_map: dict[str, str] = {}
 
 
-async def inspect(source: Source, files: Sequence[SourceFile], left_out: Collection[str]) -> None:
-    suspects = [file for file in files if _is_suspect(file)]
-    headers = await in_parallel(lambda file: _inspect_file(source, file), suspects, 16)
-    tensors: dict[str, set[str] | None] = dict.fromkeys(file.path for file in files)
-    tensors.update(zip((file.path for file in suspects), headers, strict=True))
+async def inspect(
+    source: Source, files: Sequence[SourceFile], left_out: Collection[str], allow_incomplete: bool = False
+) -> None:
+    suspects = [file for file in files if _is_model_file(file.path) or file.bytes in _POINTER_SIZES]
+    # The readers block while the source is read, which may need the loop's own threads.
+    threads = ThreadPoolExecutor(_AT_ONCE)
+    try:
+        found = await in_parallel(lambda file: _inspect_file(source, file, threads), suspects, _AT_ONCE)
+    finally:
+        threads.shutdown(wait=False)
+    contents = dict(zip((file.path for file in suspects), found, strict=True))
+    sizes = {file.path: file.bytes for file in files}
+    _check_external_data(contents, sizes)
+    completeness = Completeness(sizes, left_out)
+    gaps: list[tuple[str, str]] = []
     for file in files:
-        if file.path.endswith(".index.json") and 0 < file.bytes <= _MAX_HEADER_BYTES:
-            _check_index(file.path, bytes(await source.read(file, 0, file.bytes)), tensors, left_out)
+        if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
+            (text,) = await source.read_whole([file])
+            gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
+    gaps += completeness.of_downloads(WEIGHTS)
+    gaps += completeness.of_names(WEIGHTS)
+    gaps += completeness.of_headers(contents)
+    if gaps and not allow_incomplete:
+        path, problem = gaps[0]
+        raise bad_file(path, f"{problem}; complete the model, or add --allow-incomplete if this is meant")
 
 
-def _is_suspect(file: SourceFile) -> bool:
-    return (
-        file.path.endswith(".safetensors")
-        or file.bytes in _POINTER_SIZES
-        or (file.path.endswith(WEIGHTS) and 0 < file.bytes <= _MAX_PAGE_BYTES)
-    )
+def _is_model_file(path: str) -> bool:
+    return path.lower().endswith(WEIGHTS + _ARCHIVES)
 
 
-async def _inspect_file(source: Source, file: SourceFile) -> set[str] | None:
-    """The tensors' names, if it is a safetensors file."""
-    if file.bytes == 0:
-        raise bad_file(file.path, "is empty; download it again")
-    head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES)))
+async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> Contents:
+    head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES))) if file.bytes else b""
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
-    if file.path.endswith(WEIGHTS) and _ERROR_PAGE.match(head):
-        raise bad_file(file.path, "is an error page, not weights; download it again")
-    header_end = 8 + int.from_bytes(head[:8], "little")
-    if not file.path.endswith(".safetensors") or head[8:9] != b"{" or header_end > 8 + _MAX_HEADER_BYTES:
-        return None
-    if header_end > file.bytes:
-        raise bad_file(file.path, "is cut short inside its safetensors header; download it again")
-    if header_end > len(head):
-        head += await source.read(file, len(head), header_end)
+    if not _is_model_file(file.path):
+        return Contents()
+    loop = asyncio.get_running_loop()
+    stopped: Future[Buffer] = Future()
+
+    def fetch(start: int, end: int) -> Buffer:
+        reading = asyncio.run_coroutine_threadsafe(source.read(file, start, end), loop)
+        stopped.add_done_callback(lambda _: reading.cancel())
+        return reading.result()
+
     try:
-        header = msgspec.json.decode(head[8:header_end], type=dict[str, msgspec.Raw])
-        header.pop("__metadata__", None)
-        ends = [msgspec.json.decode(tensor, type=_Tensor).data_offsets[1] for tensor in header.values()]
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        raise bad_file(file.path, "has a damaged safetensors header; download it again") from None
-    expected = header_end + max(ends, default=0)
-    if expected != file.bytes:
-        fault = "is cut short" if file.bytes < expected else "is too long"
-        raise bad_file(
-            file.path,
-            f"{fault}: it has {file.bytes} bytes, and its header says {expected}; download it again",
-        )
-    return set(header)
+        _check_beginning(file.path.lower(), head)
+        reader = Reader(file.bytes, head, fetch)
+        return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
+    except BrokenFile as error:
+        raise bad_file(file.path, f"{error}; download it again") from None
+    finally:
+        stopped.cancel()
 
 
-def _check_index(
-    path: str, text: bytes, tensors: dict[str, set[str] | None], left_out: Collection[str]
-) -> None:
+def _check_beginning(name: str, head: bytes) -> None:
+    if _ERROR_PAGE.match(head):
+        raise BrokenFile("is an error page, not weights")
+    if name.endswith(_WITH_HEADERS) or re.search(r"(pytorch|adapter)_model[^/]*\.bin$", name):
+        if not head:
+            raise BrokenFile("is empty")
+        if not any(head):
+            raise BrokenFile("has only zeros where its header should be")
+
+
+def _check_external_data(contents: Mapping[str, Contents], sizes: Mapping[str, int]) -> None:
+    for path, content in contents.items():
+        for name, least in content.needs.items():
+            if (size := sizes.get(needed := beside(path, name), least)) < least:
+                problem = f"is cut short: it has {size} bytes, and {shown(path)} says {least}"
+                raise bad_file(needed, f"{problem}; download it again")
+
+
+def _shards_in(path: str, text: bytes, contents: Mapping[str, Contents]) -> set[str]:
+    """The paths that an index names. Raises if it is damaged, or disagrees with a shard."""
     try:
         index = msgspec.json.decode(text.removeprefix(b"\xef\xbb\xbf"), type=_Index)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        if b'"weight_map"' in text:
+        if b'"weight_map"' in text or _INDEX.sub("", path).endswith(WEIGHTS):
             raise bad_file(path, "is a damaged shard index; download it again") from None
-        return
-    folder = posixpath.dirname(path)
-    shards = {
-        name: posixpath.normpath(posixpath.join(folder, name)) for name in set(index.weight_map.values())
-    }
-    if all(shard in left_out for shard in shards.values()):
-        return  # The index of a second format, which the patterns leave out.
-    for shard in sorted(shards.values()):
-        if shard not in tensors:
-            why = "the patterns leave out" if shard in left_out else "is missing"
-            raise bad_file(path, f"names the shard {shown(shard)}, which {why}")
+        return set()
+    shards = {name: beside(path, name) for name in set(index.weight_map.values())}
     for tensor, name in index.weight_map.items():
-        if (present := tensors[shards[name]]) is not None and tensor not in present:
+        present = contents[shards[name]].tensors if shards[name] in contents else None
+        if present is not None and tensor not in present:
             raise bad_file(path, f"puts {shown(tensor)} in {shown(name)}, which has no such tensor")
+    return set(shards.values())

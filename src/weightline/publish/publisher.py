@@ -47,6 +47,7 @@ class Publisher:
         exclude: Iterable[str] = (),
         in_place: bool = False,
         repair: bool = False,
+        allow_incomplete: bool = False,
         on_progress: Callable[[Progress], None] | None = None,
     ) -> T:
         """`saved` reads a version from the catalog, and `commit` saves its files there."""
@@ -64,6 +65,7 @@ class Publisher:
                     on_progress,
                     in_place=in_place,
                     repair=repair,
+                    allow_incomplete=allow_incomplete,
                     saved=known,
                 )
             )

@@ -39,6 +39,7 @@ async def upload(
     *,
     in_place: bool = False,
     repair: bool = False,
+    allow_incomplete: bool = False,
     saved: VersionView | None = None,
 ) -> list[FileEntry]:
     """The files, sorted by path, once the origin has every one of them durably.
@@ -54,11 +55,12 @@ async def upload(
         if saved is None:
             _check_weights_taken(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
+            # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
+            visible = {file.path for file in listed if not selection.hidden_at(file.path)}
+            await inspect(opened, files, visible - {file.path for file in files}, allow_incomplete)
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
-        visible = {file.path for file in listed if not selection.hidden_at(file.path)}
-        await inspect(opened, files, visible - {file.path for file in files})
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
         matched = await _match(files, saved, storing) if saved else files
         entries = [] if saved and saved.purged else await storing.store(matched)

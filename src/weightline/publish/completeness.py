@@ -1,0 +1,97 @@
+"""Finding the parts that a model lacks, from its files' names, its headers and its shard indexes."""
+
+import posixpath
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from itertools import count
+
+from weightline.publish.formats import Contents
+from weightline.records.names import shown
+
+_OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
+"""As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
+_NUMBER = re.compile(
+    r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
+)
+"""As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
+_UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
+"""What download tools add to the name of a file that they are still writing, or put beside it."""
+
+
+class Completeness:
+    """Each method yields a path and what is wrong with it. Any of these gaps could also be a choice."""
+
+    def __init__(self, sizes: Mapping[str, int], left_out: Collection[str]) -> None:
+        """`sizes` are of the files that are taken. `left_out` are those that the patterns leave out."""
+        self._sizes = sizes
+        self._left_out = left_out
+        self._indexed: set[str] = set()
+
+    def of_index(self, path: str, shards: Collection[str]) -> Iterator[tuple[str, str]]:
+        if all(shard in self._left_out for shard in shards):
+            return  # It is the index of a second format.
+        self._indexed.update(shards)
+        for shard in sorted(set(shards).difference(self._sizes)):
+            yield path, f"names the shard {self._absent(shard)}"
+
+    def of_headers(self, contents: Mapping[str, Contents]) -> Iterator[tuple[str, str]]:
+        splits: defaultdict[int, dict[int, str]] = defaultdict(dict)
+        for path, content in contents.items():
+            for name in content.needs:
+                if (needed := beside(path, name)) not in self._sizes:
+                    yield path, f"keeps its weights in {self._absent(needed)}"
+            if content.part:
+                splits[content.part[1]][content.part[0]] = path
+        for total, parts in splits.items():
+            if (missing := _first_missing(parts, 0)) < total:
+                yield min(parts.values()), f"is one of {total} parts, and part {missing + 1} is missing"
+
+    def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
+        """Call it after `of_index`: an index knows better than the names which shards there are."""
+        totalled: defaultdict[tuple[str, str, int], dict[int, str]] = defaultdict(dict)
+        numbered: defaultdict[tuple[str, str], dict[int, str]] = defaultdict(dict)
+        for path in self._sizes:
+            folder, slash, name = path.rpartition("/")
+            is_weights = any(suffix in name.lower() for suffix in weights)
+            if found := _OF_TOTAL.fullmatch(name):
+                rest = found[3] + found[4] + found[5]
+                totalled[folder + slash + found[1], rest, int(found[4])][int(found[2])] = path
+            elif is_weights:
+                for found in _NUMBER.finditer(path):
+                    start, end = found.span(found.lastindex or 0)
+                    numbered[path[:start], path[end:]][int(path[start:end])] = path
+        for (before, after, total), parts in totalled.items():
+            first = 0 if 0 in parts else 1
+            if max(parts) <= total and (missing := _first_missing(parts, first)) < first + total:
+                yield from self._gap(before, after, parts, missing)
+        for (before, after), parts in numbered.items():
+            first = 0 if 0 in parts or before.endswith("consolidated.") else 1
+            alone = len(parts) == 1 and first == 1
+            if not alone and (missing := _first_missing(parts, first)) < max(parts):
+                yield from self._gap(before, after, parts, missing)
+
+    def of_downloads(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
+        for path in sorted({*self._sizes, *self._left_out}):
+            stem, suffix = posixpath.splitext(path)
+            # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
+            taken = path in self._sizes or (suffix == ".aria2" and stem in self._sizes)
+            if taken and suffix in _UNFINISHED and stem.rstrip("_").lower().endswith(weights):
+                yield path, "shows that a download is unfinished"
+
+    def _gap(self, before: str, after: str, parts: dict[int, str], number: int) -> Iterator[tuple[str, str]]:
+        if not self._indexed.issuperset(parts.values()):
+            path = parts[min(parts)]
+            digits = len(path) - len(before) - len(after)
+            yield path, f"is one of several parts, like {self._absent(f'{before}{number:0{digits}}{after}')}"
+
+    def _absent(self, path: str) -> str:
+        return f"{shown(path)}, which {'the patterns leave out' if path in self._left_out else 'is missing'}"
+
+
+def beside(path: str, name: str) -> str:
+    return posixpath.normpath(posixpath.join(posixpath.dirname(path), name))
+
+
+def _first_missing(numbers: Collection[int], first: int) -> int:
+    return next(number for number in count(first) if number not in numbers)

@@ -1,0 +1,90 @@
+"""Containers: zip (PyTorch, Keras and NumPy), PyTorch's format before 1.6, and HDF5."""
+
+import pickle
+import zipfile
+from typing import Any
+
+from weightline.publish.formats.base import BrokenFile, Reader
+from weightline.records.reasons import WeightlineError
+
+ZIP_MAGIC = b"PK\x03\x04"
+TORCH_MAGIC = pickle.dumps(0x1950A86A20F9469CFC6C, protocol=2)
+HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
+
+_ELEMENT_BYTES = {
+    "Half": 2, "BFloat16": 2, "Short": 2, "Float": 4, "Int": 4, "QInt32": 4,
+    "Double": 8, "Long": 8, "ComplexFloat": 8, "ComplexDouble": 16,
+}  # fmt: skip
+"""By the name of a PyTorch storage. Any other has at least one byte for each element."""
+
+
+def check_zip(file: Reader) -> None:
+    try:
+        with zipfile.ZipFile(file) as archive:
+            first = min((member.header_offset for member in archive.infolist()), default=0)
+    except (zipfile.BadZipFile, ValueError):
+        raise BrokenFile("is cut short: it is a zip archive, and lacks the directory at its end") from None
+    except NotImplementedError:
+        return
+    # zipfile shifts every offset by as much as the directory is out of place.
+    if first != 0:
+        raise BrokenFile("is a zip archive with bytes missing from, or added to, its middle")
+
+
+def check_legacy_torch(file: Reader) -> None:
+    """Five pickles, and then each storage as a count of 8 bytes and its elements."""
+    storages: dict[object, int] = {}
+    try:
+        for _ in range(5):
+            _Skimmer(file, storages).load()
+    except WeightlineError:
+        raise
+    except Exception:  # A pickle that needs its real classes can fail in any way.
+        if file.tell() >= file.size:
+            raise BrokenFile("is cut short inside its header") from None
+        return
+    file.check_reaches(file.tell() + sum(8 + size for size in storages.values()))
+
+
+def check_hdf5(file: Reader) -> None:
+    """The superblock's third address is that of the file's end."""
+    head = file.take(16)
+    if (version := head[8]) <= 3:
+        address_bytes = head[13 if version < 2 else 9]
+        file.seek((24, 28, 12, 12)[version] + 2 * address_bytes)
+        file.check_reaches(int.from_bytes(file.take(address_bytes), "little"))
+
+
+class _Placeholder:
+    """Stands for every class and function that a pickle names, so that none is imported or run."""
+
+    def __init__(self, *_: object, **__: object) -> None:
+        pass
+
+    __call__ = __setstate__ = __setitem__ = append = extend = add = __init__
+
+
+class _Skimmer(pickle.Unpickler):
+    """Notes the size of each storage that a pickle refers to."""
+
+    def __init__(self, file: Any, storages: dict[object, int]) -> None:
+        super().__init__(_Exact(file), encoding="latin1")
+        self._storages = storages
+
+    def find_class(self, module: str, name: str) -> type:
+        return type(name, (_Placeholder,), {})
+
+    def persistent_load(self, reference: Any) -> object:
+        if reference[0] != "storage":
+            return reference[1]
+        _, kind, key, _, elements = reference[:5]
+        self._storages[key] = elements * _ELEMENT_BYTES.get(kind.__name__.removesuffix("Storage"), 1)
+        return _Placeholder()
+
+
+class _Exact:
+    """Offers only the two calls with which an unpickler reads nothing past its pickle's end."""
+
+    def __init__(self, file: Reader) -> None:
+        self.read = file.read
+        self.readline = file.readline

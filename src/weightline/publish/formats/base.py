@@ -1,0 +1,79 @@
+"""What the readers of all formats share."""
+
+import io
+from collections.abc import Callable
+
+from weightline.chunks import Buffer
+from weightline.records.base import Data
+
+_FIRST_BLOCK_BYTES = 64 * 1024
+_LARGEST_BLOCK_BYTES = 4 * 1024 * 1024
+
+
+class BrokenFile(Exception):
+    """The message completes a sentence that begins with the file's path."""
+
+
+class Contents(Data):
+    """What a file's header says about the rest of the model."""
+
+    tensors: frozenset[str] | None = None
+    """The tensors' names, if the format lists them."""
+    needs: dict[str, int] = {}
+    """Other files, relative to this one's folder, and the least size of each."""
+    part: tuple[int, int] | None = None
+    """Its number, from 0, and the number of parts, if the model is split."""
+
+
+class Reader(io.RawIOBase):
+    """A seekable file on top of ranged reads, which grow while it is read in order."""
+
+    def __init__(self, size: int, head: bytes, fetch: Callable[[int, int], Buffer]) -> None:
+        self.size = size
+        self._fetch = fetch
+        self._at = 0
+        self._block, self._block_at = head, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._at
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._at = max(0, offset + (0, self._at, self.size)[whence])
+        return self._at
+
+    def read(self, size: int = -1) -> bytes:
+        end = self.size if size < 0 else min(self.size, self._at + size)
+        if end <= self._at:
+            return b""
+        block_end = self._block_at + len(self._block)
+        if self._at < self._block_at or end > block_end:
+            in_order = self._block_at <= self._at <= block_end
+            ahead = min(_LARGEST_BLOCK_BYTES, 2 * len(self._block)) if in_order else 0
+            stop = min(self.size, max(end, self._at + max(ahead, _FIRST_BLOCK_BYTES)))
+            self._block, self._block_at = bytes(self._fetch(self._at, stop)), self._at
+        data = self._block[self._at - self._block_at : end - self._block_at]
+        self._at = end
+        return data
+
+    def take(self, size: int) -> bytes:
+        """Exactly that many bytes of a header."""
+        self._expect(size)
+        return self.read(size)
+
+    def skip(self, size: int) -> None:
+        self._expect(size)
+        self._at += size
+
+    def check_reaches(self, end: int) -> None:
+        if self.size < end:
+            raise BrokenFile(f"is cut short: it has {self.size} bytes, and its header says {end}")
+
+    def _expect(self, size: int) -> None:
+        if self._at + size > self.size:
+            raise BrokenFile("is cut short inside its header")
