@@ -102,3 +102,9 @@ async def test_many_hashes_are_found_among_many_more(origin, tmp_path, monkeypat
     absent = ["0" * 64, "8" * 64, "f" * 64]
     found = await writer.copies.find(wanted + absent)
     assert found == {sha256: everything[sha256] for sha256 in wanted} | {sha256: [] for sha256 in absent}
+
+
+async def test_the_first_claim_fixes_the_folders(origin, tmp_path):
+    writer = origin.writer()
+    first = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": b"w"}))
+    assert await writer.claim(await writer.complete_manifest("m:1", listing(first.files), ["new"])) == first

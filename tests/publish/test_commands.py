@@ -3,6 +3,8 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.support.clusters import run_replicas, sha256_of_files, weightline, weightline_json, write_model
 from weightline.records.reasons import Code, WeightlineError
 
@@ -60,3 +62,21 @@ def test_the_command_says_which_hidden_files_it_left_out(cluster, tmp_path):
     assert [file["path"] for file in json.loads(result.stdout)["files"]] == ["w"]
     assert "Left out as hidden: '.env'" in result.stderr
     assert not any(sha256_of_files(source)[".env"] in key for key in stored(cluster))
+
+
+def test_the_first_publish_fixes_the_empty_folders(cluster, tmp_path):
+    source = write_model(tmp_path / "a", {"ensemble/config.pbtxt": 100})
+    for folder in ("ensemble/1", "logs", ".hidden"):
+        (tmp_path / "a" / folder).mkdir()
+    words = ("publish", "hollow:1", source, "--exclude", "logs", "--json")
+    assert json.loads(weightline(*words, cluster=cluster).stdout)["folders"] == ["ensemble/1"]
+    assert "empty folders" not in weightline(*words, cluster=cluster).stderr
+    (tmp_path / "a/ensemble/1").rename(tmp_path / "a/ensemble/2")
+    again = weightline(*words, cluster=cluster)
+    assert json.loads(again.stdout)["folders"] == ["ensemble/1"]
+    assert "so it still has 'ensemble/1'" in again.stderr
+    with cluster.client() as client:
+        files = [(file.path, file.bytes, file.sha256) for file in client.get_version("hollow:1").files]
+        for folder in ("../up", "/", "ensemble", "ensemble/config.pbtxt/1"):
+            with pytest.raises(WeightlineError, match="the path"):
+                client.save_version("hollow:2", files, folders=[folder])

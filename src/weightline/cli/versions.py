@@ -7,7 +7,7 @@ from weightline.cli.output import print_json, print_table
 from weightline.client import Client
 from weightline.records.reasons import WeightlineError
 from weightline.records.units import format_bytes
-from weightline.records.views import Page, VersionView
+from weightline.records.views import ORIGIN, Page, VersionView
 
 
 def versions(
@@ -74,11 +74,13 @@ def retire(version: str, /, *, cluster: ClusterOption = None, json: JsonOption =
 def verify(
     *machines: str, version: str | None = None, cluster: ClusterOption = None, json: JsonOption = False
 ) -> None:
-    """Re-hash copies, and repair those that are damaged. Fails if a machine could not be asked.
+    """Re-hash copies, repair those that are damaged, and check the same versions at the origin.
+
+    Fails if a machine could not be asked, or if the origin has lost or damaged a file.
 
     Args:
         machines: Default: every machine that holds a copy.
-        version: Only this version's copies.
+        version: Only this version. Its files at the origin are then read in full, however large.
     """
     if version is None and len(named := [word for word in machines if ":" in word]) == 1:
         # No machine's name has a colon.
@@ -92,9 +94,12 @@ def verify(
             for each in results
         )
         print_table(("MACHINE", "CHECKED", "DAMAGED", "PROBLEM"), rows)
-    if reasons := [each.reason for each in results if each.reason]:
-        message = f"{len(reasons)} of {len(results)} machines were not checked: {reasons[0].message}"
+    asked = [each for each in results if each.machine != ORIGIN]
+    if reasons := [each.reason for each in asked if each.reason]:
+        message = f"{len(reasons)} of {len(asked)} machines were not checked: {reasons[0].message}"
         raise WeightlineError(reasons[0].code, message)
+    if reasons := [each.reason for each in results if each.reason]:
+        raise WeightlineError.of(reasons[0])
 
 
 def _print_version(version: VersionView, json: bool) -> None:

@@ -180,8 +180,8 @@ class Client:
             version,
             source,
             saved=self._saved_version,
-            commit=lambda files: self.save_version(
-                version, files, gpus=1 if gpus is None else gpus, warm=warm
+            commit=lambda files, folders: self.save_version(
+                version, files, gpus=1 if gpus is None else gpus, warm=warm, folders=folders
             ),
             include=include,
             exclude=exclude,
@@ -198,10 +198,11 @@ class Client:
         *,
         gpus: int = 1,
         warm: int | None = None,
+        folders: Iterable[str] = (),
     ) -> views.VersionView:
         """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin."""
         listed = tuple(views.FileView(*file) for file in files)
-        body = views.VersionBody(listed, version, gpus=gpus, warm=warm)
+        body = views.VersionBody(listed, version, gpus=gpus, warm=warm, folders=tuple(folders))
         path = f"/v1/versions/{_segment(version)}"
         # The controller checks every file at the origin first.
         return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
@@ -220,9 +221,12 @@ class Client:
         return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})
 
     def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:
-        """Has machines re-read their copies and repair what is damaged."""
+        """Has machines re-read their copies and repair what is damaged, and checks the origin's."""
         body = views.VerifyBody(tuple(machines), version)
-        return self._long_call("/v1/verifications", Page[views.Verified], body).items
+        reply = self._long_call("/v1/verifications", Page[views.Verified], body)
+        if reply.notice:
+            log.warning("%s", reply.notice)
+        return reply.items
 
     # Deployments
 

@@ -69,7 +69,7 @@ class Copy(Data):
     hash: str
     """The file's digest. For an inline copy, its whole chunk list."""
     unfit: bool = False
-    """It is cut short, or a purge may delete it at any time, so no new version may count on it."""
+    """It is damaged, or a purge may delete it at any time, so no new version may count on it."""
 
     @property
     def key(self) -> str:
@@ -88,7 +88,7 @@ class Copy(Data):
 
 
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
-    """By SHA-256, from a listing of files/. The origin's own copies come first, and then the newest."""
+    """By SHA-256, from a listing of files/. Fit copies come first, then our own, then the newest."""
     doomed: set[str] = set()
     copies: dict[str, list[Copy]] = {}
     for key in sorted(sizes):
@@ -101,7 +101,7 @@ def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
                 copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit)
                 copies.setdefault(sha256, []).append(copy)
     for found in copies.values():
-        found.sort(key=lambda copy: (copy.kind is not Kind.LINKED, copy.id), reverse=True)
+        found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)
     return copies
 
 

@@ -76,7 +76,9 @@ class Origin:
             if copy not in tried:
                 yield copy
 
-    async def complete_manifest(self, version: str, files: Sequence[tuple[str, int, str]]) -> Manifest:
+    async def complete_manifest(
+        self, version: str, files: Sequence[tuple[str, int, str]], folders: Sequence[str] = ()
+    ) -> Manifest:
         """Builds the manifest of uploaded (path, bytes, SHA-256), and keeps purges away from them.
 
         Only a key that an upload wrote after hashing the bytes links a SHA-256 to a digest. So a request with
@@ -99,13 +101,16 @@ class Origin:
             with suppress(WeightlineError):
                 await self.bucket.delete(hold)
             raise
-        return Manifest(MANIFEST_FORMAT, version, entries)
+        return Manifest(MANIFEST_FORMAT, version, entries, tuple(sorted(folders)))
 
-    async def claim(self, manifest: Manifest, gpus: int = 1) -> None:
-        """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog."""
+    async def claim(self, manifest: Manifest, gpus: int = 1) -> Manifest:
+        """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog.
+
+        Returns the manifest with the folders of the first claim.
+        """
         key = layout.version_key(manifest.version)
         if await self.bucket.create(key, msgspec.json.encode(Claim(manifest, gpus))):
-            return
+            return manifest
         owner = await self._read_claim(key)
         if owner is None:
             raise WeightlineError(
@@ -113,6 +118,7 @@ class Origin:
             )
         if not owner.manifest.same_bytes(manifest):
             raise name_taken(manifest.version)
+        return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
 
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
@@ -164,5 +170,5 @@ def _entry(path: str, size: int, copy: Copy | None) -> FileEntry:
 def _changed(file: FileEntry, problem: Gone) -> WeightlineError:
     return WeightlineError(
         Code.ORIGIN_CHANGED,
-        f"{shown(file.path)} {problem} at the origin; restore it with `weightline publish --repair`",
+        f"{shown(file.path)} {problem} at the origin; publish the version again to repair it",
     )

@@ -1,9 +1,12 @@
 """Publishing for callers that are not async."""
 
 import asyncio
+import logging
 import os
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+import time
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from typing import Any, TypeVar
 
 import uvloop
@@ -11,13 +14,19 @@ import uvloop
 from weightline.origin.store import Origin
 from weightline.protocol.config import OriginAccess
 from weightline.publish.upload import Progress, upload
-from weightline.records.names import check_version
+from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
 
 T = TypeVar("T")
 
 _ATTEMPTS = 3
+_PAUSE_S = 1.0
+_PATIENCE_S = 45.0
+_READING_PATIENCE_S = 1800.0
+"""For a controller that has to read a large file at the origin first."""
+
+log = logging.getLogger(__name__)
 
 
 class Publisher:
@@ -42,20 +51,22 @@ class Publisher:
         source: str | os.PathLike[str],
         *,
         saved: Callable[[str], VersionView | None],
-        commit: Callable[[list[tuple[str, int, str]]], T],
+        commit: Callable[[list[tuple[str, int, str]], Sequence[str]], VersionView],
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
         in_place: bool = False,
         repair: bool = False,
         allow_incomplete: bool = False,
         on_progress: Callable[[Progress], None] | None = None,
-    ) -> T:
-        """`saved` reads a version from the catalog, and `commit` saves its files there."""
+    ) -> VersionView:
+        """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
         check_version(version)
         known = saved(version)
         include, exclude = (given if isinstance(given, str) else list(given) for given in (include, exclude))
         attempts_left = _ATTEMPTS
+        folders: list[str] = []
         while True:
+            folders.clear()
             entries = _run(
                 upload(
                     os.fspath(source),
@@ -67,15 +78,45 @@ class Publisher:
                     repair=repair,
                     allow_incomplete=allow_incomplete,
                     saved=known,
+                    on_folders=folders.extend,
                 )
             )
+            files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
-                return commit([(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)])
+                result = _commit_patiently(partial(commit, files, known.folders if known else folders))
             except WeightlineError as error:
-                # CONFLICT: a purge took a copy that this upload had counted on.
+                # A purge took a copy that this upload had counted on, or the copy was found damaged.
                 attempts_left -= 1
-                if error.reason.code not in (Code.CONFLICT, Code.ORIGIN_UNAVAILABLE) or not attempts_left:
+                if error.reason.code is not Code.CONFLICT or error.reason.cause or not attempts_left:
                     raise
+            else:
+                _tell_of_other_folders(result, folders)
+                return result
+
+
+def _commit_patiently(commit: Callable[[], VersionView]) -> VersionView:
+    """A controller gives up on the origin within seconds, which must not waste a whole upload."""
+    began = time.monotonic()
+    while True:
+        try:
+            return commit()
+        except WeightlineError as error:
+            patience_s = _READING_PATIENCE_S if error.reason.cause == "origin_being_read" else _PATIENCE_S
+            if error.reason.code is not Code.ORIGIN_UNAVAILABLE or time.monotonic() > began + patience_s:
+                raise
+        time.sleep(_PAUSE_S)
+
+
+def _tell_of_other_folders(saved: VersionView, folders: list[str]) -> None:
+    if different := set(folders).symmetric_difference(saved.folders):
+        first = min(different)
+        log.warning(
+            "%s keeps the empty folders that it was first saved with, so it %s %s. "
+            "To change them, use a new tag.",
+            saved.version,
+            "still has" if first in saved.folders else "lacks",
+            shown(first),
+        )
 
 
 def _run(work: Coroutine[Any, Any, T]) -> T:

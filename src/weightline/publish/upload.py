@@ -13,7 +13,7 @@ from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import Storing
 from weightline.records.base import Data
-from weightline.records.manifests import FileEntry, check_paths
+from weightline.records.manifests import FileEntry, check_folders, check_paths
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
@@ -41,10 +41,12 @@ async def upload(
     repair: bool = False,
     allow_incomplete: bool = False,
     saved: VersionView | None = None,
+    on_folders: Callable[[list[str]], None] | None = None,
 ) -> list[FileEntry]:
     """The files, sorted by path, once the origin has every one of them durably.
 
     `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
+    `on_folders` is told of the empty folders that the patterns select.
     """
     selection = Selection(source, include, exclude, [file.path for file in saved.files] if saved else ())
     opened = open_source(source, selection, origin.bucket.access)
@@ -52,7 +54,11 @@ async def upload(
         listed = await opened.files()
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
+        folders = sorted(filter(selection.wants, opened.folders))
+        if on_folders is not None:
+            on_folders(folders)
         if saved is None:
+            check_folders([file.path for file in files], folders)
             _check_weights_taken(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.

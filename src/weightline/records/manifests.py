@@ -84,6 +84,12 @@ def check_paths(paths: Sequence[str]) -> None:
                 raise _refusal(folder, f"is both a file and the folder of {shown(path)}")
 
 
+def check_folders(paths: Sequence[str], folders: Sequence[str]) -> None:
+    """Refuses folders that would not be empty beside these files. They count against the same limits."""
+    if folders:
+        check_paths([*paths, *folders])
+
+
 def _check_path(path: str) -> None:
     segments = path.split("/")
     if path.startswith("/"):

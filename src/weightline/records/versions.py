@@ -3,6 +3,18 @@
 from weightline.records.base import Data
 from weightline.records.manifests import Manifest
 
+MAX_DAMAGE = 20
+"""How many damaged files a version names. The origin itself knows of all."""
+
+
+class Damage(Data):
+    """A file of which the origin has no sound copy."""
+
+    path: str
+    sha256: str
+    marked: bool = False
+    """Its bad copies are marked at the origin. Until then, only reading a copy can show that it is sound."""
+
 
 class Version(Data, tag="version"):
     name: str
@@ -18,7 +30,9 @@ class Version(Data, tag="version"):
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
-    """An agent found its files gone or changed at the origin, so the copies on machines are the last."""
+    """A file is gone or changed at the origin, so the copies on machines are the last."""
+    damage: tuple[Damage, ...] = ()
+    """Which files. It is empty if that is not known yet."""
 
     @property
     def model(self) -> str:

@@ -36,7 +36,7 @@ class Page(View, Generic[Item]):
     items: list[Item]
     next: str | None = None
     notice: str | UnsetType = UNSET
-    """Sent only with an empty list, if a filter names something that does not exist."""
+    """Sent if a filter names something that does not exist, or if a verification left something out."""
 
 
 class ProgressView(View):
@@ -133,6 +133,8 @@ class VersionView(View):
     retired: bool
     purged: bool
     origin_broken: bool
+    folders: tuple[str, ...] = ()
+    """The empty ones."""
 
 
 class VersionBody(View):
@@ -143,6 +145,7 @@ class VersionBody(View):
     bytes: Size | None = None
     gpus: Gpus = 1
     warm: Count | None = None
+    folders: Annotated[tuple[str, ...], Meta(max_length=MAX_FILES)] = ()
 
 
 class WarmBody(Body):
@@ -197,8 +200,12 @@ class VerifyBody(Body):
     version: Name | None = None
 
 
+ORIGIN = "(origin)"
+"""Stands in the place of a machine's name, which has no brackets."""
+
+
 class Verified(View):
-    """`reason` is set if the machine could not be asked."""
+    """`reason` is set if the machine could not be asked. `(origin)` is listed only if it has a problem."""
 
     machine: str
     checked: tuple[str, ...]

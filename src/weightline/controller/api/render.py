@@ -69,6 +69,7 @@ class Renderer:
             retired=version.retired,
             purged=version.purged,
             origin_broken=version.origin_broken,
+            folders=version.manifest.folders if with_files else (),
         )
 
     def machine(self, machine: Machine) -> views.MachineView:

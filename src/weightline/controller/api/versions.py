@@ -16,8 +16,9 @@ from weightline.origin.store import name_taken
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.levels import require_format
 from weightline.records.machines import Machine
-from weightline.records.manifests import check_files
+from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
@@ -98,6 +99,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
     check_files(version, files)
+    check_folders([path for path, _, _ in files], body.folders)
     if body.version not in (None, version):
         raise WeightlineError(
             Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}"
@@ -110,8 +112,10 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
     if saved and (saved.purged or not saved.origin_broken):
         return api.render.version(saved)
-    manifest = await api.core.origin.complete_manifest(version, files)
-    await api.core.origin.claim(manifest, body.gpus)
+    if body.folders and not saved:
+        require_format(api.core.catalog.format, 2, "empty folders, which --exclude can leave out,")
+    manifest = await api.core.origin.complete_manifest(version, files, body.folders)
+    manifest = await api.core.origin.claim(manifest, body.gpus)
     await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
     return api.render.version(api.version(version))
 

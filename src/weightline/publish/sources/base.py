@@ -27,6 +27,8 @@ class SourceFile(Data):
 class Source(ABC):
     local = False
     """Reading a file twice costs less than uploading it needlessly."""
+    folders: Sequence[str] = ()
+    """The empty folders that the last call of `files` found."""
 
     @abstractmethod
     async def files(self) -> list[SourceFile]:

@@ -35,6 +35,7 @@ class Folder(Source):
         self._selection = selection
 
     async def files(self) -> list[SourceFile]:
+        self.folders: list[str] = []
         if self._only:
             return list(self._visit(self._only, ()))
         return await asyncio.to_thread(lambda: list(self._visit("", ())))
@@ -54,7 +55,10 @@ class Folder(Source):
                 # It stands for all that it holds, which may be unreadable, or a whole virtual environment.
                 yield SourceFile(f"{path}/", 0)
             else:
-                for name in os.listdir(full):
+                names = os.listdir(full)
+                if path and not names:
+                    self.folders.append(path)
+                for name in names:
                     inner = f"{path}/{name}" if path else name
                     if not f"/{inner}".endswith(_BOOKKEEPING):
                         yield from self._visit(inner, (*ancestors, identity))
