@@ -51,3 +51,11 @@ def test_a_controller_that_is_not_trusted_gets_no_token(cluster_file):
     described = ClusterFile.load(cluster_file)
     with pytest.raises(WeightlineError, match="is not trusted"):
         Client(described.api, described.token).cluster()
+
+
+def test_a_controller_with_a_bad_certificate_is_passed_over(cluster_file, monkeypatch):
+    described = ClusterFile.load(cluster_file)
+    misnamed = described.api[0].replace("127.0.0.1", "localhost")
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+    with Client([misnamed, *described.api], described.token, ca_file=described.ca_file) as client:
+        assert list(client.starts()) == []

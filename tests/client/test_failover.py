@@ -18,21 +18,33 @@ def refusal(status: int, code: Code) -> tuple[int, object]:
 
 
 class Controllers:
-    """Whichever is asked, the nth request gets the nth reply: a status and body, "hang" or "drop"."""
+    """Whichever is asked, the nth request gets the nth reply: a status and body, "hang" or "drop".
+
+    A controller in `own` always gives that reply instead, and one in `delays_s` answers that late.
+    """
 
     def __init__(self) -> None:
         self.replies: list[object] = []
         self.requests: list[tuple[int, str | None, bytes]] = []
+        self.own: dict[int, object] = {}
+        self.delays_s: dict[int, float] = {}
+        self.connections: list[int] = []
         self.done = threading.Event()
         outer = self
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
+            def setup(self) -> None:
+                super().setup()
+                outer.connections.append(self.server.server_port)
+
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 outer.requests.append((self.server.server_port, self.headers["Idempotency-Key"], body))
                 reply = outer.replies.pop(0) if outer.replies[1:] else outer.replies[0]
+                reply = outer.own.get(self.server.server_port, reply)
+                outer.done.wait(outer.delays_s.get(self.server.server_port, 0))
                 if reply == "hang":
                     outer.done.wait()
                 if isinstance(reply, str):
@@ -50,6 +62,7 @@ class Controllers:
                 pass
 
         self.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(3)]
+        self.ports = [server.server_port for server in self.servers]
         self.urls = [f"http://127.0.0.1:{server.server_port}" for server in self.servers]
         for server in self.servers:
             threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -81,6 +94,76 @@ def test_a_call_moves_on_with_the_same_key_and_stays_with_the_controller_that_an
     port, key, body = controllers.requests[len(ports)]
     assert port == ports[-1]
     assert (key != keys[0], body != bodies[0]) == (True, True)
+
+
+@pytest.fixture
+def first_controller_first(monkeypatch):
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        refusal(401, Code.UNAUTHORIZED),
+        refusal(403, Code.FORBIDDEN),
+        refusal(404, Code.NOT_FOUND),
+        refusal(500, Code.INTERNAL),
+        refusal(500, Code.BAD_CONFIG),
+        refusal(503, Code.ORIGIN_UNAVAILABLE),
+    ],
+)
+def test_a_fault_counts_only_if_the_other_controllers_have_it_too(controllers, first_controller_first, fault):
+    controllers.replies, controllers.own = [EMPTY], {controllers.ports[0]: fault}
+    assert Client(controllers.urls, "token", timeout_s=60).start("m:1") == []
+    controllers.replies, controllers.requests = [fault], []
+    with pytest.raises(WeightlineError) as raised:
+        Client(controllers.urls, "token", timeout_s=60).start("m:1")
+    assert raised.value.reason.code is fault[1]["reason"]["code"]
+    assert len(controllers.requests) <= 3
+
+
+def test_a_wrong_token_does_not_wait_for_a_silent_controller_nor_hide_an_unknown_outcome(controllers):
+    controllers.replies, controllers.own = [refusal(401, Code.UNAUTHORIZED)], {controllers.ports[0]: "hang"}
+    with pytest.raises(WeightlineError, match=r"because unauthorized.*outcome is unknown"):
+        Client(controllers.urls, "token", timeout_s=10_000).start("m:1")
+
+
+@pytest.mark.parametrize("delay_s", [0.4, 2.0])
+def test_a_slow_controller_is_left_although_it_answers(controllers, first_controller_first, delay_s):
+    slow = controllers.ports[0]
+    controllers.replies, controllers.delays_s = [EMPTY], {slow: delay_s}
+    with Client(controllers.urls, "token", timeout_s=60) as client:
+        for _ in range(10):
+            client.start("m:1")
+    assert [port for port, *_ in controllers.requests].count(slow) <= 2
+
+
+def test_an_outage_costs_no_new_connections_and_few_tries(controllers):
+    controllers.replies = [refusal(503, Code.CATALOG_UNAVAILABLE)]
+    with pytest.raises(WeightlineError):
+        Client(controllers.urls, "token", timeout_s=3).start("m:1")
+    assert len(controllers.connections) == len(set(controllers.connections))
+    assert len(controllers.requests) <= 8
+
+
+def test_calls_are_not_doubled_while_every_controller_is_slow(controllers):
+    controllers.replies, controllers.delays_s = [EMPTY], dict.fromkeys(controllers.ports, 0.9)
+    with Client(controllers.urls, "token", timeout_s=60) as client:
+        for _ in range(4):
+            client.start("m:1")
+    assert len(controllers.requests) <= 6
+
+
+def test_a_slow_look_up_does_not_use_up_the_time_limit(controllers, monkeypatch):
+    controllers.replies, real = [EMPTY], socket.getaddrinfo
+
+    def slowly(host, *args, **kwargs):
+        controllers.done.wait(3 if host == "localhost" else 0)
+        return real(host, *args, **kwargs)
+
+    monkeypatch.setattr(socket, "getaddrinfo", slowly)
+    monkeypatch.setattr("weightline.protocol.lookup._names", {})
+    assert Client(f"http://localhost:{controllers.ports[0]}", "token", timeout_s=2).start("m:1") == []
 
 
 def test_a_refusal_is_final(controllers):

@@ -41,6 +41,20 @@ async def test_callers_that_never_finish_fill_the_door_only_for_a_while(tmp_path
         caller.close()
 
 
+async def test_no_handshake_is_begun_for_a_caller_that_has_gone(tmp_path):
+    context = Authority.create(tmp_path / "a").issue(tmp_path / "c", Role.CONTROLLER, "c").https_context()
+    begun: asyncio.Queue[None] = asyncio.Queue()
+    listener = listening_socket("127.0.0.1", 0)
+    with socket.create_connection(listener.getsockname()):
+        for _ in range(20):
+            socket.create_connection(listener.getsockname()).close()
+        door = doorway.Doorway(listener, context, lambda: begun.put_nowait(None) or asyncio.Protocol(), 1_000)
+        await begun.get()
+        await asyncio.sleep(0.1)
+        assert begun.empty()
+        door.close()
+
+
 @pytest.mark.parametrize("hangs_up", [True, False])
 def test_a_handshake_that_is_dropped_or_ignored_fails_without_a_logged_error(tmp_path, hangs_up):
     context = Authority.create(tmp_path / "a").issue(tmp_path / "m", Role.AGENT, "m").client_context()

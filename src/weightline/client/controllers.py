@@ -1,29 +1,50 @@
-"""Gets one answer from whichever controller gives it first."""
+"""Gets one answer from whichever controller gives it first.
+
+A fault must not multiply the load, or the controllers never recover from it. So a connection that has had its
+handshake is kept whatever the answer was, retries slow down, and hedging waits longer while answers are slow.
+journal/reconnect-storms.md has the measurements.
+"""
 
 import random
-import socket
 import ssl
 import threading
 import time
-from collections import deque
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPException, HTTPResponse
 from queue import Empty, SimpleQueue
-from urllib.parse import urlsplit
 
 import msgspec
 
-from weightline.protocol.config import is_loopback
+from weightline.client.connections import Controller
+from weightline.protocol import lookup
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 
 HEDGE_S = 0.7
 """Short enough that two silent controllers of five still leave time for a third within 3 s."""
+MAX_FIRST_HEDGE_S = 1.8
+"""The same holds for this, which is the wait after a slow answer."""
 BUSY_PATIENCE = 4
-RETRY_S = 0.2
-MAX_IDLE_CONNECTIONS = 64
+FIRST_RETRY_S = 0.2
+MAX_RETRY_S = 2.5
+LAST_CHANCE_S = 1.5
+"""Once a majority has refused a call, the others have this long to accept it."""
+MAX_LOOKUP_S = 30.0
+"""A call's time limit is extended by its name look-ups, up to this much."""
+
+_PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+"""The same controller may answer a later try."""
+_LOCAL = (
+    Code.BAD_CONFIG,
+    Code.INTERNAL,
+    Code.UNAUTHORIZED,
+    Code.FORBIDDEN,
+    Code.ORIGIN_UNAVAILABLE,
+    Code.NOT_FOUND,
+    Code.METHOD_NOT_ALLOWED,
+)
+"""These can come from one controller's certificate, tokens, network or release, so the others are asked."""
 
 
 @dataclass(frozen=True)
@@ -36,39 +57,6 @@ class Call:
     stream: bool = False
 
 
-class Controller:
-    """One controller's address and idle connections."""
-
-    def __init__(self, url: str, tls: ssl.SSLContext | None) -> None:
-        self.url = url
-        self._tls = tls
-        self._host, self._port = _address(url)
-        self.idle: deque[HTTPConnection] = deque()
-
-    def connection(self, timeout_s: float) -> HTTPConnection:
-        try:
-            connection = self.idle.pop()
-        except IndexError:
-            if self._tls:
-                return HTTPSConnection(self._host, self._port, timeout=timeout_s, context=self._tls)
-            return HTTPConnection(self._host, self._port, timeout=timeout_s)
-        connection.timeout = timeout_s
-        if connection.sock:
-            connection.sock.settimeout(timeout_s)
-        return connection
-
-    def keep(self, connection: HTTPConnection) -> None:
-        if len(self.idle) < MAX_IDLE_CONNECTIONS:
-            self.idle.append(connection)
-        else:
-            connection.close()
-
-    def close(self) -> None:
-        with suppress(IndexError):
-            while True:
-                self.idle.pop().close()
-
-
 class Attempt:
     """One call to one controller, on a thread of its own so that a silent controller blocks nobody."""
 
@@ -77,143 +65,222 @@ class Attempt:
     def __init__(self, controller: Controller, call: Call, finished: "SimpleQueue[Attempt]") -> None:
         self.controller = controller
         self.connection = controller.connection(call.timeout_s)
+        self.began = time.monotonic()
         self.body = b""
         self.error: WeightlineError | None = None
-        self.retry_after_s: float | None = None
-        """Set if another try may succeed."""
-        self._abandoned = False
+        self.retry_after_s = 0.0
+        self.delay_s = 0.0
+        """From the request to the beginning of its answer."""
+        self.sent = False
+        self._looked_up_at: float | None = self.began if self.connection.sock else None
+        self._lock = threading.Lock()
+        self._abandoned = self._pooled = False
         threading.Thread(target=self._run, args=(call, finished), daemon=True).start()
 
     @property
-    def overloaded(self) -> bool:
-        return self.error is not None and self.error.reason.code is Code.OVERLOADED
+    def lookup_s(self) -> float:
+        return (self._looked_up_at or time.monotonic()) - self.began
+
+    @property
+    def may_have_acted(self) -> bool:
+        code = self.error.reason.code if self.error else None
+        return self.sent and code in (None, Code.CATALOG_UNAVAILABLE, Code.INTERNAL)
 
     def abandon(self) -> None:
-        self._abandoned = True
-        if sock := self.connection.sock:
-            with suppress(OSError):
-                socket.socket.shutdown(sock, socket.SHUT_RDWR)
+        with self._lock:
+            self._abandoned = True
+            if not self._pooled:
+                self.connection.cut()
 
     def _run(self, call: Call, finished: "SimpleQueue[Attempt]") -> None:
-        url = self.controller.url
+        url, reusable = self.controller.url, False
         try:
             self._exchange(call)
+            reusable = True
         except ssl.SSLCertVerificationError as error:
-            self.error = WeightlineError(
-                Code.BAD_CONFIG, f"{url} is not trusted ({error.verify_message}); check ca_file"
-            )
-        except (OSError, HTTPException, msgspec.DecodeError) as error:
+            message = f"{url} is not trusted ({error.verify_message}); check ca_file and its clock"
+            self.error = WeightlineError(Code.BAD_CONFIG, message)
+        except (OSError, HTTPException, ValueError) as error:
             cause = getattr(error, "strerror", None) or str(error) or type(error).__name__
             self.error = WeightlineError(Code.CATALOG_UNAVAILABLE, f"{url}: {cause}")
-            self.retry_after_s = RETRY_S
-            # Whatever broke this connection has probably broken the idle ones too.
-            self.controller.close()
-        # A new connection would cost an overloaded controller a handshake.
-        if self._abandoned or (self.error and not self.overloaded):
-            self.connection.close()
+            if not self._abandoned:
+                # Whatever broke this connection has probably broken the idle ones too.
+                self.controller.close()
+        with self._lock:
+            if self._abandoned or not reusable:
+                self.connection.close()
+            elif self.error or not call.stream:
+                self._pooled = True
+                self.controller.keep(self.connection)
         finished.put(self)
 
     def _exchange(self, call: Call) -> None:
         if self.connection.sock is None:
+            try:
+                lookup.resolve(self.controller.host)
+            except OSError:
+                self._looked_up_at = self.began
+                raise
+            self._looked_up_at = time.monotonic()
             self.connection.connect()
-        if self._abandoned:
-            return
+        with self._lock:
+            if self._abandoned:
+                return
+            self.sent = True
+        asked_at = time.monotonic()
         self.connection.request(call.method, call.path, call.body, call.headers)
         self.response = response = self.connection.getresponse()
+        self.delay_s = time.monotonic() - asked_at
         if response.status == 200 and call.stream:
             return
         self.body = response.read()
-        if response.status == 200:
-            return
         if response.headers.get_content_type() != "application/json":
             raise HTTPException(f"HTTP {response.status} {response.reason}, not from a Weightline controller")
-        reason = msgspec.json.decode(self.body, type=Failure).reason
-        self.error = WeightlineError.of(reason)
-        if reason.code is Code.CATALOG_UNAVAILABLE:
-            self.retry_after_s = RETRY_S
-        elif reason.code is Code.OVERLOADED:
+        if response.status == 200:
+            return
+        self.error = WeightlineError.of(msgspec.json.decode(self.body, type=Failure).reason)
+        if self.error.reason.code is Code.OVERLOADED:
             asked = response.getheader("Retry-After", "")
             self.retry_after_s = (int(asked) if asked.isdecimal() else 1) * random.uniform(1, 1.5)
 
 
 class Controllers:
-    """Safe to share between threads."""
+    """All of a cluster's controllers, of which the last to answer promptly is asked first. Thread-safe."""
 
     def __init__(self, urls: Sequence[str], ca_file: str | None) -> None:
         if not urls:
             raise WeightlineError(Code.BAD_CONFIG, "no controller given; list their URLs under `api`")
-        tls = _trust(ca_file) if any(url.startswith("https:") for url in urls) else None
-        self._all = [Controller(url, tls if url.startswith("https:") else None) for url in urls]
+        secure = [url.strip().lower().startswith("https:") for url in urls]
+        tls = _trust(ca_file) if any(secure) else None
+        self._all = [Controller(url, tls if each else None) for url, each in zip(urls, secure, strict=True)]
         self._preferred = random.randrange(len(urls))
+        self._last_delay_s = 0.0
 
     def close(self) -> None:
         for controller in self._all:
             controller.close()
 
     def avoid(self, controller: Controller) -> None:
+        controller.note_failure()
         if self._all[self._preferred] is controller:
             self._preferred = (self._preferred + 1) % len(self._all)
 
+    def has_better_than(self, controller: Controller) -> bool:
+        return bool(controller.slowness_s) and not all(each.slowness_s for each in self._all)
+
     def ask(self, call: Call, hedge_s: float = HEDGE_S) -> Attempt:
         """Tries the next controller when one fails or is slow, until one answers or the time is up."""
-        began = time.monotonic()
-        deadline = began + call.timeout_s
         order = self._all[self._preferred :] + self._all[: self._preferred]
-        free_at = dict.fromkeys(order, began)
-        running: list[Attempt] = []
-        errors: dict[Controller, WeightlineError] = {}
-        finished: SimpleQueue[Attempt] = SimpleQueue()
-        hedge_at = began
-        only_refused = True
+        order.sort(key=lambda controller: controller.slowness_s)
+        first_hedge_s = max(hedge_s, min(2 * self._last_delay_s, MAX_FIRST_HEDGE_S))
+        answer = _Race(call, order, hedge_s, first_hedge_s).run()
+        self._preferred, self._last_delay_s = self._all.index(answer.controller), answer.delay_s
+        if answer.error:
+            raise answer.error
+        return answer
+
+
+class _Race:
+    """The attempts of one call."""
+
+    def __init__(self, call: Call, order: list[Controller], hedge_s: float, first_hedge_s: float) -> None:
+        self._call = call
+        self._order = order
+        self._hedge_s = hedge_s
+        self._first_hedge_s = first_hedge_s
+        self._next_at = time.monotonic()
+        self._deadline = self._next_at + call.timeout_s
+        self._free_at = dict.fromkeys(order, self._next_at)
+        self._attempts: list[Attempt] = []
+        self._running: list[Attempt] = []
+        self._errors: dict[Controller, WeightlineError] = {}
+        self._refusals: list[WeightlineError] = []
+        self._finished: SimpleQueue[Attempt] = SimpleQueue()
+
+    def run(self) -> Attempt:
+        """Returns the attempt that has the cluster's answer, which may be an error."""
         try:
-            while (now := time.monotonic()) < deadline:
-                wake_at = deadline
-                if free_at:
-                    controller = min(free_at, key=free_at.__getitem__)
-                    wake_at = min(deadline, max(hedge_at, free_at[controller]))
-                    if wake_at <= now:
-                        del free_at[controller]
-                        running.append(Attempt(controller, call, finished))
-                        # A silent majority means that all are busy, and more copies would make it worse.
-                        hedge_at = now + hedge_s * (1 if 2 * len(running) <= len(order) else BUSY_PATIENCE)
-                        continue
+            while (self._running or self._free_at) and (left_s := self._left_s()) > 0:
                 try:
-                    attempt = finished.get(timeout=wake_at - now)
+                    attempt = self._finished.get(timeout=min(left_s, self._launch_if_due()))
                 except Empty:
                     continue
-                running.remove(attempt)
-                if attempt.error is None or attempt.retry_after_s is None:
-                    return self._answered(attempt, call)
-                errors[attempt.controller] = attempt.error
-                only_refused = only_refused and attempt.overloaded
-                if attempt.overloaded:
-                    attempt.controller.keep(attempt.connection)
-                hedge_at = time.monotonic()
-                free_at[attempt.controller] = hedge_at + attempt.retry_after_s
+                self._running.remove(attempt)
+                if attempt.error is None or self._is_final(attempt.error):
+                    self._won(attempt)
+                    return attempt
+                self._failed(attempt, attempt.error)
         finally:
-            for attempt in running:
+            for attempt in self._running:
                 attempt.abandon()
-        if only_refused and errors and not running:
-            # No controller can have acted on it.
-            raise next(iter(errors.values()))
-        raise _gave_up(order, errors, call.timeout_s)
+        raise self._give_up()
 
-    def _answered(self, attempt: Attempt, call: Call) -> Attempt:
-        self._preferred = self._all.index(attempt.controller)
-        if attempt.error:
-            raise attempt.error
-        if not call.stream:
-            attempt.controller.keep(attempt.connection)
-        return attempt
+    def _left_s(self) -> float:
+        lookup_s = max((attempt.lookup_s for attempt in self._attempts), default=0.0)
+        return self._deadline + min(lookup_s, MAX_LOOKUP_S) - time.monotonic()
 
+    def _launch_if_due(self) -> float:
+        """Returns how long to wait before looking again."""
+        if not self._free_at:
+            return self._hedge_s
+        now, controller = time.monotonic(), min(self._free_at, key=self._free_at.__getitem__)
+        if (wait_s := max(self._next_at, self._free_at[controller]) - now) > 0:
+            return wait_s
+        del self._free_at[controller]
+        self._running.append(Attempt(controller, self._call, self._finished))
+        self._attempts.append(self._running[-1])
+        if 2 * len(self._running) > len(self._order):
+            # A silent majority means that all are busy, and more copies would make it worse.
+            self._next_at = now + self._hedge_s * BUSY_PATIENCE
+        else:
+            self._next_at = now + (self._first_hedge_s if len(self._attempts) == 1 else self._hedge_s)
+        return self._next_at - now
 
-def _gave_up(
-    order: Sequence[Controller], errors: Mapping[Controller, WeightlineError], timeout_s: float
-) -> WeightlineError:
-    causes = dict.fromkeys(str(errors.get(each) or f"{each.url}: no answer") for each in order)
-    return WeightlineError(
-        Code.CATALOG_UNAVAILABLE, f"no controller could serve this in {timeout_s:g} s ({'; '.join(causes)})"
-    )
+    def _is_final(self, error: WeightlineError) -> bool:
+        if error.reason.code is Code.INTERNAL and self._hedge_s >= self._call.timeout_s:
+            # The caller allows no second copy, and this one may have done part of its work.
+            return True
+        return error.reason.code not in _PASSING + _LOCAL
+
+    def _won(self, winner: Attempt) -> None:
+        winner.controller.note_answer(winner.delay_s)
+        for loser in self._running:
+            if loser.began < winner.began:
+                loser.controller.note_overtaken(time.monotonic() - loser.began)
+        if not self._call.stream and self._hedge_s <= HEDGE_S:
+            # Copies of a short call that have been sent are left to finish, which saves their connections.
+            self._running = [loser for loser in self._running if not loser.sent]
+
+    def _failed(self, attempt: Attempt, error: WeightlineError) -> None:
+        now, count = time.monotonic(), len(self._order)
+        self._errors[attempt.controller] = error
+        attempt.controller.note_failure()
+        self._next_at = now
+        if error.reason.code in _LOCAL:
+            self._refusals.append(error)
+            if 2 * len(self._refusals) > count:
+                self._deadline = min(self._deadline, now + LAST_CHANCE_S)
+            return
+        if 2 * len(self._refusals) <= count:
+            self._free_at[attempt.controller] = now + attempt.retry_after_s
+        if (retries := len(self._attempts) - count) >= 0:
+            self._next_at += min(FIRST_RETRY_S * 2 ** min(retries, 8), MAX_RETRY_S) * random.uniform(0.5, 1)
+
+    def _give_up(self) -> WeightlineError:
+        harmless = self._call.method == "GET" or not any(each.may_have_acted for each in self._attempts)
+        if 2 * len(self._refusals) > len(self._order):
+            # An internal error already means that the outcome is unknown.
+            internal = [error for error in self._refusals if error.reason.code is Code.INTERNAL]
+            if harmless or internal:
+                return (internal or self._refusals)[-1]
+        errors = list(self._errors.values())
+        if harmless and errors and all(error.reason.code is Code.OVERLOADED for error in errors):
+            return errors[0]
+        causes = dict.fromkeys(
+            str(self._errors.get(each) or f"{each.url}: no answer") for each in self._order
+        )
+        message = f"no controller could serve this in {self._call.timeout_s:g} s ({'; '.join(causes)})"
+        return WeightlineError(Code.CATALOG_UNAVAILABLE, message)
 
 
 def _trust(ca_file: str | None) -> ssl.SSLContext:
@@ -221,15 +288,3 @@ def _trust(ca_file: str | None) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=ca_file)
     except OSError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"cannot use ca_file {ca_file}: {error}") from None
-
-
-def _address(url: str) -> tuple[str, int | None]:
-    try:
-        parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise ValueError("write it like https://HOST:PORT")
-        if parts.scheme == "http" and not is_loopback(parts.hostname):
-            raise ValueError("plain HTTP would expose the token; use https")
-        return parts.hostname, parts.port
-    except ValueError as error:
-        raise WeightlineError(Code.BAD_CONFIG, f"bad controller URL {url!r}: {error}") from None

@@ -75,3 +75,6 @@ class EventStream:
                     self.last_id = fields[b"id"].decode()
                 if fields.get(b"event") == b"start":
                     yield _decode_start(fields[b"data"])
+            # A slow controller's events come steadily but late. Only calls can show that.
+            if self._controllers.has_better_than(self._attempt.controller):
+                return

@@ -1,5 +1,6 @@
 """Keeps a set of starts up to date from one event stream."""
 
+import random
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable
@@ -14,7 +15,7 @@ from weightline.records.views import StartView
 OnChange = Callable[[StartView], None]
 
 SETTLED = frozenset(State) - {State.QUEUED, State.PLACED}
-RETRY_S = 0.2
+RETRY_S = 0.4
 PATIENCE_S = 60.0
 """How long `wait` goes on while no controller serves."""
 
@@ -175,7 +176,7 @@ class Tracker:
             except WeightlineError as error:
                 if error.reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.EVENTS_EXPIRED):
                     return self._fail(error)
-                self._closed.wait(RETRY_S)
+                self._closed.wait(random.uniform(0, RETRY_S))
             except Exception as error:
                 return self._fail(error)
         return None

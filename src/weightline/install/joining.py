@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from weightline.protocol import lookup
 from weightline.protocol.authority import create_key, load_key, signing_request
 from weightline.protocol.enrolment import (
     AUTHORITY_PATH,
@@ -45,15 +46,23 @@ def join(name: str, credentials: Credentials, urls: Sequence[str], token: str) -
     application = _application(name, credentials)
     deadline, pause_s = time.monotonic() + JOIN_PATIENCE_S, 0.25
     while True:
+        refusals = []
         for url in random.sample(urls, len(urls)):
             try:
                 trust = ssl.create_default_context(cadata=_pinned_authority(url, pinned))
                 reply, address = _call(url, trust, ENROLMENT_PATH, application, token)
                 return msgspec.json.decode(reply, type=Admission), address
             except WeightlineError as error:
-                if error.reason.code not in _PASSING or time.monotonic() > deadline:
+                # One controller's certificate or tokens may be wrong while the others' are right.
+                if error.reason.code not in _PASSING:
+                    refusals.append(error)
+                if len(refusals) == len(urls):
                     raise
+                if time.monotonic() > deadline:
+                    raise (refusals[0] if refusals else error) from None
                 log.warning("still trying to join: %s", error)
+        if 2 * len(refusals) > len(urls):
+            raise refusals[0]
         time.sleep(random.uniform(pause_s, 2 * pause_s))
         pause_s = min(2 * pause_s, 4.0)
 
@@ -91,8 +100,10 @@ def _call(
     url: str, trust: ssl.SSLContext, path: str, body: bytes | None = None, token: str | None = None
 ) -> tuple[bytes, str]:
     headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
-    connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=_CALL_TIMEOUT_S, context=trust)
+    connection = http.client.HTTPSConnection(urlsplit(url).netloc, context=trust)
     try:
+        plain = lookup.connect(connection.host, connection.port, _CALL_TIMEOUT_S)
+        connection.sock = trust.wrap_socket(plain, server_hostname=connection.host)
         connection.request("POST" if body else "GET", path, body, headers)
         address = connection.sock.getsockname()[0]
         response = connection.getresponse()

@@ -1,6 +1,7 @@
 """Accepting TLS connections at a pace that survives the whole fleet knocking at once."""
 
 import asyncio
+import select
 import socket
 import ssl
 from collections import deque
@@ -20,14 +21,22 @@ HANDSHAKE_TIMEOUT_S = 10.0
 
 
 class Doorway:
-    """Serves the newest caller first and hangs up on the stale, which costs next to nothing.
+    """A queue of TLS callers. It serves the newest first, and drops those that are stale or have hung up.
 
     First come, first served collapses: each handshake would be for a caller that has given up.
     """
 
     def __init__(
-        self, listener: socket.socket, context: ssl.SSLContext, make: Callable[[], asyncio.Protocol]
+        self,
+        listener: socket.socket,
+        context: ssl.SSLContext,
+        make: Callable[[], asyncio.Protocol],
+        stale_s: float | None = None,
+        pause_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        """`pause_s` gives the time that is left to other work after every HANDSHAKES_A_TURN callers."""
+        self._stale_s = stale_s or STALE_S
+        self._pause_s = pause_s
         self._listener = listener
         listener.setblocking(False)
         self._context = context
@@ -61,17 +70,22 @@ class Doorway:
             while unfinished and now - next(iter(unfinished.values())) > UNFINISHED_COUNTS_S:
                 del unfinished[next(iter(unfinished))]
             room = min(HANDSHAKES_A_TURN, MAX_UNFINISHED - len(unfinished))
-            for _ in range(min(room, len(self._waiting))):
+            begun = 0
+            while self._waiting and begun < room:
                 _, caller = self._waiting.pop()
+                if _has_hung_up(caller):
+                    caller.close()
+                    continue
+                begun += 1
                 unfinished[caller] = now
                 task = asyncio.create_task(self._shake_hands(caller))
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
-            while self._waiting and now - self._waiting[0][0] > STALE_S:
+            while self._waiting and now - self._waiting[0][0] > self._stale_s:
                 self._waiting.popleft()[1].close()
             if not self._waiting:
                 self._knocked.clear()
-            await asyncio.sleep(0 if room else FULL_POLL_S)
+            await asyncio.sleep(self._pause_s() * begun / HANDSHAKES_A_TURN if room else FULL_POLL_S)
 
     async def _shake_hands(self, caller: socket.socket) -> None:
         with suppress(OSError):
@@ -80,3 +94,9 @@ class Doorway:
                 self._make, caller, ssl=self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
             )
         self._unfinished.pop(caller, None)
+
+
+def _has_hung_up(caller: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(caller, select.POLLRDHUP)
+    return bool(poll.poll(0))

@@ -32,8 +32,9 @@ from weightline.controller.api.openapi import describe
 from weightline.controller.api.routes import Lane, Role, Route, Routes
 from weightline.controller.core import Core
 from weightline.protocol.channel import split_address
+from weightline.protocol.doorway import Doorway
 from weightline.protocol.identity import Credentials
-from weightline.protocol.listening import BACKLOG, listening_sockets
+from weightline.protocol.listening import BACKLOG, listening_socket, listening_sockets
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -42,6 +43,10 @@ log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 6.0
 """Of the 10 s that are promised. On a starved machine the call and its answer can take the rest."""
+HANDSHAKE_WITHIN_S = 8.0
+"""A caller that has waited this long for its turn is hung up on, so that it hears something within 10 s."""
+OPENING_PAUSE_S = 0.5
+"""Until the catalog opens, calls can only be refused, and their handshakes must not delay its opening."""
 MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
 """For one caller. All together may have twice as many."""
 OPEN_PATHS = ("/v1/enrolment", "/console")
@@ -83,12 +88,24 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     # A caller that has gone, say because it hedged, must not have its work done late.
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
+    doorway = None
     try:
-        tls = Credentials(config.credentials).https_context() if secure else None
-        for listener in listening_sockets(host, port):
-            await web.SockSite(runner, listener, ssl_context=tls, backlog=BACKLOG).start()
+        if secure:
+            assert runner.server
+            doorway = Doorway(
+                listening_socket(host, port),
+                Credentials(config.credentials).https_context(),
+                runner.server,
+                HANDSHAKE_WITHIN_S,
+                lambda: 0.0 if core.catalog.loaded else OPENING_PAUSE_S,
+            )
+        else:
+            for listener in listening_sockets(host, port):
+                await web.SockSite(runner, listener, backlog=BACKLOG).start()
         yield
     finally:
+        if doorway:
+            doorway.close()
         api.close()
         await runner.cleanup()
 
