@@ -187,3 +187,19 @@ def test_client_commands_import_nothing_heavy(cluster):
     }
     assert "weightline.client" in imported
     assert not imported & {"rich", "aiohttp", "grpc", "obstore", "cryptography"}
+
+
+def test_drain_names_a_pin_and_waits_for_its_owner(cluster, run, read):
+    [pin] = read("start", "m:1", "--runtime", "pin")["items"]
+    command = [sys.executable, "-m", "weightline", "drain", pin["machine"], "--wait"]
+    command += ["--cluster", str(cluster.layout.cluster_file)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as drain:
+        try:
+            assert f"weightline stop {pin['id']}" in drain.stderr.readline()
+            assert [each["state"] for each in read("starts", "--state", "live")["items"]] == ["running"]
+            assert drain.poll() is None
+            run("stop", pin["id"])
+            assert drain.wait(60) == 0
+        finally:
+            drain.kill()
+            run("uncordon", pin["machine"])

@@ -16,7 +16,9 @@ from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
 from weightline.protocol.messages import Heartbeat, Hello, ToAgent, Welcome
 from weightline.records.machines import Inventory
-from weightline.records.reports import Report
+from weightline.records.orders import Orders
+from weightline.records.reports import Holding, Phase, Report
+from weightline.records.starts import StartSpec
 
 LATER = 10**9
 
@@ -93,3 +95,20 @@ async def test_echoes_say_crowded_only_while_many_agents_arrive(up):
             channel.send(Heartbeat())
             if not (await next_of(heard, Heartbeat)).crowded:
                 break
+
+
+async def test_a_server_whose_start_has_ended_is_ordered_to_stop_and_is_not_adopted(up):
+    cluster = await asyncio.to_thread(up, machines=1, controllers=1)
+    await asyncio.to_thread(publish, cluster, "m:1", warm=0)
+    channel, heard = await call(cluster, "returned")
+    with closing(channel), cluster.client() as client:
+        [start] = await asyncio.to_thread(lambda: client.wait(client.start("m:1")))
+        await asyncio.to_thread(client.manage, "declare-dead", ["m0"])
+        channel.send(Hello("process", 0, 0, SPEC))
+        orders = await next_of(heard, Orders)
+        held = Holding(start.id, start.attempt, StartSpec("m:1", 1), (0,), Phase.READY)
+        channel.send(
+            Report("returned", orders.machine.incarnation, 1, orders.generation, orders.revision, (held,))
+        )
+        orders = await next_of(heard, Orders)
+        assert (orders.machine.lost, orders.starts) == ((start.id,), ())

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner import Lever, Spot, explain
+from weightline.policy.planner import Lever, Spot
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
@@ -157,7 +157,7 @@ def test_refusals_name_their_cause(spec, code):
         bench.publish(name, size * GB)
     bench.occupy("m0", "pinned:1", 1)
     assert bench.planner.place(spec, bench.now).code is code
-    assert "has free GPUs" not in explain(bench.state, lambda name: True, spec)["m0"]
+    assert "has free GPUs" not in bench.planner.explain(spec, ["m0"], bench.now)["m0"]
 
 
 def test_a_refusal_beside_an_idle_machine_names_the_runtime_that_it_lacks():
@@ -226,6 +226,8 @@ def test_a_start_is_refused_exactly_when_a_scan_of_the_fleet_finds_no_room(polic
             case "start", version, gpus, labelled:
                 spec = StartSpec(version, gpus, labels={"zone": "a"} if labelled else {})
                 roomy = {m.name for m in bench.state.machines.values() if _has_room(bench, usable, m, spec)}
+                explained = bench.planner.explain(spec, bench.state.machines, bench.now)
+                assert {name for name, why in explained.items() if why.startswith("has free GPUs")} == roomy
                 (placed,) = bench.start(version, gpus=gpus, labels=spec.labels)
                 assert placed.machine in roomy if roomy else isinstance(placed, Reason)
             case "stop", index if bench.state.starts:
@@ -267,3 +269,32 @@ def test_records_may_arrive_in_any_order():
     spot = bench.planner.place(running.spec, bench.now)
     assert isinstance(running, Start) and isinstance(spot, Spot)
     assert spot.machine != running.machine and not spot.fetch
+
+
+@pytest.mark.parametrize("lead", [True, False])
+def test_an_explanation_counts_kept_copies_as_placement_does(lead):
+    bench = Bench(1, lead=lead)
+    bench.publish("kept:1", 80 * GB, keep=1)
+    bench.publish("a:1", 50 * GB)
+    bench.hold("m0", "kept:1")
+    if lead:
+        bench.step()
+        assert bench.start("a:1")[0].code is Code.NO_DISK_SPACE
+    assert "no disk room" in bench.planner.explain(StartSpec("a:1"), ["m0"], bench.now)["m0"]
+
+
+def test_small_files_take_the_room_that_the_agent_gives_them():
+    bench = Bench(3, disk=10_000_000)
+    bench.publish("many:1", files={f"file{index}": 1000 for index in range(3000)})
+    assert bench.start("many:1")[0].code is Code.MODEL_TOO_LARGE
+    bench.add_machine("large")
+    assert bench.start("many:1")[0].machine == "large"
+
+
+def test_a_start_that_names_its_machine_goes_only_there_and_only_if_its_agent_is_new_enough():
+    bench = Bench(2)
+    bench.publish("a:1")
+    bench.add_machine("new", level=2)
+    first, second = bench.start("a:1", 2, machine="new")
+    assert (first.machine, second.code) == ("new", Code.NO_CAPACITY)
+    assert bench.start("a:1", machine="m0")[0].cause == "upgrade_unfinished"

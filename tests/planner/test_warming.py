@@ -1,7 +1,9 @@
 import msgspec
+import pytest
 
 from tests.support.planning import GB, Bench
 from weightline.records.demand import Demand
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code
 
 
@@ -193,3 +195,28 @@ def test_fetching_ahead_spares_the_copies_that_an_operator_asked_for():
     used = {start.machine for start in bench.state.starts.values()}
     assert bench.fetching("a:1") - used
     assert not any(bench.held(name) for name in bench.fetching("a:1") - used)
+
+
+@pytest.mark.parametrize("slip", [{"labels": {"gpu": "h1000"}}, {"runtime": "vlm"}, {"gpus": 80}])
+def test_a_request_that_no_machine_could_run_does_not_turn_off_warming(slip):
+    bench = busy_model()
+    assert bench.start("a:1", **slip)[0].message
+    bench.publish("a:2")
+    assert bench.start("a:2", **slip)[0].message
+    bench.step(10)
+    assert len(bench.fetching("a:2")) >= 4
+
+
+def test_the_last_copy_of_a_broken_origin_is_protected_on_a_draining_machine_until_others_have_it():
+    bench = Bench(5)
+    bench.publish("a:1", origin_broken=True)
+    bench.apply(msgspec.structs.replace(bench.state.machines["m0"], duty=Duty.DRAINING))
+    bench.planner.set_usable("m0", False)
+    bench.hold("m0", "a:1")
+    bench.step()
+    rescuers = bench.fetching("a:1")
+    assert len(rescuers) == 3 and bench.wants["m0"].protect == ("a:1",)
+    bench.finish("a:1")
+    bench.amend("a:1", retired=True)
+    bench.step()
+    assert {name for name, wants in bench.wants.items() if wants.protect} == rescuers

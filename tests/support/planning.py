@@ -37,9 +37,13 @@ class Bench:
     def apply(self, change: Change) -> None:
         self.planner.changed(*self.state.apply(change), self.now)
 
-    def add_machine(self, name, rack="r0", gpus=8, disk=100 * GB, labels=None, runtimes=None) -> None:
+    def add_machine(self, name, rack="r0", gpus=8, disk=100 * GB, labels=None, runtimes=None, **more) -> None:
         runtimes = {"serve": ("max_len",)} if runtimes is None else runtimes
-        spec = MachineSpec(rack, gpus, disk, disk, "", runtimes, next(iter(runtimes), None), labels or {})
+        # A little more, for the manifests and chunk lists of the weights that fill it.
+        disk += disk // 1000
+        spec = MachineSpec(
+            rack, gpus, disk, disk, "", runtimes, next(iter(runtimes), None), labels or {}, **more
+        )
         self.apply(Machine(name, spec, 1, "process"))
         self.planner.set_usable(name, True)
 
@@ -66,12 +70,21 @@ class Bench:
         self.planner.requested(spec, replicas, self.now)
         return [self.place(spec) for _ in range(replicas)]
 
-    def place(self, spec: StartSpec) -> Start | Reason:
-        spot = self.planner.place(spec, self.now)
+    def place(self, spec: StartSpec, deployment=None) -> Start | Reason:
+        spot = self.planner.place(spec, self.now, deployment=deployment)
         if not isinstance(spot, Spot):
             return spot
         self._serial += 1
-        start = Start(f"s{self._serial}", spec, State.QUEUED, self.now, spot.machine, 1, spot.gpus)
+        start = Start(
+            f"s{self._serial}",
+            spec,
+            State.QUEUED,
+            self.now,
+            spot.machine,
+            1,
+            spot.gpus,
+            deployment=deployment,
+        )
         self.apply(start)
         return start
 

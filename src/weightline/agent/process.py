@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from weightline.agent import directory, kernel, metrics
 from weightline.agent.charters import Drafter
 from weightline.agent.disk import Disk
+from weightline.agent.host import host_id
 from weightline.agent.runtimes import RuntimesWatcher
 from weightline.agent.servers import Servers
 from weightline.agent.storage import Storage
@@ -210,6 +211,7 @@ class Agent:
             default_runtime=config.default_runtime,
             labels=config.labels,
             level=LEVEL,
+            host_id=host_id(self._root),
         )
 
 

@@ -1,15 +1,23 @@
 """Commands about machines, and the cluster as a whole."""
 
-from weightline.cli.options import ClusterOption, JsonOption
+import sys
+import time
+from collections import Counter
+from contextlib import suppress
+
+from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import format_counts, print_json, print_table, printable
 from weightline.client import Client
 from weightline.client.calls import MachineAction
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
 from weightline.records.units import format_bytes
-from weightline.records.views import MachineView, Page
+from weightline.records.views import MachineState, MachineView, Page
 
 STATUS_TIMEOUT_S = 4.0
 """Long enough for a failover. Beyond it, whom the controllers wait for is the answer."""
+DRAIN_POLL_S = 0.25
+DRAIN_REMINDER_S = 10.0
 
 
 def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
@@ -62,9 +70,27 @@ def uncordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = F
     _print(_manage("uncordon", machines, cluster), json)
 
 
-def drain(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Begin to empty machines. Deployments' replicas are replaced before they stop."""
-    _print(_manage("drain", machines, cluster), json)
+def drain(
+    *machines: str, wait: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Empty machines. Deployments' replicas are replaced first, and pins stay until their owners stop them.
+
+    Args:
+        machines: Their names.
+        wait: Return once they have no live starts.
+    """
+    drained = _manage("drain", machines, cluster)
+    client = Client.from_file(cluster)
+    busy = [machine.name for machine in drained if machine.starts]
+    for name in busy:
+        _name_pins(client, name)
+    if wait:
+        for name in busy:
+            _await_empty(client, name)
+        for machine in drained:
+            _await_last_copies(client, machine.name, set(machines))
+        drained = [client.get_machine(machine.name) for machine in drained]
+    _print(drained, json)
 
 
 def declare_dead(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
@@ -85,6 +111,52 @@ def _manage(action: MachineAction, names: tuple[str, ...], cluster: str | None) 
     if not names:
         raise WeightlineError(Code.BAD_REQUEST, f"name the machines: weightline {action} MACHINE...")
     return Client.from_file(cluster).manage(action, names)
+
+
+def _name_pins(client: Client, machine: str) -> None:
+    """The drain has told every other start outside a deployment to stop."""
+    for start in client.starts(machine=machine, state=f"{State.PLACED},{State.RUNNING}"):
+        if start.deployment is None:
+            _say(
+                f"{machine} keeps the pin {start.id} on {start.version}, which only its owner can end: "
+                f"stop the server that uses it, then run `weightline stop {start.id}`"
+            )
+
+
+def _await_empty(client: Client, name: str) -> None:
+    remind_at = time.monotonic() + DRAIN_REMINDER_S
+    while (machine := client.get_machine(name)).starts:
+        if machine.state in (MachineState.READY, MachineState.CORDONED):
+            raise WeightlineError(
+                Code.CONFLICT, f"{name} is {machine.state} now, so its drain was called off"
+            )
+        if time.monotonic() >= remind_at:
+            remind_at = time.monotonic() + DRAIN_REMINDER_S
+            left = list(client.starts(machine=name, state="live"))
+            _say(f"{name} is {machine.state}, and still has {format_counts(Counter(s.state for s in left))}")
+            for deployment in sorted({start.deployment for start in left if start.deployment}):
+                with suppress(WeightlineError):
+                    if reason := client.get_deployment(deployment).reason:
+                        _say(f"deployment {deployment}: {reason.message}")
+        time.sleep(DRAIN_POLL_S)
+
+
+def _await_last_copies(client: Client, name: str, leaving: set[str]) -> None:
+    """A version that the origin has lost is being copied to the machines that stay."""
+    for held in [copy.version for copy in client.copies(machine=name)]:
+        remind_at = 0.0
+        while (version := client.get_version(held)).origin_broken and not version.retired:
+            holders = {copy.machine for copy in client.copies(version=held)}
+            if name not in holders or holders - leaving:
+                break
+            if time.monotonic() >= remind_at:
+                remind_at = time.monotonic() + DRAIN_REMINDER_S
+                _say(f"{name} has the last copy of {held}, which the origin has lost; waiting for another")
+            time.sleep(DRAIN_POLL_S)
+
+
+def _say(text: str) -> None:
+    print(printable(text), file=sys.stderr, flush=True)
 
 
 def _print(found: list[MachineView], json: bool) -> None:

@@ -41,6 +41,6 @@ class Balancer:
         count, address = 0, ""
         if fence and mesh.name in serving and awake_s - self._changed_s >= CALM_S:
             agents = {name: self._telemetry.count_claimed(name) for name in serving}
-            count, taker = surplus_of(mesh.name, agents, fence.leader, len(self._catalog.state.machines))
+            count, taker = surplus_of(mesh.name, agents, fence.leader, sum(agents.values()))
             address = serving[taker]
         self._hub.hand_on(min(count - self._hub.leaving, MOVES_A_TICK), address)

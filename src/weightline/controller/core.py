@@ -117,8 +117,8 @@ class Core:
     def agents(self) -> int:
         return len(self._hub)
 
-    def usable(self, machine: str) -> bool:
-        return machine in self._leadership.scheduler.liveness.usable
+    def explain(self, start: Start, machines: list[str]) -> dict[str, str]:
+        return self._leadership.scheduler.planner.explain(start.spec, machines, self.now(), start.deployment)
 
     def notices(self) -> list[str]:
         notices = list(self.catalog.notices())
@@ -131,7 +131,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
-        return notices
+        return notices + self._leadership.scheduler.notices(self.now())
 
     async def _listen(self) -> None:
         await porters.serve(

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
@@ -31,6 +32,7 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
+from weightline.records.starts import EndedStart
 
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
@@ -275,7 +277,10 @@ class Hub:
     def _adopt_orphans(self, session: _Session, report: Report) -> None:
         async def adopt(command: AdoptServers) -> None:
             try:
-                await self._submit(command)
+                # A start whose end is on record must be stopped, and never adopted.
+                ended = await self._catalog.read(EndedStart, [held.start_id for held in command.holdings])
+                unknown = tuple(held for held in command.holdings if held.start_id not in ended)
+                await self._submit(replace(command, holdings=unknown, ended=tuple(ended)))
             except WeightlineError as error:
                 # Reconnecting brings a fresh report, and with it another try.
                 self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, str(error)))

@@ -94,6 +94,8 @@ class AdoptServers(Data, tag=True):
     holdings: tuple[Holding, ...]
     exited: tuple[Holding, ...] = ()
     """From the same report. A restored catalog may still have these on the same GPUs."""
+    ended: tuple[str, ...] = ()
+    """Starts whose servers run although their end is on record. They are to be stopped."""
 
 
 Command = (
@@ -120,4 +122,4 @@ class Outcome(Data):
     repeated: tuple[str, ...] = ()
     """If the key had been used: the ids of the starts that its first use gave."""
     refusal: Reason | None = None
-    """If set, nothing changed."""
+    """If set, nothing that was asked for was done."""

@@ -21,6 +21,10 @@ class MachineSpec(Data):
     level: int = 1
     runtime_digests: dict[str, str] = {}
     """Of each runtime's present definition."""
+    host_id: str = ""
+    """Changes with a reboot, and differs between a machine and its clone."""
+    gpu_indexes: tuple[int, ...] = ()
+    """The device numbers of the GPUs that starts may use, rising. Empty means the first `gpus`."""
 
 
 class Duty(StrEnum):
@@ -44,6 +48,8 @@ class Machine(Data, tag="machine"):
     lost: tuple[str, ...] = ()
     """Starts lost when it was declared dead: the explicit order to stop them, kept until they are gone."""
     set_aside_until: float = 0.0
+    rival: str = ""
+    """The address of an agent on another host that has lately tried to use this machine's key."""
 
 
 class Inventory(Data, tag="inventory"):
@@ -69,3 +75,6 @@ class Enrolment(Data, tag="enrolment"):
     credential: str | None
     """None once the machine is forgotten, which frees the name."""
     revoked: tuple[str, ...] = ()
+    lost: tuple[str, ...] = ()
+    duty: Duty = Duty.ACTIVE
+    """These two are kept from a Machine record that was removed, until the name is registered again."""

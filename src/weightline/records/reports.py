@@ -72,6 +72,8 @@ class Report(Data, tag="report"):
     """Received since this agent process began."""
     read_bytes_per_s: float = 0.0
     """How fast its re-reads have been."""
+    slow_disk: bool = False
+    """Its disk has lately been so slow that starts should go elsewhere if they can."""
 
 
 class Presence(StrEnum):

@@ -18,6 +18,8 @@ class State(OpenEnum):
     REFUSED = "refused"
 
 
+PIN_RUNTIME = "pin"
+"""The built-in runtime that only holds a copy, for a server that something else runs."""
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 
 

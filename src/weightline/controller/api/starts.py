@@ -14,7 +14,6 @@ from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
-from weightline.policy.planner import explain
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
 from weightline.records.commands import CreateStarts, StopStarts
@@ -116,11 +115,11 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
 async def explain_start(api: Api, id: str) -> views.Explanation:
     """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
     [start] = await _known(api, [id])
-    fleet = [machine for machine in api.state.machines.values() if machine.name != start.machine]
+    fleet = [name for name in api.state.machines if name != start.machine]
     machines: defaultdict[str, list[str]] = defaultdict(list)
     for first in range(0, len(fleet), EXPLAIN_BATCH):
         batch = fleet[first : first + EXPLAIN_BATCH]
-        for name, why in explain(api.state, api.core.usable, start.spec, batch).items():
+        for name, why in api.core.explain(start, batch).items():
             machines[why].append(name)
         await api.pacer.yield_turn()
     others = [

@@ -2,7 +2,6 @@
 
 from weightline.policy.planner.placement import Spot
 from weightline.policy.planner.planner import Planner
-from weightline.policy.planner.refusals import explain
 from weightline.policy.planner.settings import Lever, PlannerSettings
 
-__all__ = ["Lever", "Planner", "PlannerSettings", "Spot", "explain"]
+__all__ = ["Lever", "Planner", "PlannerSettings", "Spot"]

@@ -23,9 +23,12 @@ class Advisor:
 
     def start_over(self) -> None:
         self._sent.clear()
-        for host in self._ledger.fleet.hosts:
+        for host in self._ledger.fleet.by_name.values():
             busy = host.fetches or host.rereads or host.protected
             (self._ledger.redirected if busy else self._ledger.outdated)[host] = None
+
+    def forget(self, host: Host) -> None:
+        self._sent.pop(host, None)
 
     def changes(self, allowance: int, now: float) -> dict[str, Wants]:
         """What does not fit in the allowance of effort waits for the next call."""
@@ -55,7 +58,7 @@ class Advisor:
             return replace(sent, reread=reread)
         values = self._values
         order = values.eviction_order(host, now) if self._by_value else []
-        incoming = sum([stock.bytes for stock in host.fetches])
+        incoming = sum([stock.room_bytes for stock in host.fetches])
         values.expect_to_lose(host, values.victims(host, order, incoming) or [] if incoming else [])
         worth = max((fetch.worth for fetch in host.fetches.values() if not fetch.waiting), default=0.0)
         if worth and not self._by_value:

@@ -20,8 +20,10 @@ class KubernetesScores:
 
     def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice:
         fleet = self._ledger.fleet
-        disk_bytes = max(1, fleet.disk_bytes) / fleet.size
-        spread_share = stock.bytes * stock.holders.bit_count() / fleet.size / disk_bytes
+        disk_bytes = max(1, fleet.disk_bytes) / max(1, fleet.size)
+        spread_share = (
+            stock.bytes * (stock.holders & fleet.alive).bit_count() / max(1, fleet.size) / disk_bytes
+        )
         locality = (spread_share - _LEAST_SHARE_OF_DISK) / (_MOST_SHARE_OF_DISK - _LEAST_SHARE_OF_DISK)
         choices = []
         for machines, score, seconds in (

@@ -7,8 +7,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from weightline.policy.footprint import Footprint, footprint
 from weightline.policy.planner.masks import Mask, without
-from weightline.records.machines import MachineSpec
+from weightline.records.machines import Machine, MachineSpec
 from weightline.records.starts import Start
 from weightline.records.versions import Version
 
@@ -54,13 +55,20 @@ class Fetch:
 
 @dataclass(slots=True, eq=False)
 class Host:
+    """One machine: its GPUs, its copies and its fetches."""
+
     name: str
     bit: Mask
+    machine: Machine | None = None
     spec: MachineSpec | None = None
     usable: bool = False
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
     busy_gpus: Mask = 0
+    gpu_users: dict[int, int] = field(default_factory=dict)
+    """Starts on each GPU. There can be two while the records of one commit are being applied."""
+    free_block: int = 0
+    """The size of its largest aligned block of free GPUs."""
     live: dict[Stock, int] = field(default_factory=dict)
     """How many live starts each version has here."""
     held: dict[Stock, None] = field(default_factory=dict)
@@ -84,8 +92,9 @@ class Host:
     def rack(self) -> str:
         return self.spec.rack if self.spec else ""
 
-    def free_gpus(self) -> list[int]:
-        return [gpu for gpu in range(self.spec.gpus if self.spec else 0) if not self.busy_gpus >> gpu & 1]
+    @property
+    def gpus(self) -> int:
+        return self.spec.gpus if self.spec else 0
 
     def slots(self, stock: Stock) -> int:
         """How many more starts of the version its GPUs have room for."""
@@ -93,44 +102,47 @@ class Host:
 
     def free_bytes(self) -> int:
         # The sum counts shared files twice; the report counts them once, but logs too.
-        stored = sum([stock.bytes for stock in self.held])
+        stored = sum([stock.room_bytes for stock in self.held])
         return self.disk_bytes - min(stored, self.used_bytes or stored)
 
-    def has_room(self, stock: Stock) -> bool:
-        """Whether the version fits beside what cannot be evicted."""
-        fixed = {stock, *self.live, *self.protected}
-        return sum([s.bytes for s in fixed]) <= self.disk_bytes or distinct_bytes(fixed) <= self.disk_bytes
+    def has_room(self, stock: Stock, pinned: Iterable[Stock] | None = None) -> bool:
+        """Whether the version fits beside what cannot be evicted. `pinned` replaces what is pinned now."""
+        fixed = {stock, *(self.live if pinned is None else pinned), *self.protected}
+        return sum([s.room_bytes for s in fixed]) <= self.disk_bytes or _room_for(fixed) <= self.disk_bytes
 
 
-class RackSpread:
-    """Where a version's live starts are. Layer `i` has the racks with more than `i` of them."""
+class Spread:
+    """Counts starts by place, which is a rack or one machine. Layer `i` has the places with more than `i`."""
 
-    __slots__ = ("_counts", "_layers")
+    __slots__ = ("_counts", "_layers", "total")
 
     def __init__(self) -> None:
+        self.total = 0
         self._counts: dict[str, int] = {}
         self._layers: list[Mask] = []
 
-    def add(self, rack: str, machines: Mask) -> None:
-        count = self._counts.get(rack, 0)
-        self._counts[rack] = count + 1
-        if count == len(self._layers):
+    def count(self, place: str, machines: Mask, change: int) -> None:
+        """`change` is 1 or -1, and `machines` are those of the place."""
+        before = self._counts.pop(place, 0)
+        after = max(0, before + change)
+        if after:
+            self._counts[place] = after
+        self.total += after - before
+        if after > len(self._layers):
             self._layers.append(0)
-        self._layers[count] |= machines
-
-    def remove(self, rack: str, machines: Mask) -> None:
-        count = self._counts.get(rack, 0) - 1
-        if count >= 0:
-            self._counts[rack] = count
-            self._layers[count] = without(self._layers[count], machines)
+        if after > before:
+            self._layers[before] |= machines
+        elif after < before:
+            self._layers[after] = without(self._layers[after], machines)
 
     def with_more_than(self, starts: int) -> Mask:
         return self._layers[starts] if starts < len(self._layers) else 0
 
+    def fewest(self, candidates: Mask) -> int:
+        return bisect_left(self._layers, True, key=lambda layer: candidates & layer != candidates)
+
     def emptiest(self, candidates: Mask) -> Mask:
-        layers = self._layers
-        first = bisect_left(layers, True, key=lambda layer: candidates & layer != candidates)
-        return without(candidates, layers[first]) if first < len(layers) else candidates
+        return without(candidates, self.with_more_than(self.fewest(candidates)))
 
 
 @dataclass(slots=True, eq=False)
@@ -141,6 +153,11 @@ class Stock:
     model: str
     version: Version | None = None
     bytes: int = 0
+    """To fetch."""
+    room_bytes: int = 0
+    """On a disk, as the agent counts it."""
+    footprint: Footprint | None = None
+    """Kept only while it is in use."""
     gpus: int = 1
     """What its latest start asked for; at least 1."""
     holders: Mask = 0
@@ -156,7 +173,7 @@ class Stock:
     fetches: dict[Host, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
     """Incoming copies in groups, by the time at which they should be whole; earliest first."""
-    spread: RackSpread | None = None
+    spread: Spread | None = None
     live: int = 0
     value: float = 0.0
     value_until: float = 0.0
@@ -169,8 +186,11 @@ class Stock:
         return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}
 
 
-def distinct_bytes(stocks: Iterable[Stock]) -> int:
-    files: dict[str, int] = {}
+def _room_for(stocks: Iterable[Stock]) -> int:
+    own, shared = 0, {}
     for stock in stocks:
-        files |= stock.files()
-    return sum(files.values())
+        if stock.version:
+            stock.footprint = stock.footprint or footprint(stock.version.manifest)
+            own += stock.footprint.own.bytes
+            shared.update(stock.footprint.shared)
+    return own + sum([room.bytes for room in shared.values()])

@@ -1,20 +1,24 @@
 """Machines, indexed by what a start can ask of them."""
 
+import heapq
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.gpus import free_gpus, largest_free_block
 from weightline.policy.planner.masks import Mask, first_overlap, members, without
 from weightline.records.machines import Duty, Machine, MachineSpec
 from weightline.records.starts import StartSpec
 
-Trait = tuple[str | None, ...]
+Trait = tuple[str | int | None, ...]
 
 _REMEMBERED_VERSIONS = 64
 
 
 def _traits(spec: MachineSpec) -> Iterator[Trait]:
     yield "rack", spec.rack
+    yield from (("level", level) for level in range(1, spec.level + 1))
+    yield from (("gpus", count) for count in range(spec.gpus + 1))
     for label in spec.labels.items():
         yield "label", *label
     for runtime, params in spec.runtimes.items():
@@ -24,25 +28,36 @@ def _traits(spec: MachineSpec) -> Iterator[Trait]:
 
 
 class Fleet:
+    """Gives each machine a bit, and keeps the sets of machines that placement intersects."""
+
     def __init__(self) -> None:
         self.hosts: list[Host] = []
         self.by_name: dict[str, Host] = {}
         self.registered: Mask = 0
+        self.alive: Mask = 0
         self.staying: Mask = 0
         """Neither dead nor draining, so their copies can be counted on."""
         self.usable: Mask = 0
         self.slow: Mask = 0
         """Found slow in a fan-out that is still under way."""
+        self.slow_disks: Mask = 0
+        self.awaited: Mask = 0
+        """Machines on which a start waits for a fetch."""
+        self.held_back: dict[str, Host] = {}
+        """By deployment: the machine that is left to empty for its waiting replica."""
         self.by_free_gpus: list[Mask] = [0]
         """Usable machines only."""
         self.idle: Mask = 0
         """Usable, with every GPU free."""
         self.size = 0
+        """Of the machines that are alive, as are `racks`, `gpus` and `disk_bytes`."""
         self.racks: Counter[str] = Counter()
         self.gpus = 0
         self.free_gpus = 0
         self.disk_bytes = 0
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
+        self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
+        self._spare_indexes: list[int] = []
         self._cramped: dict[Stock, Mask] = {}
         self._large_enough: dict[int, Mask] = {}
 
@@ -58,39 +73,67 @@ class Fleet:
         """Records arrive in any order, so a machine exists from its first mention."""
         host = self.by_name.get(name)
         if host is None:
-            host = self.by_name[name] = Host(name, 1 << len(self.hosts))
-            self.hosts.append(host)
+            if not self._spare_indexes:
+                self._spare_indexes.append(len(self.hosts))
+                self.hosts.append(Host(name, 0))
+            index = heapq.heappop(self._spare_indexes)
+            host = self.by_name[name] = self.hosts[index] = Host(name, 1 << index)
         return host
 
+    def mask(self, machines: Iterable[str]) -> Mask:
+        return sum([self.by_name[name].bit for name in set(machines) if name in self.by_name])
+
+    def remove(self, host: Host) -> None:
+        """Frees the bit of a machine that nothing refers to any more."""
+        index = host.bit.bit_length() - 1
+        del self.by_name[host.name]
+        self.hosts[index] = Host(host.name, 0)
+        heapq.heappush(self._spare_indexes, index)
+        self.room_changed(host)
+
     def describe(self, host: Host, machine: Machine | None) -> None:
+        old, host.machine = host.machine, machine
         self.staying = without(self.staying, host.bit)
         if machine and not machine.dead and machine.duty is not Duty.DRAINING:
             self.staying |= host.bit
+        for sign, described in ((-1, old), (1, machine)):
+            if described and not described.dead:
+                self._count_alive(host, described.spec, sign)
         spec = machine.spec if machine else None
         if spec == host.spec:
             return
-        for sign, described in ((-1, host.spec), (1, spec)):
-            if described:
-                self.registered ^= host.bit
-                self.size += sign
-                self.racks[described.rack] += sign
-                if not self.racks[described.rack]:
-                    del self.racks[described.rack]
-                self.gpus += sign * described.gpus
-                self.disk_bytes += sign * described.disk_bytes
-                self.by_free_gpus += [0] * (described.gpus + 1 - len(self.by_free_gpus))
-                for trait in set(_traits(described)):
-                    self._traits[trait] ^= host.bit
+        for each in filter(None, (host.spec, spec)):
+            self.registered ^= host.bit
+            self.by_free_gpus += [0] * (each.gpus + 1 - len(self.by_free_gpus))
+            for trait in set(_traits(each)):
+                self._traits[trait] ^= host.bit
+                if not self._traits[trait]:
+                    del self._traits[trait]
         host.spec = spec
-        self._large_enough.clear()
+        for size, mask in self._large_enough.items():
+            self._large_enough[size] = mask | host.bit if host.disk_bytes >= size else without(mask, host.bit)
         self.room_changed(host)
         self.reindex(host)
 
+    def _count_alive(self, host: Host, spec: MachineSpec, sign: int) -> None:
+        self.alive ^= host.bit
+        self.size += sign
+        self.racks[spec.rack] += sign
+        if not self.racks[spec.rack]:
+            del self.racks[spec.rack]
+        self.gpus += sign * spec.gpus
+        self.disk_bytes += sign * spec.disk_bytes
+
     def reindex(self, host: Host) -> None:
         """After a change to its GPUs or to whether it is usable."""
-        level = None
+        level, free_block = None, 0
         if host.usable and host.spec:
-            level = host.spec.gpus - (host.busy_gpus & ((1 << host.spec.gpus) - 1)).bit_count()
+            free = free_gpus(host.spec, host.busy_gpus)
+            level, free_block = len(free), largest_free_block(free)
+        if free_block != host.free_block:
+            for size in filter(None, (host.free_block, free_block)):
+                self._by_free_block[size] ^= host.bit
+            host.free_block = free_block
         if (level is not None and not host.busy_gpus) != bool(self.idle & host.bit):
             self.idle ^= host.bit
         if level == host.level:
@@ -104,10 +147,11 @@ class Fleet:
         host.level = level
 
     def rack(self, name: str) -> Mask:
-        return self._traits["rack", name]
+        return self._traits.get(("rack", name), 0)
 
     def labelled(self, spec: StartSpec) -> Mask:
-        mask = self.registered
+        """With its labels, and with its machine's name if it gives one."""
+        mask = self.registered & self.mask([spec.machine]) if spec.machine else self.registered
         for label in spec.labels.items():
             mask &= self._traits.get(("label", *label), 0)
         return mask
@@ -115,12 +159,23 @@ class Fleet:
     def with_runtime(self, spec: StartSpec) -> Mask:
         return self._traits.get(("runtime", spec.runtime), 0)
 
-    def suited(self, spec: StartSpec) -> Mask:
-        """Machines with the labels, the runtime and its params."""
-        mask = self.labelled(spec) & self.with_runtime(spec)
+    def with_params(self, spec: StartSpec) -> Mask:
+        mask = self.registered
         for param in spec.params:
             mask &= self._traits.get(("param", spec.runtime, param), 0)
         return mask
+
+    def suited(self, spec: StartSpec) -> Mask:
+        return self.labelled(spec) & self.with_runtime(spec) & self.with_params(spec)
+
+    def with_agent_level(self, level: int) -> Mask:
+        return self._traits.get(("level", level), 0)
+
+    def with_gpus(self, gpus: int) -> Mask:
+        return self._traits.get(("gpus", gpus), 0)
+
+    def with_free_block(self, gpus: int) -> Mask:
+        return sum([mask for size, mask in self._by_free_block.items() if size >= gpus])
 
     def with_free_gpus(self, gpus: int) -> Mask:
         mask = 0
@@ -152,9 +207,17 @@ class Fleet:
             self._large_enough[size] = sum(host.bit for host in self.hosts if host.disk_bytes >= size)
         return self._large_enough[size]
 
-    def cramped(self, stock: Stock) -> Mask:
-        """Machines already found to lack disk room for the version."""
-        return self._cramped.get(stock, 0)
+    def has_room(self, host: Host, stock: Stock) -> bool:
+        return bool(self._surely_roomy(stock) & host.bit) or host.has_room(stock)
+
+    def not_known_cramped(self, stock: Stock) -> Mask:
+        """All but the machines that `rule_out_cramped` has found to lack disk room for the version."""
+        cramped = self._cramped.get(stock)
+        return without(self.registered, cramped) | self._surely_roomy(stock) if cramped else self.registered
+
+    def _surely_roomy(self, stock: Stock) -> Mask:
+        """A copy proves that there is room, unless another start's fetch is about to need that room."""
+        return without(stock.holders, self.awaited)
 
     def rule_out_cramped(self, stock: Stock, candidates: Mask) -> None:
         """Checks all candidates once, so that the rest of a request that fits few of them checks none."""

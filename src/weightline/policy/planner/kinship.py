@@ -1,6 +1,5 @@
-"""Finds versions that share weight files."""
+"""Finds the versions on the fleet's disks that share weight files with a given one."""
 
-from collections import defaultdict
 from heapq import nsmallest
 from itertools import islice
 
@@ -8,41 +7,55 @@ from weightline.policy.planner.entities import Stock
 
 _SAMPLED_FILES = 6
 _RELATIVES = 8
-_REMEMBERED_PAIRS = 10_000
-
-
-def _sample(stock: Stock) -> list[str]:
-    """The lowest digests among its large files: versions that share much almost surely share one of these."""
-    files = stock.files()
-    large = stock.bytes / (4 * len(files)) if files else 0
-    return nsmallest(_SAMPLED_FILES, (digest for digest, size in files.items() if size > large))
+_REMEMBERED = 10_000
 
 
 class Kinship:
+    """Only versions that have a copy are indexed, so the work does not grow with the number ever released."""
+
     def __init__(self) -> None:
-        self._having: defaultdict[str, list[Stock]] = defaultdict(list)
-        self._groups: dict[Stock, list[list[Stock]]] = {}
+        self._held_with: dict[str, dict[Stock, None]] = {}
+        """By the digest of a sampled file."""
+        self._indexed: dict[Stock, list[str]] = {}
+        self._samples: dict[Stock, list[str]] = {}
         self._shared: dict[tuple[Stock, Stock], int] = {}
 
-    def add(self, stock: Stock) -> None:
-        for digest in _sample(stock):
-            group = self._having[digest]
-            group.append(stock)
-            if len(group) > 1:
-                for member in group if len(group) == 2 else (stock,):
-                    self._groups.setdefault(member, []).append(group)
+    def review(self, stock: Stock) -> None:
+        """After it has gained or lost its record, or a copy."""
+        if stock.holders and stock.version:
+            if stock not in self._indexed:
+                self._indexed[stock] = self._sample(stock)
+                for digest in self._indexed[stock]:
+                    self._held_with.setdefault(digest, {})[stock] = None
+            return
+        for digest in self._indexed.pop(stock, ()):
+            del self._held_with[digest][stock]
+            if not self._held_with[digest]:
+                del self._held_with[digest]
 
     def relatives(self, stock: Stock) -> list[tuple[Stock, int]]:
-        """The newest few that have copies, each with the bytes that it shares."""
+        """The few that arrived last, each with the bytes that it shares."""
         found: dict[Stock, None] = {}
-        for group in self._groups.get(stock, ()):
-            present = (other for other in reversed(group) if other.holders and other is not stock)
-            found |= dict.fromkeys(islice(present, _RELATIVES))
+        for digest in self._sample(stock) if stock.version else ():
+            if group := self._held_with.get(digest):
+                found |= dict.fromkeys(islice(reversed(group), _RELATIVES + 1))
+        found.pop(stock, None)
         return [(other, self._shared_bytes(stock, other)) for other in islice(found, _RELATIVES)]
+
+    def _sample(self, stock: Stock) -> list[str]:
+        """The lowest digests among its large files. Versions that share much almost surely share one."""
+        if stock not in self._samples:
+            if len(self._samples) > _REMEMBERED:
+                self._samples.clear()
+            files = stock.files()
+            large = stock.bytes / (4 * len(files)) if files else 0
+            digests = (digest for digest, size in files.items() if size > large)
+            self._samples[stock] = nsmallest(_SAMPLED_FILES, digests)
+        return self._samples[stock]
 
     def _shared_bytes(self, stock: Stock, other: Stock) -> int:
         if (stock, other) not in self._shared:
-            if len(self._shared) > _REMEMBERED_PAIRS:
+            if len(self._shared) > _REMEMBERED:
                 self._shared.clear()
             theirs = other.files()
             self._shared[stock, other] = sum(n for digest, n in stock.files().items() if digest in theirs)

@@ -3,9 +3,10 @@
 import math
 from bisect import insort
 
+from weightline.policy.footprint import footprint
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.effort import FETCH, Effort
-from weightline.policy.planner.entities import Fetch, Host, Purpose, RackSpread, Stock
+from weightline.policy.planner.entities import Fetch, Host, Purpose, Spread, Stock
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.kinship import Kinship
 from weightline.policy.planner.masks import Mask, without
@@ -25,6 +26,8 @@ _PRIOR_SHARE = 0.15
 
 
 class Ledger:
+    """The state that all parts of the planner share, and the only place that changes it."""
+
     def __init__(self, state: CatalogState, fleet: Fleet, rates: Rates, budget: Budget) -> None:
         self._state = state
         self.rates = rates
@@ -38,8 +41,6 @@ class Ledger:
         self.background: Mask = 0
         """Machines whose only fetches are standing ones."""
         self.reading: Mask = 0
-        self.awaited: Mask = 0
-        """Machines on which a start waits for a fetch."""
         self.in_flight: dict[Stock, None] = {}
         self.redirected: dict[Host, None] = {}
         """Machines that must be told of a change now."""
@@ -68,23 +69,29 @@ class Ledger:
     def set_version(self, stock: Stock, version: Version | None) -> None:
         first = stock.version is None
         stock.version = version
-        stock.value_until = 0.0
+        stock.value_until, stock.footprint = 0.0, None
         if version and first:
+            stock.room_bytes = footprint(version.manifest).total.bytes
             stock.bytes = sum(stock.files().values())
             stock.gpus = max(1, version.gpus)
-            self.kinship.add(stock)
+        self.kinship.review(stock)
 
     def set_inventory(self, host: Host, versions: tuple[str, ...], now: float) -> None:
         before, host.held = host.held, dict.fromkeys(map(self.stock, versions))
         for stock in [stock for stock in host.held if stock not in before]:
             stock.holders |= host.bit
             stock.value_until = 0.0
+            self.kinship.review(stock)
             if fetch := host.fetches.get(stock):
                 self.end_fetch(fetch, now)
+            if fetch or (stock.version and (stock.version.keep or stock.version.origin_broken)):
                 self.stirred[stock] = None
         for stock in [stock for stock in before if stock not in host.held]:
             stock.holders ^= host.bit
             stock.value_until = 0.0
+            if not stock.holders:
+                stock.footprint = None
+                self.kinship.review(stock)
             self.set_reread(host, stock, False)
             if stock.protected:
                 self.stirred[stock] = None
@@ -93,6 +100,21 @@ class Ledger:
                     if start.spec.version == stock.name:
                         self._await_copy(host, stock, start, now)
         self.outdated[host] = None
+
+    def forget(self, host: Host, now: float) -> None:
+        """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""
+        for fetch in list(host.fetches.values()):
+            self.end_fetch(fetch, now)
+        self.hear(Report(host.name, 0, 0, 0, 0), now)
+        for stock in list(host.protected):
+            self.set_protected(host, stock, False)
+        for stock in host.leaving:
+            stock.leaving ^= host.bit
+        for stock in self.in_flight:
+            self.set_slow(stock, without(stock.slow, host.bit))
+        self.redirected.pop(host, None)
+        self.outdated.pop(host, None)
+        self.fleet.remove(host)
 
     def set_start(self, old: Start | None, new: Start | None, now: float) -> None:
         same_place = old and new and (old.machine, old.gpus) == (new.machine, new.gpus)
@@ -112,10 +134,9 @@ class Ledger:
                 self.stirred[stock] = None
 
     def _count_start(self, host: Host, stock: Stock, start: Start, change: int) -> None:
-        host.busy_gpus = 0
-        for other in self._state.starts_on[host.name].values():
-            for gpu in other.gpus:
-                host.busy_gpus |= 1 << gpu
+        for gpu in start.gpus:
+            users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
+            host.busy_gpus = host.busy_gpus | 1 << gpu if users else without(host.busy_gpus, 1 << gpu)
         self.fleet.reindex(host)
         count = host.live.pop(stock, 0) + change
         if count > 0:
@@ -123,8 +144,8 @@ class Ledger:
         if count <= 0 or count == change:
             self.fleet.room_changed(host)
         stock.live += change
-        spread = stock.spread or RackSpread()
-        (spread.add if change > 0 else spread.remove)(host.rack, self.fleet.rack(host.rack))
+        spread = stock.spread or Spread()
+        spread.count(host.rack, self.fleet.rack(host.rack), change)
         stock.spread = spread if stock.live > 0 else None
 
     def _await_copy(self, host: Host, stock: Stock, start: Start, now: float) -> None:
@@ -133,7 +154,7 @@ class Ledger:
             if not fetch.waiting:
                 self.redirected[host] = None
             fetch.waiting[start.name] = start
-            self.awaited |= host.bit
+            self.fleet.awaited |= host.bit
             self.stirred[stock] = None
 
     def begin_fetch(self, host: Host, stock: Stock, purpose: Purpose, worth: float, now: float) -> Fetch:
@@ -186,7 +207,7 @@ class Ledger:
         background = host.fetches and all(f.purpose is Purpose.STANDING for f in host.fetches.values())
         self.background = without(self.background, host.bit) | (host.bit if background else 0)
         awaited = any(fetch.waiting for fetch in host.fetches.values())
-        self.awaited = without(self.awaited, host.bit) | (host.bit if awaited else 0)
+        self.fleet.awaited = without(self.fleet.awaited, host.bit) | (host.bit if awaited else 0)
         self.redirected[host] = None
 
     def set_reread(self, host: Host, stock: Stock, wanted: bool) -> None:
@@ -210,6 +231,9 @@ class Ledger:
     def hear(self, report: Report, now: float) -> None:
         host = self.fleet.host(report.machine)
         host.used_bytes = report.used_bytes
+        if report.slow_disk != bool(self.fleet.slow_disks & host.bit):
+            self.fleet.slow_disks ^= host.bit
+            self.stirred |= dict.fromkeys(host.fetches)
         if report.read_bytes_per_s not in (0.0, host.read_bytes_per_s):
             host.read_bytes_per_s = report.read_bytes_per_s
             self.rates.saw_read(host.name, report.read_bytes_per_s)
@@ -239,6 +263,12 @@ class Ledger:
                 # The agent has declined it, which counts as having stalled.
                 fetch.advanced_at = -math.inf
                 self.stirred[fetch.stock] = None
+        for fetch in host.fetches.values():
+            # All its bytes have arrived, and are being written back.
+            work = shown.get(fetch.stock.name)
+            if work and work.phase is Phase.VERIFYING and work.done_bytes != fetch.done_bytes:
+                fetch.done_bytes, fetch.advanced_at = work.done_bytes, now
+                fetch.ready_at = max(fetch.ready_at, now)
         for name, work in fetching.items():
             stock = self.stock(name)
             if stock not in host.fetches and stock not in host.held and name not in host.called_off:

@@ -11,9 +11,16 @@ def lowest(mask: Mask) -> int:
 
 
 def any_member(mask: Mask, rng: Random) -> int:
-    """The first member at or after a random place. `mask` must not be empty."""
-    skip = int(rng.random() * mask.bit_length())
-    return skip + lowest(mask >> skip)
+    """Each member is as likely as any other. `mask` must not be empty."""
+    rank, index = int(rng.random() * mask.bit_count()), 0
+    while rank:
+        half = mask.bit_length() // 2
+        lower = mask & ((1 << half) - 1)
+        if rank < (count := lower.bit_count()):
+            mask = lower
+        else:
+            mask, rank, index = mask >> half, rank - count, index + half
+    return index + lowest(mask)
 
 
 def members(mask: Mask) -> Iterator[int]:

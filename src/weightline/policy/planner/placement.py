@@ -41,15 +41,18 @@ class SoonestReady:
         """Every candidate has enough free GPUs, and there is at least one."""
         ledger = self._ledger
         seconds, machines, why = min(self._options(stock, candidates, now), key=lambda option: option[0])
-        machines = self._fleet.tightest(self._reserve.least_missed(machines, stock), gpus)
+        machines = self._reserve.least_missed(machines, stock)
+        if gpus > 1:
+            machines = prefer(machines, self._fleet.with_free_block(gpus))
+        machines = self._fleet.tightest(machines, gpus)
         machines = shun(machines, without(ledger.fetching, stock.incoming))
         if stock.spread:
             machines = stock.spread.emptiest(machines)
         # Always from the same end, so that the other end of each tier stays idle and its warm copies usable.
         host = self._fleet.hosts[lowest(prefer(machines, stock.fresh))]
-        if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.bytes:
+        if not (stock.holders | stock.incoming) & host.bit and host.free_bytes() < stock.room_bytes:
             others = [self._fleet.hosts[any_member(machines, self._rng)] for _ in range(_SAMPLED_DISKS - 1)]
-            host = next((other for other in others if other.free_bytes() >= stock.bytes), host)
+            host = next((other for other in others if other.free_bytes() >= stock.room_bytes), host)
         if fetch := host.fetches.get(stock):
             seconds = fetch.remaining_s(now)
         return Choice(host, seconds, why)
@@ -88,7 +91,7 @@ class SoonestReady:
                     break
         if calm:
             return
-        hindered = ledger.awaited | self._fleet.slow | stock.slow
+        hindered = self._fleet.awaited | self._fleet.slow | stock.slow
         clear = without(candidates, hindered | warm)
         for other, shared in ledger.kinship.relatives(stock):
             if found := clear & other.holders:

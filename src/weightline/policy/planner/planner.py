@@ -2,26 +2,31 @@
 
 import heapq
 import math
-from collections.abc import Callable, Collection, Iterator
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import islice
 from random import Random
 
+from weightline.policy.planner import filters
 from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.baseline import KubernetesScores
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.effort import REVIEW
-from weightline.policy.planner.entities import Purpose, Stock
+from weightline.policy.planner.entities import Host, Purpose, Stock
+from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.gpus import free_gpus, pick
+from weightline.policy.planner.holding_back import HoldingBack
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, without
+from weightline.policy.planner.masks import Mask, members, shun, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, SoonestReady, Spot
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rates import Rates
-from weightline.policy.planner.refusals import refusal
 from weightline.policy.planner.requests import Requests
 from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.settings import Lever, PlannerSettings
 from weightline.policy.planner.shadow import Shadow
+from weightline.policy.planner.spreading import Spreading
 from weightline.policy.planner.standing import Standing
 from weightline.policy.planner.surges import Surges
 from weightline.policy.planner.sweeps import Sweeps
@@ -31,6 +36,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.guidance import Wants
+from weightline.records.limits import MAX_REPLICAS
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
@@ -41,6 +47,7 @@ Avoid = Callable[[Start], Collection[str]]
 
 _NEWS_S = 10.0
 """An older record is being loaded, and is not an event."""
+_NAMED_MACHINES = 10
 _REVIEW_SHARE = 0.1
 _LEAST_REVIEW_S = 0.1
 _EFFORT_PER_CALL = 48_000
@@ -50,7 +57,10 @@ _SWEEP_EFFORT = 8_000
 
 
 class Planner:
-    """Pure: time comes in as `now` and chance as `rng`. On a standby it only keeps track."""
+    """Decides where starts go, and what each machine should fetch, keep and evict.
+
+    It is pure: time comes in as `now` and chance as `rng`. On a standby it only keeps track.
+    """
 
     def __init__(self, state: CatalogState, settings: PlannerSettings, rng: Random) -> None:
         self._levers = levers = settings.levers()
@@ -70,6 +80,9 @@ class Planner:
         self._sweeps = Sweeps(ledger, popularity, values, reserve, standing, self._surges, levers)
         self._requests = Requests(ledger, values, warmer)
         self._advisor = Advisor(ledger, values, Lever.VALUE in levers)
+        self._spreading = Spreading(fleet)
+        self._holding_back = HoldingBack(state, fleet)
+        self._now = 0.0
         self._reviews: list[tuple[float, str]] = []
         self._scheduled: set[Stock] = set()
         self._movable: dict[Stock, None] = {}
@@ -80,33 +93,53 @@ class Planner:
         if isinstance(record, Start):
             self._start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
-            ledger.set_inventory(self._fleet.host(record.name), record.versions if new else (), now)
-            self._shadow.seed(self._fleet.host(record.name))
+            host = self._fleet.host(record.name)
+            ledger.set_inventory(host, record.versions if new else (), now)
+            self._shadow.seed(host)
+            if new is None:
+                self._forget_if_gone(host, now)
         elif isinstance(record, Machine):
-            self._fleet.describe(self._fleet.host(record.name), record if new else None)
-            self._shadow.reindex(self._fleet.host(record.name))
+            host = self._fleet.host(record.name)
+            self._fleet.describe(host, record if new else None)
+            self._shadow.reindex(host)
             ledger.stirred |= self._requests.standing
+            self._forget_if_gone(host, now)
         elif isinstance(record, Version):
             stock = ledger.stock(record.name)
             ledger.set_version(stock, record if new else None)
-            if old or record.warm or record.keep or record.origin_broken:
+            self._requests.version_changed(stock, now)
+            if stock in self._requests.standing or (old and (stock.holders or stock.incoming)):
                 ledger.stirred[stock] = None
-            if old is None and now - record.published_at < _NEWS_S and Lever.RELEASE in self._levers:
+            if not stock.startable:
+                self._popularity.retired(stock)
+                self._sweeps.retired(stock)
+            elif old is None and now - record.published_at < _NEWS_S and Lever.RELEASE in self._levers:
                 self._popularity.released(stock)
                 self._sweeps.released(stock)
         elif isinstance(new, Demand) and not self._ledger.leading:
             self._popularity.restore(new)
+
+    def _forget_if_gone(self, host: Host, now: float) -> None:
+        if host.machine is None and not (host.held or host.live):
+            self._shadow.forget(host)
+            self._advisor.forget(host)
+            self._requests.forget(host.bit)
+            for deployment in [name for name, held in self._fleet.held_back.items() if held is host]:
+                self._holding_back.release(deployment)
+            self._ledger.forget(host, now)
 
     def _start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         ledger = self._ledger
         if new and old is None and not ledger.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         self._shadow_start(old, new)
+        self._spreading.count(old, -1)
+        self._spreading.count(new, 1)
         ledger.set_start(old, new, now)
         if not (new and new.machine) or (old and old.machine == new.machine):
             return
         host = self._fleet.host(new.machine)
-        if host.fetches and ledger.awaited & host.bit:
+        if host.fetches and self._fleet.awaited & host.bit:
             self._warmer.make_way(host, now)
         for other in host.rereads:
             ledger.stirred[other] = None
@@ -125,14 +158,17 @@ class Planner:
         self._ledger.hear(report, now)
 
     def set_usable(self, machine: str, usable: bool) -> None:
-        host = self._fleet.host(machine)
-        host.usable = usable
-        self._fleet.reindex(host)
+        if usable or machine in self._fleet.by_name:
+            host = self._fleet.host(machine)
+            host.usable = usable
+            self._fleet.reindex(host)
 
     def set_slow(self, version: str, machines: Collection[str]) -> None:
         stock = self._ledger.stock(version)
         # One that was slow and has been relieved of its fetch must not be given it again.
-        slow = self._mask(machines) & stock.incoming | without(stock.slow, stock.incoming | stock.holders)
+        slow = self._fleet.mask(machines) & stock.incoming | without(
+            stock.slow, stock.incoming | stock.holders
+        )
         if slow != stock.slow and Lever.SECONDS in self._levers:
             self._ledger.set_slow(stock, slow)
             self._ledger.stirred[stock] = None
@@ -140,55 +176,127 @@ class Planner:
     def warm_on(self, version: str, machines: Collection[str]) -> None:
         """Asks for copies on these very machines, in place of those asked for before."""
         stock = self._ledger.stock(version)
-        self._requests.ask_on(stock, self._mask(machines))
+        self._requests.ask_on(stock, self._fleet.mask(machines))
         self._ledger.stirred[stock] = None
 
     def requested(self, spec: StartSpec, count: int, now: float) -> None:
-        stock = self._ledger.stocks.get(spec.version)
-        if stock is None or stock.version is None or count < 1:
+        """Counts towards demand, also if there is no room now. What no machine could ever run does not."""
+        need = self._need(spec)
+        if isinstance(need, Reason) or count < 1 or not need.stock.startable:
             return
-        stock.gpus = max(1, stock.version.gpus if spec.gpus is None else spec.gpus)
+        if not filters.passing(self._fleet, need, filters.LASTING):
+            return
+        stock = need.stock
+        stock.gpus = max(1, need.gpus)
         stock.value_until = 0.0
-        self._warmer.latest_spec[stock.model] = spec
+        if spec.machine is None:
+            self._warmer.latest_spec[stock.model] = spec
         self._popularity.record(stock, count, self._ledger.fetch_s(stock), self._fleet.size, now)
         self._surges.record(stock, count, now)
         self._ledger.stirred[stock] = None
 
-    def place(self, spec: StartSpec, now: float, avoid: Collection[str] = ()) -> Spot | Reason:
+    def place(
+        self, spec: StartSpec, now: float, avoid: Collection[str] = (), deployment: str | None = None
+    ) -> Spot | Reason:
         """Books nothing: the caller applies the start, and so calls `changed`, before the next."""
+        need = self._need(spec, deployment, avoid)
+        if isinstance(need, Reason):
+            return need
+        if choice := self._choose(need, self._fleet.registered, now):
+            return _spot(need, choice)
+        reason = filters.refusal(self._fleet, need)
+        if reason is None:
+            raise RuntimeError(f"no machine was chosen for {spec.version}, although one passes every rule")
+        return reason
+
+    def could_ever_place(self, spec: StartSpec) -> Reason | None:
+        """None if it could be placed once machines were ready and empty. Otherwise, why not."""
+        need = self._need(spec)
+        return need if isinstance(need, Reason) else filters.refusal(self._fleet, need, filters.LASTING)
+
+    def too_large(self, version: str) -> Reason | None:
+        """Says so if there are machines, and no copy would fit on any of their disks."""
+        need = self._need(StartSpec(version))
+        if isinstance(need, Reason) or not self._fleet.registered:
+            return None
+        return filters.refusal(self._fleet, need, (filters.DISK_SIZE,))
+
+    def slots(self, spec: StartSpec, machine: str, leaving: Collection[Start] = ()) -> int:
+        """How many starts of this spec the machine could take, once these of its starts had ended."""
+        need, host = self._need(spec), self._fleet.by_name.get(machine)
+        if isinstance(need, Reason) or host is None:
+            return 0
+        if not filters.passing(self._fleet, need, (*filters.LASTING, filters.USABLE)) & host.bit:
+            return 0
+        ending = Counter(start.spec.version for start in leaving)
+        pinned = [stock for stock, starts in host.live.items() if starts > ending[stock.name]]
+        if not (self._fleet.has_room(host, need.stock) or host.has_room(need.stock, pinned)):
+            return 0
+        free = (host.level or 0) + sum(len(start.gpus) for start in leaving)
+        return free // need.gpus if need.gpus else MAX_REPLICAS
+
+    def hold_back(self, deployment: str, spec: StartSpec | None) -> str | None:
+        """Keeps others off one machine until a replica of `spec` fits there. None releases it.
+
+        Call it again for as long as the replica waits. Returns the machine, if there is one.
+        """
+        need = spec and self._need(spec, deployment)
+        if not isinstance(need, Need):
+            self._holding_back.release(deployment)
+            return None
+        host = self._holding_back.hold(deployment, need, self._now)
+        return host.name if host else None
+
+    def explain(
+        self, spec: StartSpec, machines: Iterable[str], now: float, deployment: str | None = None
+    ) -> dict[str, str]:
+        """For each machine, why it is ruled out or what it lacks."""
+        need = self._need(spec, deployment)
+        if isinstance(need, Reason):
+            return dict.fromkeys(machines, need.message)
+        self._protect_on_standby(now)
+        hosts = [self._fleet.by_name[name] for name in machines if name in self._fleet.by_name]
+        return filters.explain(self._fleet, need, hosts)
+
+    def notices(self, now: float) -> list[str]:
+        self._protect_on_standby(now)
+        fleet = self._fleet
+        slow = [fleet.hosts[index].name for index in members(fleet.slow_disks & fleet.usable)]
+        named = ", ".join(sorted(slow)[:_NAMED_MACHINES]) + (" and more" if slow[_NAMED_MACHINES:] else "")
+        notices = (
+            [f"disks are slow on {named}; starts go there only if no other machine has room"] if slow else []
+        )
+        return notices + self._requests.notices(now)
+
+    def _protect_on_standby(self, now: float) -> None:
+        if not self._ledger.leading:
+            self._requests.protect_all(now)
+
+    def _need(
+        self, spec: StartSpec, deployment: str | None = None, avoid: Collection[str] = ()
+    ) -> Need | Reason:
         stock = self._ledger.stocks.get(spec.version)
         if stock is None or stock.version is None:
             return Reason(Code.UNKNOWN_VERSION, f"{spec.version} is not a saved version")
         gpus = stock.version.gpus if spec.gpus is None else spec.gpus
-        candidates = without(self._fleet.suited(spec) & self._fleet.with_free_gpus(gpus), self._mask(avoid))
-        choice = self._choose(stock, gpus, candidates, now)
-        if choice is None:
-            cramped = candidates and candidates & self._fleet.large_enough(stock.bytes)
-            return refusal(self._fleet, stock, spec, gpus, bool(cramped))
-        return self._spot(stock, gpus, choice)
+        return Need(stock, spec, gpus, deployment, self._fleet.mask(avoid) if avoid else 0)
 
-    def _choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice | None:
-        # A copy proves that there is room, unless another start's fetch is about to need that room.
-        proven = without(stock.holders, self._ledger.awaited)
-        while candidates := without(candidates, without(self._fleet.cramped(stock), proven)):
-            choice = self._chooser.choose(stock, gpus, candidates, now)
-            if proven & choice.host.bit or choice.host.has_room(stock):
+    def _choose(self, need: Need, within: Mask, now: float) -> Choice | None:
+        """The best of the machines that the start prefers and that are `within`."""
+        fleet = self._fleet
+        while candidates := filters.passing(fleet, need):
+            candidates = self._spreading.preferred(need, shun(candidates, fleet.slow_disks)) & within
+            if not candidates:
+                break
+            choice = self._chooser.choose(need.stock, need.gpus, candidates, now)
+            if fleet.has_room(choice.host, need.stock):
                 return choice
-            self._fleet.rule_out_cramped(stock, candidates)
+            fleet.rule_out_cramped(need.stock, candidates)
         return None
-
-    def _spot(self, stock: Stock, gpus: int, choice: Choice) -> Spot:
-        host = choice.host
-        why = f"{host.name} {choice.why}" + (
-            f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else ""
-        )
-        return Spot(host.name, tuple(host.free_gpus()[:gpus]), stock not in host.held, why)
-
-    def _mask(self, machines: Collection[str]) -> Mask:
-        return sum(self._fleet.host(name).bit for name in set(machines))
 
     def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Spot]]:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
+        self._now = now
         stocks = [stock for stock in self._movable | self._ledger.stirred if stock.fetches]
         self._movable = {}
         if Lever.SECONDS in self._levers:
@@ -198,29 +306,30 @@ class Planner:
     def _moves_of(self, stock: Stock, avoid: Avoid, now: float) -> Iterator[tuple[Start, Spot]]:
         fleet = self._fleet
         margin_s = NEGLIGIBLE_SHARE * self._ledger.fetch_s(stock)
+        slow_ones = stock.slow | fleet.slow_disks
         awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting]
-        awaited.sort(key=lambda fetch: (not stock.slow & fetch.host.bit, -fetch.remaining_s(now)))
-        settled: list[StartSpec] = []
+        awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
+        settled: list[tuple[StartSpec, str | None]] = []
         for fetch in awaited:
-            remaining_s, slow = fetch.remaining_s(now), stock.slow & fetch.host.bit
+            remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
+            # Only a start on a slow machine begins again from nothing.
+            sources = fleet.usable if slow else stock.holders | stock.incoming
+            within = without(sources, slow_ones | fetch.host.bit)
+            settled_here = settled.copy() if slow else settled
             for start in list(fetch.waiting.values()):
-                if start.spec in settled or start.name not in fetch.waiting:
+                if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
                     continue
-                gpus = len(start.gpus)
-                # Only a start on a slow machine begins again from nothing.
-                sources = fleet.usable if slow else stock.holders | stock.incoming
-                candidates = fleet.suited(start.spec) & fleet.with_free_gpus(gpus) & sources
-                avoided = self._mask(avoid(start))
-                choice = self._choose(
-                    stock, gpus, without(candidates, avoided | stock.slow | fetch.host.bit), now
-                )
+                need = Need(stock, start.spec, len(start.gpus), start.deployment, fleet.mask(avoid(start)))
+                self._spreading.count(start, -1)
+                choice = self._choose(need, within, now)
+                self._spreading.count(start, 1)
                 # Both estimates are noisy, so one must be far ahead of the other.
                 doubt = 1.0 if slow else 2.0
                 if choice and choice.seconds * doubt + margin_s < remaining_s:
                     why = f"{choice.why}, so it should be ready before {fetch.host.name}"
-                    yield start, self._spot(stock, gpus, choice._replace(why=why))
-                elif not slow and not avoided:
-                    settled.append(start.spec)
+                    yield start, _spot(need, choice._replace(why=why))
+                elif not need.avoided:
+                    settled_here.append((start.spec, start.deployment))
 
     def wants(self, now: float) -> dict[str, Wants]:
         """What has changed since the last call."""
@@ -269,10 +378,10 @@ class Planner:
         for stock in self._ledger.in_flight:
             for fetch in stock.fetches.values():
                 fetch.advanced_at = now
-        for stock in list(self._ledger.stirred):
-            # No machine may be told anything before its protected copies are known.
-            if stock.version and (stock.version.keep or stock.version.origin_broken):
-                self._requests.steer(stock, now)
+        # No machine may be told anything before its protected copies are known.
+        self._requests.protect_all(now)
+        self._ledger.stirred |= self._requests.standing
+        self._now = now
         self._advisor.start_over()
 
     def follow(self) -> None:
@@ -280,9 +389,17 @@ class Planner:
         ledger = self._ledger
         ledger.leading = False
         self._requests.forget_machines()
+        self._holding_back.release_all()
         for stock in ledger.in_flight:
             for fetch in stock.fetches.values():
                 fetch.purpose = Purpose.ADOPTED
 
     def demand(self, now: float) -> Demand:
         return self._popularity.save(now)
+
+
+def _spot(need: Need, choice: Choice) -> Spot:
+    host = choice.host
+    why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
+    gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus) if host.spec else ()
+    return Spot(host.name, gpus, need.stock not in host.held, why)

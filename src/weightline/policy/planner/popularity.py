@@ -25,6 +25,7 @@ _EVEN_SHARE = 0.3
 """The share of bursts expected to fall on all models alike, whatever their popularity."""
 _LAUNCH_WAVES = 8
 """A release is being launched until it has had this many waves."""
+_MOST_LAUNCHES = 200
 _LAUNCH_HALF_LIVES = 0.25
 _LAUNCH_WEIGHT = 1.5
 """A launch comes sooner than other waves, so its copies are less likely to have lost their GPUs by then."""
@@ -120,6 +121,8 @@ class Popularity:
         for model in self._models.values():
             model.waves /= self._unit
             model.large_waves /= self._unit
+        for name in [name for name, model in self._models.items() if 0 < model.waves < _FORGOTTEN]:
+            del self._models[name]
         self._sizes.fade(1 / self._unit)
         self._unit = 1.0
 
@@ -128,13 +131,22 @@ class Popularity:
         model = self._models.get(stock.model)
         if model and stock.name not in model.shares:
             uptake = (self._launch_sizes.larger_than(0) + 1) / (self._releases + 1)
+            model.shares = {name: share for name, share in model.shares.items() if share > _FORGOTTEN}
             model.shares[stock.name] = min(1.0, uptake) ** 2
             self._launches = {
-                other: launch for other, launch in self._launches.items() if self._youth(launch) > _FORGOTTEN
+                other: launch
+                for other, launch in list(self._launches.items())[-_MOST_LAUNCHES:]
+                if self._youth(launch) > _FORGOTTEN
             }
             self._launches[stock] = _Launch(self.wave_count)
             self._launch_sizes.fade(_LAUNCH_MEMORY)
             self._releases = _LAUNCH_MEMORY * self._releases + 1
+
+    def retired(self, stock: Stock) -> None:
+        self._open.pop(stock, None)
+        self._launches.pop(stock, None)
+        if model := self._models.get(stock.model):
+            model.shares.pop(stock.name, None)
 
     def _youth(self, launch: _Launch) -> float:
         return math.pow(

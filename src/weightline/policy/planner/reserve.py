@@ -59,7 +59,7 @@ class Reserve:
         """Part of every sweep. It ranks in the first, and then now and again."""
         if self._sweeps % _SWEEPS_PER_RANKING == 0:
             worths = {}
-            for host in list(self._fleet.hosts):
+            for host in list(self._fleet.by_name.values()):
                 yield
                 worths[host] = sum([values.get(stock, 0.0) * stock.bytes for stock in host.held])
                 self._effort.spent += 2 + len(host.held) // 2
@@ -68,7 +68,9 @@ class Reserve:
         self._follow_free_shares()
 
     def _rank(self, worths: dict[Host, float]) -> None:
-        order = sorted((host for host in worths if host.spec), key=worths.__getitem__)
+        order = sorted(
+            (host for host in worths if host.machine and not host.machine.dead), key=worths.__getitem__
+        )
         count = min(_MOST_TIERS, len(order) // _LEAST_TIER_MACHINES)
         # Machines of equal worth share a tier, so an idle or uniform fleet has only one.
         floors = sorted({worths[order[len(order) * tier // count - 1]] for tier in range(1, count)})
@@ -81,7 +83,7 @@ class Reserve:
 
     def _follow_free_shares(self) -> None:
         fleet = self._fleet
-        tiers = without(fleet.registered, self._ranked_up), *self._upper_tiers
+        tiers = without(fleet.alive, self._ranked_up), *self._upper_tiers
         now = [fleet.slots(tier, 1) / max(1.0, tier.bit_count() * fleet.gpus_each) for tier in tiers]
         before = self._free_shares if len(self._free_shares) == len(now) else now
         self._free_shares = [

@@ -49,6 +49,14 @@ class Shadow:
         levels += [0] * (machine.free_gpus + 1 - len(levels))
         levels[machine.free_gpus] |= host.bit
 
+    def forget(self, host: Host) -> None:
+        machine = self._machines.pop(host, _Machine())
+        self._by_free_gpus[machine.free_gpus] = without(self._by_free_gpus[machine.free_gpus], host.bit)
+        for stock in machine.disk:
+            self._holders[stock] ^= host.bit
+        for start in machine.starts:
+            del self._placed[start]
+
     def misses(self, start: Start, stock: Stock) -> bool:
         """Places a new start. Returns whether that took a fetch."""
         fleet = self._fleet

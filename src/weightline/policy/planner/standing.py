@@ -33,6 +33,12 @@ class Standing:
         self._warmer = warmer
         self._budget = budget
         self._share = share
+        self.begun = 0
+        """Fetches so far."""
+
+    @property
+    def links_busy(self) -> bool:
+        return 0 < self._share * self._ledger.fleet.size <= self._ledger.fetching.bit_count()
 
     def offers(self, gains: Mapping[Stock, float], now: float) -> Offers:
         price = self._budget.price(now)
@@ -55,6 +61,7 @@ class Standing:
             and warmer.origin_has_room(stock)
             and warmer.begin(stock, fleet.emptiest(candidates), Purpose.STANDING, -negated / _MARGIN, now)
         ):
+            self.begun += 1
             ledger.stirred[stock] = None
             heapq.heappush(offers, (-self._values.marginal(stock), name))
         return True

@@ -88,6 +88,8 @@ class Surges:
         self._steer_fetches(stock, ahead, now)
         if Lever.REREAD in self._levers:
             self._steer_rereads(stock, now)
+        if not stock.startable:
+            self._arrivals.pop(stock, None)
         if not expected and stock in self._bursting:
             self._popularity.burst_ended(self._bursting.pop(stock).starts)
         return bool(expected or stock.fetches)

@@ -51,6 +51,9 @@ class Sweeps:
         self._releases[stock] = None
         self._due_at_wave = 0
 
+    def retired(self, stock: Stock) -> None:
+        self._releases.pop(stock, None)
+
     def next_at(self) -> float:
         if self._steps:
             return -math.inf
@@ -87,13 +90,16 @@ class Sweeps:
         if Lever.STANDING not in self._levers:
             gains = {stock: gains[stock] for stock in releases if stock in gains}
         offers = self._standing.offers(gains, self._now)
+        begun = self._standing.begun
         for _ in range(_MOST_TRIED):
             yield
             if not self._standing.warm_best(offers, self._now):
                 break
         if offers:
             self._releases |= releases
-            self._due_at_wave = 0
+            # Offers that all failed would fail again, until new starts have changed what copies are worth.
+            if self._standing.begun > begun or self._standing.links_busy:
+                self._due_at_wave = 0
         if Lever.REREAD in self._levers:
             self._keep_fresh(busiest)
 

@@ -73,7 +73,7 @@ class Values:
                 break
             if stock not in host.live:
                 victims.append(stock)
-                needed_bytes -= stock.bytes
+                needed_bytes -= stock.room_bytes
         return victims if needed_bytes <= 0 else None
 
     def expect_to_lose(self, host: Host, victims: list[Stock]) -> None:

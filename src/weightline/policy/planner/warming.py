@@ -5,7 +5,7 @@ from random import Random
 
 from weightline.policy.planner.entities import Host, Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
-from weightline.policy.planner.masks import Mask, any_member, prefer, without
+from weightline.policy.planner.masks import Mask, any_member, prefer, shun, without
 from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.value import Values
 from weightline.records.starts import StartSpec
@@ -28,20 +28,27 @@ class Warmer:
 
     def suited(self, stock: Stock) -> Mask:
         spec = self.latest_spec.get(stock.model)
-        return self._fleet.suited(spec) if spec else self._fleet.registered
+        # The machines that suited it may have gone since.
+        return (self._fleet.suited(spec) & self._fleet.alive if spec else 0) or self._fleet.registered
 
     def candidates(self, stock: Stock, even_slow: bool = False) -> Mask:
         """Machines that lack it and whose link is idle."""
         taken = stock.holders | self._ledger.fetching | self._stalled.get(stock, 0)
-        return without(self._fleet.usable, taken if even_slow else taken | self._fleet.slow)
+        if even_slow:
+            return shun(without(self._fleet.usable, taken), self._fleet.slow_disks)
+        return without(self._fleet.usable, taken | self._fleet.slow | self._fleet.slow_disks)
 
     def yielding(self, stock: Stock) -> Mask:
         """Machines that lack it and whose link is busy only with background warming."""
         ledger = self._ledger
         taken = (
-            stock.holders | stock.incoming | ledger.awaited | self._fleet.slow | self._stalled.get(stock, 0)
+            stock.holders
+            | stock.incoming
+            | self._fleet.awaited
+            | self._fleet.slow
+            | self._stalled.get(stock, 0)
         )
-        return without(self._fleet.usable & ledger.background, taken)
+        return without(self._fleet.usable & ledger.background, taken | self._fleet.slow_disks)
 
     def begin(
         self, stock: Stock, candidates: Mask, purpose: Purpose, worth: float, now: float
@@ -61,7 +68,9 @@ class Warmer:
             else:
                 host = self._fleet.hosts[any_member(candidates, self._rng)]
             candidates ^= host.bit
-            victims = self._values.victims(host, self._values.eviction_order(host, now), stock.bytes - shared)
+            victims = self._values.victims(
+                host, self._values.eviction_order(host, now), stock.room_bytes - shared
+            )
             if victims is None:
                 continue
             loss = self._values.of_copy(victims[-1], now) if victims else 0.0
@@ -104,7 +113,8 @@ class Warmer:
         if stock.holders & self._fleet.usable or stock.fetches:
             return True
         if stock.version is None or stock.version.origin_broken:
-            return False
+            # A machine that takes no starts still serves its peers.
+            return bool(stock.holders & self._fleet.alive)
         reading = sum(not other.holders for other in ledger.in_flight)
         streams = ledger.rates.origin / ledger.rates.link
         return reading == 0 or (math.isfinite(streams) and reading + 2 <= streams)

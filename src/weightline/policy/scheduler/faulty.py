@@ -30,7 +30,8 @@ class FaultyMachines:
         self._ledger = ledger
         self._releases: dict[Release, _Record] = {}
         self._strikes: dict[str, list[Release]] = {}
-        self._set_aside: dict[str, None] = {}
+        self._set_aside: dict[str, float] = {}
+        """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
         ledger.listeners.append(self._changed)
 
     def suspects(self, spec: StartSpec) -> Collection[str]:
@@ -46,15 +47,20 @@ class FaultyMachines:
         strikes.append(_release(start.spec))
         del strikes[: -4 * STRIKES]
 
-    def sweep(self) -> None:
+    def sweep(self, machines_alive: int) -> None:
         ledger = self._ledger
         machines = ledger.state.machines
-        for name in [name for name in self._set_aside if machines[name].set_aside_until <= ledger.now]:
+        for name in [
+            name for name, since in self._set_aside.items() if ledger.working_s - since >= SET_ASIDE_S
+        ]:
+            ledger.write(replace(machines[name], set_aside_until=0.0))
+        # However the evidence looks, most of the fleet stays in use. It may have shrunk since the last sweep.
+        most = max(1, machines_alive // 3)
+        for name in list(self._set_aside)[:-most]:
             ledger.write(replace(machines[name], set_aside_until=0.0))
         for name, strikes in list(self._strikes.items()):
             blamed = sum(self._works_elsewhere(release, name) for release in strikes)
-            # However the evidence looks, most of the fleet stays in use.
-            if blamed >= STRIKES and len(self._set_aside) < max(1, len(machines) // 3):
+            if blamed >= STRIKES and len(self._set_aside) < most:
                 del self._strikes[name]
                 ledger.write(replace(machines[name], set_aside_until=ledger.now + SET_ASIDE_S))
 
@@ -76,11 +82,11 @@ class FaultyMachines:
                 record.worked_on = new.machine
                 record.failed_on.pop(new.machine, None)
                 self._strikes.pop(new.machine, None)
-        elif isinstance(new, Machine) and new.set_aside_until:
-            self._set_aside[new.name] = None
+        elif isinstance(new, Machine) and new.set_aside_until and not new.dead:
+            self._set_aside.setdefault(new.name, self._ledger.working_s)
         elif isinstance(old, Machine):
             self._set_aside.pop(old.name, None)
-            if new is None:
+            if not isinstance(new, Machine) or new.dead:
                 self._strikes.pop(old.name, None)
 
 

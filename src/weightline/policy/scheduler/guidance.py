@@ -72,6 +72,8 @@ class Guide:
         """Makes the machine a receiver of what it should fetch, and of what it is repairing by itself."""
         ledger = self._ledger
         machine = ledger.state.machines.get(name)
+        if machine is None:
+            self._wants.pop(name, None)
         versions: tuple[str, ...] = ()
         if machine and self._is_reachable(name):
             report = ledger.report_of(machine)

@@ -1,5 +1,7 @@
 """The life of a start, driven by what its agent reports."""
 
+from collections import deque
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.faulty import FaultyMachines
@@ -10,9 +12,10 @@ from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import PIN_RUNTIME, Start, State
 
 DRAIN_S = 5.0
+REMEMBERED_ENDS = 10_000
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 
@@ -22,6 +25,9 @@ class Lifecycle:
         self._starts = starts
         self._waiting = waiting
         self._faulty = faulty
+        self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
+        """The sender of an adoption checks the history, but a start can end while the command travels."""
+        ledger.end_listeners.append(lambda start: self._lately_ended.append(start.name))
 
     def reconcile(self, machine: Machine) -> None:
         ledger = self._ledger
@@ -39,7 +45,11 @@ class Lifecycle:
         for start in list(live.values()):
             if start.state is State.QUEUED:
                 self._waiting.move_if_stranded(start)
-            elif machine.duty is Duty.DRAINING and start.deployment not in ledger.state.deployments:
+            elif (
+                machine.duty is Duty.DRAINING
+                and start.deployment not in ledger.state.deployments
+                and not _serves_an_outside_server(start, machine)
+            ):
                 self._starts.stop(start, DRAIN_S)
 
     def adopt(self, command: AdoptServers) -> None:
@@ -50,8 +60,12 @@ class Lifecycle:
             start = live.get(held.start_id)
             if start and start.attempt == held.attempt and start.state is not State.QUEUED:
                 self._follow_placed(machine, start, held)
+        if to_stop := tuple(name for name in command.ended if name not in machine.lost):
+            ledger.write(replace(machine, lost=machine.lost + to_stop))
         for held in command.holdings:
             if held.start_id in ledger.state.starts or held.start_id in machine.lost or machine.dead:
+                continue
+            if held.start_id in self._lately_ended:
                 continue
             rivals = [start for start in live.values() if set(start.gpus) & set(held.gpus)]
             if any(rival.state is not State.QUEUED for rival in rivals):
@@ -120,3 +134,8 @@ class Lifecycle:
             if start.state is State.PLACED and reason.code in _SERVER_FAULTS:
                 self._faulty.failed(start, machine.name)
             ledger.end(start, State.FAILED, reason)
+
+
+def _serves_an_outside_server(start: Start, machine: Machine) -> bool:
+    """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
+    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) == PIN_RUNTIME

@@ -1,8 +1,11 @@
 """Which machines can take work, and when silence becomes death."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
+from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty, Machine
@@ -14,9 +17,16 @@ SUSPICION_PATIENCE = 3
 """Silence must last this many times longer to count while the controllers suspect themselves."""
 MIN_SUSPICIOUS_MACHINES = 3
 AWAITED_SHARE = 0.02
+REMOVE_DEAD_AFTER_S = 7 * 86_400.0
+MOST_DEAD_LISTED = 1_000
+REMOVE_SURPLUS_DEAD_AFTER_S = 3_600.0
+"""While more than MOST_DEAD_LISTED are dead, as in a fleet that is often scaled in."""
+REMOVALS_A_SWEEP = 100
 
 
 class Liveness:
+    """Tracks which machines are usable, silent or dead, and makes the decisions that follow from silence."""
+
     def __init__(self, ledger: Ledger, planner: Planner, dead_after_s: float) -> None:
         self.usable: set[str] = set()
         self._ledger = ledger
@@ -27,8 +37,14 @@ class Liveness:
         """Silent, and not yet dead."""
         self._awaited: set[str] = set()
         """Neither silent nor reconciled: about to be one or the other."""
-        self._dead: set[str] = set()
+        self._dead_since: dict[str, float] = {}
+        """Longest dead first. A controller that restarts begins to count again."""
         ledger.listeners.append(self._changed)
+
+    @property
+    def alive(self) -> int:
+        """The size of the fleet, for any limit that is a share of it."""
+        return len(self._ledger.state.machines) - len(self._dead_since)
 
     @property
     def settled(self) -> bool:
@@ -38,9 +54,7 @@ class Liveness:
     @property
     def suspects_itself(self) -> bool:
         silent = len(self._undecided)
-        return silent >= MIN_SUSPICIOUS_MACHINES and 3 * silent > len(self._ledger.state.machines) - len(
-            self._dead
-        )
+        return silent >= MIN_SUSPICIOUS_MACHINES and 3 * silent > self.alive
 
     def is_silent(self, machine: str) -> bool:
         return machine in self._silent_since
@@ -66,7 +80,10 @@ class Liveness:
         alive = machine is not None and not machine.dead
         silent = name in self._silent_since
         reconciled = machine is not None and self._ledger.report_of(machine) is not None
-        _set_member(self._dead, name, machine is not None and machine.dead)
+        if machine and machine.dead:
+            self._dead_since.setdefault(name, self._ledger.working_s)
+        else:
+            self._dead_since.pop(name, None)
         _set_member(self._awaited, name, alive and not silent and not reconciled)
         if alive and silent:
             self._undecided[name] = None
@@ -79,8 +96,8 @@ class Liveness:
             self._planner.set_usable(name, usable)
 
     def overdue(self) -> list[Machine]:
-        machines = self._ledger.state.machines
-        return [machines[name] for name in self._undecided if self.silent_for(name, self._dead_after_s)]
+        known = self._ledger.state.machines
+        return [known[name] for name in self._undecided if self.silent_for(name, self._dead_after_s)]
 
     def declare_dead(self, machine: Machine, why: str) -> None:
         """Its placed starts are lost. Its queued ones were never allowed to run, so they can go elsewhere."""
@@ -93,9 +110,22 @@ class Liveness:
         for start in lost:
             ledger.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))
         lost_ids = machine.lost + tuple(start.name for start in lost)
-        ledger.write(replace(machine, dead=True, dead_revision=ledger.revision, lost=lost_ids))
+        ledger.write(
+            replace(machine, dead=True, dead_revision=ledger.revision, lost=lost_ids, set_aside_until=0.0)
+        )
+
+    def remove_long_dead(self) -> None:
+        """Their keys stay valid, so a machine that returns from repair simply registers again."""
+        ledger = self._ledger
+        for name, since in list(islice(self._dead_since.items(), REMOVALS_A_SWEEP)):
+            crowded = len(self._dead_since) > MOST_DEAD_LISTED
+            if ledger.working_s - since < (REMOVE_SURPLUS_DEAD_AFTER_S if crowded else REMOVE_DEAD_AFTER_S):
+                break
+            if self.is_silent(name) and not ledger.state.starts_on[name]:
+                machines.remove(ledger, name)
 
     def revive_if_reconciled(self, machine: Machine) -> None:
+        """Clears `dead` and `lost` once the agent knows of them and the lost servers are gone."""
         report = self._ledger.report_of(machine)
         if report is None or report.revision <= machine.dead_revision or self.is_silent(machine.name):
             return

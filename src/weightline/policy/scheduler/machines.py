@@ -1,11 +1,11 @@
-"""Commands on machines: who may join, and what operators want of them."""
+"""Commands on machines: which key may use a name, and what operators want of them."""
 
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.catalog import Deletion
-from weightline.records.commands import EnrolMachine, ForgetMachines, RegisterAgent, SetDuty
-from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.commands import EnrolMachine, ForgetMachines, SetDuty
+from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, WeightlineError
 
 
@@ -27,32 +27,6 @@ def enrol(ledger: Ledger, command: EnrolMachine) -> None:
         )
 
 
-def register(ledger: Ledger, command: RegisterAgent, heard: bool) -> None:
-    name = command.machine
-    known = ledger.state.machines.get(name)
-    same_process = known is not None and known.process_id == command.process_id
-    restored = command.incarnation > 0 and command.generation != ledger.generation
-    if known and not same_process and not restored and (heard or command.incarnation):
-        raise WeightlineError(Code.NAME_IN_USE, f"another agent process is running as machine {name}")
-    enrol(ledger, EnrolMachine(name, command.credential))
-    if known and same_process:
-        ledger.write(replace(known, spec=command.spec, dead_revision=0 if restored else known.dead_revision))
-        return
-    # Starting from the revision keeps incarnations rising even when a name is forgotten and used again.
-    incarnation = max(known.incarnation if known else 0, command.incarnation, ledger.revision) + 1
-    machine = known or Machine(name, command.spec, incarnation, command.process_id)
-    ledger.write(
-        replace(
-            machine,
-            spec=command.spec,
-            incarnation=incarnation,
-            process_id=command.process_id,
-            dead_revision=0,
-            set_aside_until=0.0,
-        )
-    )
-
-
 def set_duty(ledger: Ledger, command: SetDuty) -> None:
     for machine in ledger.machines(command.machines):
         ledger.write(replace(machine, duty=command.duty, set_aside_until=0.0))
@@ -66,8 +40,40 @@ def forget(ledger: Ledger, command: ForgetMachines) -> None:
         raise WeightlineError(
             Code.CONFLICT, f"{', '.join(busy[:10])} still has live starts; drain it or declare it dead first"
         )
+    _check_no_last_copy(ledger, command.machines)
     for name in command.machines:
+        remove(ledger, name)
         if (enrolment := state.enrolments.get(name)) and enrolment.credential:
-            ledger.write(Enrolment(name, None, (*enrolment.revoked, enrolment.credential)))
-        ledger.write(Deletion(Inventory, name))
-        ledger.write(Deletion(Machine, name))
+            revoked = (*enrolment.revoked, enrolment.credential)
+            ledger.write(replace(enrolment, credential=None, revoked=revoked, duty=Duty.ACTIVE))
+
+
+def _check_no_last_copy(ledger: Ledger, names: tuple[str, ...]) -> None:
+    state, leaving = ledger.state, set(names)
+
+    def alive(name: str) -> bool:
+        return name in state.machines and not state.machines[name].dead
+
+    for name in filter(alive, names):
+        for held in state.inventories[name].versions if name in state.inventories else ():
+            version = state.versions.get(held)
+            irreplaceable = version and version.origin_broken and not version.purged
+            if irreplaceable and not any(
+                alive(other) and other not in leaving for other in state.holders[held]
+            ):
+                raise WeightlineError(
+                    Code.CONFLICT,
+                    f"{name} has the last copy of {held}, which the origin has lost; wait until another "
+                    "machine has one, repair the origin, or give the copy up with "
+                    f"`weightline declare-dead {name}`",
+                    "last_copy",
+                )
+
+
+def remove(ledger: Ledger, name: str) -> None:
+    """Drops a machine's records. Its enrolment keeps what must still hold if the machine comes back."""
+    machine, enrolment = ledger.state.machines.get(name), ledger.state.enrolments.get(name)
+    if machine and enrolment and (machine.lost or machine.duty is not Duty.ACTIVE):
+        ledger.write(replace(enrolment, lost=machine.lost, duty=machine.duty))
+    ledger.write(Deletion(Inventory, name))
+    ledger.write(Deletion(Machine, name))

@@ -15,6 +15,7 @@ from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.registration import Registrations
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
@@ -56,6 +57,7 @@ class Scheduler:
         self.planner = Planner(ledger.state, settings.planner, rng)
         ledger.listeners += [lambda old, new: self.planner.changed(old, new, ledger.now), self._changed]
         self.liveness = Liveness(ledger, self.planner, settings.dead_after_s)
+        self._registrations = Registrations(ledger)
         self._faulty = FaultyMachines(ledger)
         self._starts = Starts(ledger, self.planner, self._faulty)
         self._waiting = Waiting(ledger, self._starts, self.liveness, settings.stall_timeout_s)
@@ -154,6 +156,10 @@ class Scheduler:
         guidance = self._guide.step()
         return Step(ledger.take_batch(), guidance, self._guide.unfinished)
 
+    def notices(self, now: float) -> list[str]:
+        """What an operator should know. A standby gives the same as the leader."""
+        return self._registrations.notices() + self.planner.notices(now)
+
     def _shunned_by(self, start: Start) -> list[str]:
         return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec)]
 
@@ -167,7 +173,7 @@ class Scheduler:
             case commands.SaveVersion():
                 versions.save(ledger, command)
             case commands.WarmVersion():
-                versions.warm(ledger, command)
+                versions.warm(ledger, self.planner, command)
             case commands.RetireVersion():
                 versions.retire(ledger, command)
             case commands.PurgeVersion():
@@ -186,7 +192,7 @@ class Scheduler:
             case commands.EnrolMachine():
                 machines.enrol(ledger, command)
             case commands.RegisterAgent():
-                machines.register(ledger, command, heard=command.machine in self._heard)
+                self._registrations.register(command, heard=command.machine in self._heard)
             case commands.AdoptServers():
                 self._lifecycle.adopt(command)
             case _:
@@ -229,7 +235,7 @@ class Scheduler:
                 ):
                     ledger.write(inventory)
             for name in due:
-                if name in known and known[name].dead:
+                if name in known and (known[name].dead or known[name].lost):
                     self.liveness.revive_if_reconciled(known[name])
                 if name in known:
                     self._lifecycle.reconcile(known[name])
@@ -243,7 +249,9 @@ class Scheduler:
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
         self._reconcile_machines()
         self._waiting.sweep()
-        self._faulty.sweep()
+        self._faulty.sweep(self.liveness.alive)
+        self._registrations.sweep()
+        self.liveness.remove_long_dead()
         self._deployments.sweep()
         if ledger.now >= self._save_demand_at:
             self._save_demand_at = ledger.now + SAVE_DEMAND_S

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from weightline.policy.planner import Planner
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.reasons import Code, WeightlineError
@@ -23,10 +24,12 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
         ledger.write(replace(saved, origin_broken=False))
 
 
-def warm(ledger: Ledger, command: WarmVersion) -> None:
+def warm(ledger: Ledger, planner: Planner, command: WarmVersion) -> None:
     version = ledger.version(command.version)
     if version.retired:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
+    if command.copies and (reason := planner.too_large(version.name)):
+        raise WeightlineError.of(reason)
     keep = command.copies if command.keep or command.copies == 0 else version.keep
     ledger.write(replace(version, warm=command.copies, warm_requested_at=ledger.now, keep=keep))
 

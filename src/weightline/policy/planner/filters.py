@@ -1,0 +1,210 @@
+"""The rules that a machine must pass to take a start. One table decides, refuses and explains."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.masks import Mask, without
+from weightline.records.machines import Duty
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import StartSpec
+from weightline.records.units import format_bytes
+
+
+class Need(NamedTuple):
+    """What one start asks of a machine."""
+
+    stock: Stock
+    spec: StartSpec
+    gpus: int
+    deployment: str | None = None
+    avoided: Mask = 0
+
+    @property
+    def machine(self) -> str:
+        """How a message calls the machines that it could run on."""
+        named = f" named {self.spec.machine}" if self.spec.machine else ""
+        return "machine" + named + (f" labelled {self.labels}" if self.spec.labels else "")
+
+    @property
+    def labels(self) -> str:
+        return ", ".join(f"{key}={value}" for key, value in self.spec.labels.items())
+
+    @property
+    def runtime(self) -> str:
+        return f"runtime {self.spec.runtime!r}" if self.spec.runtime else "default runtime"
+
+    @property
+    def params(self) -> str:
+        return " with ".join(map(repr, self.spec.params))
+
+    @property
+    def size(self) -> str:
+        return format_bytes(self.stock.room_bytes)
+
+
+class Rule(NamedTuple):
+    code: Code
+    passing: Callable[[Fleet, Need], Mask]
+    refusal: Callable[[Fleet, Need], str]
+    """The message when this rule turns away the last machines."""
+    objection: Callable[[Host, Need], str]
+    """What it has against one machine."""
+    cause: str | None = None
+
+
+def _suited_machine(fleet: Fleet, need: Need) -> str:
+    if fleet.labelled(need.spec) == fleet.suited(need.spec):
+        return need.machine
+    return f"{need.machine} with {'the' if need.spec.runtime else 'a'} {need.runtime}"
+
+
+def _free_gpus(count: int) -> str:
+    return f"{count} free GPU{'' if count == 1 else 's'}"
+
+
+def _why_unusable(host: Host, need: Need) -> str:
+    machine = host.machine
+    if machine is None or machine.dead:
+        return "is dead"
+    if machine.duty is not Duty.ACTIVE:
+        return f"is {machine.duty}"
+    return "is set aside" if machine.set_aside_until else "is silent or still reconciling"
+
+
+def _not_held_back(fleet: Fleet, need: Need) -> Mask:
+    if not (fleet.held_back and need.gpus):
+        return fleet.registered
+    others = (host.bit for deployment, host in fleet.held_back.items() if deployment != need.deployment)
+    return without(fleet.registered, sum(others))
+
+
+def _held_back_refusal(fleet: Fleet, need: Need) -> str:
+    open_to_it = passing(fleet, need, (*LASTING, USABLE, FREE_GPUS))
+    deployment, host = next(each for each in fleet.held_back.items() if each[1].bit & open_to_it)
+    return (
+        f"{host.name} has {_free_gpus(need.gpus)}, but is held back for deployment {deployment}, whose "
+        "larger replica has waited longer; stop some starts or add machines"
+    )
+
+
+DISK_SIZE = Rule(
+    Code.MODEL_TOO_LARGE,
+    lambda fleet, need: fleet.large_enough(need.stock.room_bytes),
+    lambda fleet, need: f"{need.stock.name} takes {need.size}, more than the disk of any {need.machine}",
+    lambda host, need: f"has a disk of {format_bytes(host.disk_bytes)}, and the version takes {need.size}",
+)
+LASTING = (
+    Rule(
+        Code.NO_CAPACITY,
+        lambda fleet, need: fleet.labelled(need.spec),
+        lambda fleet, need: f"the cluster has no {need.machine}",
+        lambda host, need: (
+            f"is not labelled {need.labels}"
+            if need.spec.machine in (None, host.name)
+            else f"is not {need.spec.machine}"
+        ),
+    ),
+    Rule(
+        Code.UNKNOWN_RUNTIME,
+        lambda fleet, need: fleet.with_runtime(need.spec),
+        lambda fleet, need: (
+            f"no {need.machine} has a {need.runtime}; name one that the agents' runtimes file defines"
+        ),
+        lambda host, need: f"has no {need.runtime}",
+    ),
+    Rule(
+        Code.UNKNOWN_PARAM,
+        lambda fleet, need: fleet.with_params(need.spec),
+        lambda fleet, need: (
+            f"the {need.runtime} does not let a start set {need.params}; "
+            "only those under `params` in the runtimes file can be set"
+        ),
+        lambda host, need: f"does not let a start set {need.params}",
+    ),
+    Rule(
+        Code.NO_CAPACITY,
+        lambda fleet, need: fleet.with_agent_level(need.spec.level),
+        lambda fleet, need: f"no {need.machine} has an agent that is new enough for this start; upgrade them",
+        lambda host, need: "has an agent that is too old for this start",
+        "upgrade_unfinished",
+    ),
+    DISK_SIZE,
+    Rule(
+        Code.NO_CAPACITY,
+        lambda fleet, need: fleet.with_gpus(need.gpus),
+        lambda fleet, need: f"a replica needs {need.gpus} GPUs, and no {need.machine} has that many",
+        lambda host, need: f"has {host.gpus} GPUs, and a replica needs {need.gpus}",
+    ),
+)
+"""Waiting does not help against these."""
+USABLE = Rule(
+    Code.NO_CAPACITY,
+    lambda fleet, need: fleet.usable,
+    lambda fleet, need: f"no {_suited_machine(fleet, need)} is taking work; see `weightline machines`",
+    _why_unusable,
+)
+FREE_GPUS = Rule(
+    Code.NO_CAPACITY,
+    lambda fleet, need: without(fleet.with_free_gpus(need.gpus), need.avoided),
+    lambda fleet, need: (
+        f"no {'other ' if need.avoided else ''}ready {_suited_machine(fleet, need)} has "
+        f"{_free_gpus(need.gpus)}; stop some starts or add machines"
+    ),
+    lambda host, need: f"has {_free_gpus(host.level or 0)}, and a replica needs {need.gpus}",
+)
+NOT_HELD_BACK = Rule(
+    Code.NO_CAPACITY,
+    _not_held_back,
+    _held_back_refusal,
+    lambda host, need: "is held back for a deployment that has waited longer",
+    "held_back",
+)
+DISK_ROOM = Rule(
+    Code.NO_DISK_SPACE,
+    lambda fleet, need: fleet.not_known_cramped(need.stock),
+    lambda fleet, need: (
+        f"no {need.machine} with free GPUs has {need.size} for {need.stock.name} beside its pinned and kept "
+        "copies; stop some starts or keep fewer copies"
+    ),
+    lambda host, need: "has no disk room beside its pinned and kept copies",
+)
+"""Too costly to index, so a machine passes until `Fleet.has_room` has looked at it."""
+ALL = (*LASTING, USABLE, FREE_GPUS, NOT_HELD_BACK, DISK_ROOM)
+
+
+def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Mask:
+    machines = fleet.registered
+    for rule in rules:
+        machines &= rule.passing(fleet, need)
+    return machines
+
+
+def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | None:
+    """From the first rule that leaves no machine."""
+    machines = fleet.registered
+    for rule in rules:
+        machines &= rule.passing(fleet, need)
+        if not machines:
+            return Reason(rule.code, rule.refusal(fleet, need), rule.cause)
+    return None
+
+
+def explain(fleet: Fleet, need: Need, hosts: Sequence[Host]) -> dict[str, str]:
+    """For each machine, the first rule that turns it away, or else how it would serve."""
+    fleet.rule_out_cramped(need.stock, sum(host.bit for host in hosts))
+    verdicts = [(rule, rule.passing(fleet, need)) for rule in ALL]
+
+    def verdict(host: Host) -> str:
+        if rule := next((rule for rule, machines in verdicts if not machines & host.bit), None):
+            return rule.objection(host, need)
+        if fleet.slow_disks & host.bit:
+            return "has free GPUs, but its disk is slow"
+        return (
+            "has free GPUs and a copy"
+            if need.stock in host.held
+            else "has free GPUs, but would have to fetch"
+        )
+
+    return {host.name: verdict(host) for host in hosts}

@@ -1,0 +1,48 @@
+"""Which of a machine's GPUs a start gets.
+
+GPUs 0 and 1, or 4 to 7, usually share a fast link or a switch, while 1 and 2 do not. So groups are taken
+from aligned blocks, and from the fullest block that will do, as a buddy allocator takes memory.
+"""
+
+from collections import Counter
+from functools import lru_cache
+
+from weightline.records.machines import MachineSpec
+
+FreeGpus = tuple[tuple[int, int], ...]
+"""For each: its index in a start's `gpus`, and its device number."""
+
+
+def free_gpus(spec: MachineSpec, busy: int) -> FreeGpus:
+    """`busy` has a bit for each index."""
+    return _free_gpus(spec.gpus, spec.gpu_indexes, busy)
+
+
+@lru_cache(maxsize=1024)
+def _free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
+    numbered = enumerate(devices if len(devices) == count else range(count))
+    return tuple([(index, device) for index, device in numbered if not busy >> index & 1])
+
+
+@lru_cache(maxsize=1024)
+def pick(free: FreeGpus, count: int) -> tuple[int, ...]:
+    """The indexes for a start. There must be enough."""
+    if count == 0:
+        return ()
+    orders = range(max(device for _, device in free).bit_length() + 1)
+    free_in = [Counter(device >> order for _, device in free) for order in orders]
+    order = next(order for order in orders if max(free_in[order].values()) >= count)
+    block = min(
+        (block for block, room in free_in[order].items() if room >= count),
+        key=lambda block: [counts[block >> up] for up, counts in enumerate(free_in[order:])],
+    )
+    return tuple([index for index, device in free if device >> order == block][:count])
+
+
+@lru_cache(maxsize=1024)
+def largest_free_block(free: FreeGpus) -> int:
+    """The size of the largest aligned block that is wholly free: a power of two, or 0."""
+    size, blocks = 0, {device for _, device in free}
+    while blocks:
+        size, blocks = max(1, 2 * size), {block >> 1 for block in blocks if block ^ 1 in blocks}
+    return size

@@ -1,0 +1,138 @@
+"""Which agent process speaks for a machine, when more than one holds its key."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.machines import enrol
+from weightline.records.catalog import MirroredRecord
+from weightline.records.commands import EnrolMachine, RegisterAgent
+from weightline.records.machines import Duty, Machine, MachineSpec
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
+
+HANDOVER_S = 4.0
+"""For this long a process that has just ended may still count as heard, so its successor is no rival."""
+RIVAL_LAPSES_S = 600.0
+NAMED_RIVALS = 10
+
+
+@dataclass(slots=True)
+class _Refused:
+    """When another host was refused a machine's name, in working seconds."""
+
+    first_s: float
+    last_s: float
+
+
+class Registrations:
+    """Gives each agent process an incarnation, and keeps a clone of a machine from taking its name.
+
+    A new process reports the servers that it does not find as gone. That is true after a restart or a reboot,
+    but not on a clone, whose original may still run them.
+    """
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._refused: dict[str, _Refused] = {}
+        self._contested: dict[str, Machine] = {}
+        ledger.listeners.append(self._changed)
+
+    def register(self, command: RegisterAgent, heard: bool) -> None:
+        """`heard`: the machine's present process is sending heartbeats."""
+        ledger, name = self._ledger, command.machine
+        enrol(ledger, EnrolMachine(name, command.credential))
+        known = ledger.state.machines.get(name)
+        restored = command.incarnation > 0 and command.generation != ledger.generation
+        if known and known.process_id == command.process_id:
+            dead_revision = 0 if restored else known.dead_revision
+            ledger.write(replace(known, spec=command.spec, dead_revision=dead_revision))
+            return
+        if known and not restored:
+            self._check_successor(known, command.spec, taken=heard or command.incarnation > 0)
+        machine = known or self._returning(command)
+        # Starting from the revision keeps incarnations rising even when a name is forgotten and used again.
+        incarnation = max(machine.incarnation, command.incarnation, ledger.revision) + 1
+        if _is_other_host(machine.spec, command.spec):
+            self._refused.pop(name, None)
+            machine = replace(machine, rival="")
+        ledger.write(
+            replace(
+                machine,
+                spec=command.spec,
+                incarnation=incarnation,
+                process_id=command.process_id,
+                dead_revision=0,
+                set_aside_until=0.0,
+            )
+        )
+
+    def sweep(self) -> None:
+        now_s = self._ledger.working_s
+        for name in self._contested:
+            self._refused.setdefault(name, _Refused(now_s, now_s))
+        for name, refused in list(self._refused.items()):
+            if now_s - refused.last_s >= RIVAL_LAPSES_S:
+                del self._refused[name]
+                if name in self._contested:
+                    self._ledger.write(replace(self._contested[name], rival=""))
+
+    def notices(self) -> list[str]:
+        machines = list(self._contested.values())
+        notices = [_clash(machine, machine.rival) for machine in machines[:NAMED_RIVALS]]
+        if machines[NAMED_RIVALS:]:
+            notices.append(f"the keys of {len(machines) - NAMED_RIVALS} more machines are in use twice")
+        return notices
+
+    def _returning(self, command: RegisterAgent) -> Machine:
+        """A machine with no record. If it had lost starts, it is dead until it shows that they are gone."""
+        enrolment = self._ledger.state.enrolments[command.machine]
+        self._ledger.write(replace(enrolment, lost=(), duty=Duty.ACTIVE))
+        return Machine(
+            command.machine,
+            command.spec,
+            0,
+            command.process_id,
+            duty=enrolment.duty,
+            dead=bool(enrolment.lost),
+            lost=enrolment.lost,
+        )
+
+    def _check_successor(self, known: Machine, spec: MachineSpec, taken: bool) -> None:
+        """Raises unless a new process with this spec may replace the known one."""
+        ledger = self._ledger
+        if _is_other_host(known.spec, spec):
+            # Another host at the same address is the machine after a reboot, unless both were seen at once.
+            doubtful = spec.peer_address != known.spec.peer_address or spec.peer_address == known.rival
+            starts = ledger.state.starts_on[known.name].values()
+            if taken or (doubtful and any(start.state is not State.QUEUED for start in starts)):
+                refused = self._refused.setdefault(known.name, _Refused(ledger.working_s, ledger.working_s))
+                refused.last_s = ledger.working_s
+                if doubtful or refused.last_s - refused.first_s >= HANDOVER_S:
+                    ledger.write(replace(known, rival=spec.peer_address))
+                    raise WeightlineError(Code.NAME_IN_USE, _clash(known, spec.peer_address), "key_shared")
+        if taken:
+            raise WeightlineError(
+                Code.NAME_IN_USE, f"another agent process is running as machine {known.name}"
+            )
+
+    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        if isinstance(new, Machine) and new.rival:
+            self._contested[new.name] = new
+        elif isinstance(old, Machine):
+            self._contested.pop(old.name, None)
+
+
+def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:
+    """An agent of 0.3.0 does not say, and is taken to be on the same one."""
+    return bool(known.host_id and new.host_id) and known.host_id != new.host_id
+
+
+def _clash(machine: Machine, address: str) -> str:
+    return (
+        f"an agent at {address} uses the key of machine {machine.name}, which is at "
+        f"{machine.spec.peer_address}. If it is a clone, delete its credentials folder and enrol it under "
+        f"its own name. If {machine.name} has rebooted with a new address, "
+        f"`weightline declare-dead {machine.name}` lets it in"
+    )
