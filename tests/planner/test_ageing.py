@@ -57,12 +57,13 @@ def test_a_new_machine_inherits_nothing_from_a_forgotten_one():
 
 
 def test_dead_machines_do_not_raise_the_share_that_may_warm():
-    bench = Bench(400)
+    bench = Bench(400, disk=10_000 * GB)
     for machine in list(bench.state.machines.values())[8:]:
         bench.apply(replace(machine, dead=True))
         bench.planner.set_usable(machine.name, False)
     for model in range(8):
         bench.publish(f"m{model}:1")
+        bench.hold("m0", f"m{model}:1")
         bench.make_popular(f"m{model}:1", 30, replicas=8)
     bench.step()
     assert sum(bool(wants.fetch) for wants in bench.wants.values()) == 2
