@@ -13,6 +13,7 @@ import msgspec
 from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import HEDGE_S, Call, Controllers
 from weightline.client.events import EventStream
+from weightline.client.rolls import wait_until_settled
 from weightline.client.tracker import SETTLED, OnChange, Tracker
 from weightline.records import views
 from weightline.records.joining import DAY_S, JoinToken, JoinTokenBody
@@ -243,8 +244,9 @@ class Client:
         max_surge: int | None = None,
         max_unavailable: int = 0,
         drain_s: float = 5.0,
+        if_match: str | None = None,
     ) -> views.DeploymentView:
-        """Sets the whole desired state of a deployment."""
+        """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
             version,
             replicas,
@@ -256,7 +258,31 @@ class Client:
             max_unavailable=max_unavailable,
             drain_s=drain_s,
         )
-        return self.call("PUT", f"/v1/deployments/{_segment(name)}", views.DeploymentView, body)
+        path = f"/v1/deployments/{_segment(name)}"
+        return self.call("PUT", path, views.DeploymentView, body, if_match=if_match)
+
+    def update_deployment(
+        self, name: str, *, if_match: str | None = None, create: bool = False, **changes: object
+    ) -> views.DeploymentView:
+        """Changes only the given arguments of `scale`. None gives the default, or removes a param."""
+        path = f"/v1/deployments/{_segment(name)}" + ("?create=true" if create else "")
+        return self.call("PATCH", path, views.DeploymentView, changes, if_match=if_match)
+
+    def wait_for_deployment(
+        self,
+        deployment: views.DeploymentView,
+        timeout_s: float | None = None,
+        on_poll: Callable[[views.DeploymentView], None] = lambda _: None,
+    ) -> views.DeploymentView:
+        """Returns the deployment once it is `settled`, or raises TimeoutError.
+
+        It fails if the release halts, keeps failing or is replaced by another.
+        """
+        return wait_until_settled(deployment, self.get_deployment, timeout_s, on_poll)
+
+    def endpoints(self, deployment: str) -> list[StartView]:
+        """The replicas that should get traffic now."""
+        return list(self._pages(f"/v1/deployments/{_segment(deployment)}/endpoints", Page[StartView], {}))
 
     def deployments(self) -> Iterator[views.DeploymentView]:
         return self._pages("/v1/deployments", Page[views.DeploymentView], {})
@@ -303,9 +329,12 @@ class Client:
         *,
         timeout_s: float | None = None,
         hedge_s: float = HEDGE_S,
+        if_match: str | None = None,
     ) -> Reply:
         """Any call of the API, with failover."""
         headers = dict(self._headers)
+        if if_match is not None:
+            headers["If-Match"] = quote(if_match, safe='*"/, ', errors="replace")
         if method != "GET":
             # A copy of this call may sit in a paused controller, and must not undo a later one.
             headers["Idempotency-Key"] = _new_key()

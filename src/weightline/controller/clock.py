@@ -31,6 +31,8 @@ class _Reading(NamedTuple):
 
 
 class Clock:
+    """Gives Unix time for stamping records, and two clocks that are never set, for timing."""
+
     def __init__(self, denied_s: Callable[[], float] = lambda: 0.0) -> None:
         """`denied_s` is how long this thread has waited for a core so far."""
         self._read_denied_s = denied_s
@@ -46,6 +48,9 @@ class Clock:
     def now(self) -> float:
         """Unix time as most controllers have it. It jumps only in `agree`."""
         return self._wall_offset + time.monotonic()
+
+    def monotonic(self) -> float:
+        return time.monotonic()
 
     def wall(self) -> float:
         """Unix time as this machine has it."""

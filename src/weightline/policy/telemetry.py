@@ -3,9 +3,9 @@
 from collections.abc import Callable, Iterable
 
 from weightline.records.base import Data
-from weightline.records.machines import Inventory
+from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.reports import CopyWork, Holding, Phase, Presence, Report
 from weightline.records.starts import Start, State
 
 RECONNECT_S = 1.5
@@ -27,6 +27,7 @@ class Telemetry:
     """A machine is heard while some controller that is itself relaying claims it.
 
     `awake_s` is a clock that stands still while this process does, so its own pause silences nobody.
+    `now` is a monotonic clock.
     """
 
     def __init__(self, on_presence: Callable[[str, Presence], None] = lambda *_: None) -> None:
@@ -124,17 +125,25 @@ class Telemetry:
         elif old:
             self._attempted_at.pop(old.name, None)
 
+    def holding(self, start: Start) -> Holding | None:
+        return holding_of(self.reports.get(start.machine or ""), start)
+
+    def trouble(self, start: Start) -> Reason | None:
+        """What is wrong with a running or stopping start, as heard here or as the leader has committed it."""
+        silent = self.presence(start.machine or "") is Presence.SILENT
+        return trouble_of(start, silent, self.holding(start)) or start.reason
+
     def progress(self, start: Start, total_bytes: int, now: float) -> tuple[Progress | None, Reason | None]:
         """How far a start that is not yet running has come, and why it stands still if it does."""
         if start.state not in (State.QUEUED, State.PLACED):
             return None, start.reason
         if start.machine is None:
             return Progress(Phase.WAITING, 0, total_bytes), start.reason
-        reason = None
-        if self.presence(start.machine) is Presence.SILENT:
-            reason = Reason(Code.MACHINE_SILENT, f"machine {start.machine} has stopped answering")
+        silent = self.presence(start.machine) is Presence.SILENT
         if start.state is State.PLACED:
+            reason = trouble_of(start, silent, self.holding(start))
             return Progress(Phase.STARTING, total_bytes, total_bytes), reason
+        reason = trouble_of(start, silent, None) if silent else None
         work = work_on(self.reports.get(start.machine), start.spec.version)
         advanced_at = self._advanced_at[start.machine][work.version] if work else 0.0
         still_s = now - max(advanced_at, self._attempted_at.get(start.name, now))
@@ -169,6 +178,32 @@ class Telemetry:
 
 def work_on(report: Report | None, version: str) -> CopyWork | None:
     return next((work for work in report.work if work.version == version), None) if report else None
+
+
+def holding_of(report: Report | None, start: Start) -> Holding | None:
+    for held in report.holdings if report else ():
+        if held.start_id == start.name and held.attempt == start.attempt:
+            return held
+    return None
+
+
+def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | None:
+    """What is wrong with a start's machine or server. With no word from its agent, what was known stands."""
+    if silent:
+        return Reason(Code.MACHINE_SILENT, f"machine {start.machine} has stopped answering")
+    if held is None:
+        return start.reason
+    if start.state is State.RUNNING and held.phase in (Phase.STOPPING, Phase.EXITED):
+        return held.reason or Reason(Code.SERVER_EXITED, f"the server on {start.machine} is ending")
+    return held.reason
+
+
+def runs_outdated_runtime(machine: Machine, held: Holding | None) -> bool:
+    """Whether the server's runtime has been edited or removed since its launch."""
+    if held is None or held.runtime_digest is None:
+        return False
+    runtime = held.spec.runtime or machine.spec.default_runtime or ""
+    return held.runtime_digest != machine.spec.runtime_digests.get(runtime)
 
 
 def _is_newer(news: Report | Inventory, last: Report | Inventory | None) -> bool:

@@ -10,6 +10,10 @@ from weightline.records.starts import StartSpec
 
 UNPLACEABLE = "unplaceable"
 """The cause in a deployment's reason while no machine of the fleet could ever run its release."""
+KEEPS_FAILING = "keeps_failing"
+"""The cause while its servers fail, time after time, before they serve."""
+CRASH_LOOP = "crash_loop"
+"""The cause while they end, time after time, soon after they have begun to serve."""
 
 
 class RollLimits(Data):

@@ -48,7 +48,7 @@ class _ClusterGauges:
             for state, count in counts.items():
                 family.add_metric([state], count)
             yield family
-        halted = sum(deployment.halted for deployment in self.api.state.deployments.values())
+        halted = sum(deployment.needs_operator for deployment in self.api.state.deployments.values())
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", status.leader == core.config.name),
             ("agents", "Agents that this controller serves.", core.agents()),

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from weightline.controller.core import Core
+from weightline.policy.telemetry import runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine, copy_folder
@@ -34,6 +35,8 @@ class Renderer:
                 progress = views.ProgressView(
                     seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
                 )
+        elif start.state in (State.RUNNING, State.STOPPING):
+            reason = self._core.telemetry.trouble(start)
         # By position, which is twice as fast for a long list.
         return views.StartView(
             start.name,
@@ -123,10 +126,19 @@ class Renderer:
                 path = f"{inventory.copies_dir}/{copy_folder(version)}"
                 yield views.CopyView(version, machine, path, tuple(sorted(pins.get(version, ()))))
 
+    def is_serving(self, start: Start) -> bool:
+        return start.state is State.RUNNING and self._core.telemetry.trouble(start) is None
+
     def deployment(self, deployment: Deployment) -> views.DeploymentView:
         spec, limits = deployment.spec, deployment.limits
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         counts = Counter(start.state for start in starts)
+        serving = list(filter(self.is_serving, starts))
+        as_specified = [start for start in serving if start.spec == spec]
+        # Nobody can wait for replicas that are on a silent machine, or whose processes will not end.
+        pending = sum(
+            start.state is State.QUEUED or not self._core.telemetry.trouble(start) for start in starts
+        )
         return views.DeploymentView(
             name=deployment.name,
             version=spec.version,
@@ -139,11 +151,18 @@ class Renderer:
             max_unavailable=limits.max_unavailable,
             drain_s=limits.drain_s,
             counts={state.value: counts[state] for state in LIVE_STATES},
-            up_to_date=sum(start.state is State.RUNNING and start.spec == spec for start in starts),
-            halted=deployment.halted,
+            up_to_date=sum(not self._is_outdated(start) for start in as_specified),
+            halted=deployment.needs_operator,
             reason=deployment.reason,
             updated_at=deployment.updated_at,
+            serving=len(serving),
+            settled=len(as_specified) == pending == deployment.replicas and not deployment.needs_operator,
+            etag=deployment.etag,
         )
+
+    def _is_outdated(self, start: Start) -> bool:
+        machine = self._state.machines.get(start.machine or "")
+        return machine is not None and runs_outdated_runtime(machine, self._core.telemetry.holding(start))
 
     def _size(self, version: Version) -> int:
         if version.name not in self._sizes:

@@ -191,7 +191,8 @@ class _Front:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
         if isinstance(reply, web.StreamResponse):
             return reply
-        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+        headers = {"ETag": f'"{reply.etag}"'} if hasattr(reply, "etag") else None
+        return web.Response(body=msgspec.json.encode(reply), headers=headers, content_type="application/json")
 
 
 def _caller(request: web.Request) -> Caller:

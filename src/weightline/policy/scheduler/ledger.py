@@ -9,19 +9,22 @@ from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Mirrore
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Report
-from weightline.records.starts import EndedStart, Start, State
+from weightline.records.starts import EndedStart, Start, StartSpec, State
 from weightline.records.versions import Version
 
 MAX_TICK_S = 1.0
 
 
 class Ledger:
+    """Holds the state that all parts of the scheduler share, and collects their writes for one commit."""
+
     def __init__(self) -> None:
         self.state = CatalogState()
         self.reports: dict[str, Report] = {}
         self.now = 0.0
+        """Unix time, for stamping records. It may jump either way, so nothing is timed by it."""
         self.working_s = 0.0
-        """Advances only while the catalog commits, so that an outage runs down no deadline."""
+        """The clock for durations. It runs only while the catalog commits, so an outage ends no deadline."""
         self.generation = 0
         self.format = CATALOG_FORMAT
         self.revision = 0
@@ -33,7 +36,7 @@ class Ledger:
 
     def committed(self, generation: int, revision: int) -> None:
         if self._committed_at is not None:
-            self.working_s += min(self.now - self._committed_at, MAX_TICK_S)
+            self.working_s += min(max(self.now - self._committed_at, 0.0), MAX_TICK_S)
         self._committed_at = self.now
         self.generation, self.revision = generation, revision
 
@@ -83,6 +86,14 @@ class Ledger:
         if name not in self.state.versions:
             raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
         return self.state.versions[name]
+
+    def retirement(self, spec: StartSpec) -> Reason | None:
+        """Why nothing of a spec that was once accepted may be started any more."""
+        for name in spec.versions:
+            version = self.state.versions.get(name)
+            if version is None or version.retired:
+                return Reason(Code.VERSION_RETIRED, f"version {name} is retired")
+        return None
 
     def machines(self, names: tuple[str, ...]) -> list[Machine]:
         if unknown := [name for name in names if name not in self.state.machines]:

@@ -1,0 +1,45 @@
+"""Waits for a change of a deployment to be complete."""
+
+import time
+from collections.abc import Callable
+from operator import attrgetter
+
+from weightline.client.tracker import PATIENCE_S
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import DeploymentView
+
+POLL_S = 0.25
+
+_release = attrgetter("version", "gpus", "runtime", "params", "labels")
+
+
+def wait_until_settled(
+    asked: DeploymentView,
+    read: Callable[[str], DeploymentView],
+    timeout_s: float | None,
+    on_poll: Callable[[DeploymentView], None],
+) -> DeploymentView:
+    """Somebody else may change the count meanwhile, as an autoscaler does, and the wait goes on."""
+    latest = asked
+    began = read_at = time.monotonic()
+    while True:
+        if _release(latest) != _release(asked):
+            message = f"the deployment {asked.name} was given another release meanwhile"
+            raise WeightlineError(Code.CONFLICT, message)
+        if latest.settled:
+            return latest
+        if latest.reason and (latest.halted or latest.reason.cause in (CRASH_LOOP, KEEPS_FAILING)):
+            raise WeightlineError.of(latest.reason)
+        on_poll(latest)
+        if timeout_s is not None and time.monotonic() - began >= timeout_s:
+            raise TimeoutError(
+                f"{latest.up_to_date} of {latest.replicas} replicas are up to date after {timeout_s:g} s"
+            )
+        time.sleep(POLL_S)
+        try:
+            latest, read_at = read(asked.name), time.monotonic()
+        except WeightlineError as error:
+            passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+            if not passing or time.monotonic() - read_at >= PATIENCE_S:
+                raise
