@@ -3,14 +3,14 @@
     python -m bench.reconnect_storm [--clients 2500] [--fault restart|pause] [--watch 30]
 
 Three HTTPS controllers share the first allowed core, without raised priority. Stock clients run on up to five
-others, and each lists the deployments about once in 5 s. Needs `taskset` and `setpriv`.
+others, and each lists the deployments about once in 5 s. The controllers log to stderr.
+Needs `taskset` and `setpriv`.
 """
 
 import argparse
 import multiprocessing
 import os
 import random
-import subprocess
 import sys
 import threading
 import time
@@ -52,7 +52,7 @@ def call_for_ever(
 def launch(folder: Path, core: int) -> list[psutil.Process]:
     confined = ["taskset", "-c", str(core), "setpriv", "--bounding-set=-sys_nice", sys.executable]
     command = [*confined, "-m", "weightline", "controller", "--dir"]
-    return [psutil.Popen([*command, folder / name], stderr=subprocess.DEVNULL) for name in CONTROLLERS]
+    return [psutil.Popen([*command, folder / name]) for name in CONTROLLERS]
 
 
 def with_children(controllers: list[psutil.Process]) -> list[psutil.Process]:

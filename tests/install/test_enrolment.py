@@ -63,7 +63,10 @@ def test_a_second_machine_cannot_take_a_name(real):
 
 
 def test_renewal_needs_the_enrolled_key(real, tmp_path):
-    stranger = Credentials(shutil.copytree(real.root / "first/credentials", tmp_path / "copy"))
+    stranger = Credentials(
+        shutil.copytree(real.root / "first/credentials", tmp_path / "copy"),
+        ignore=shutil.ignore_patterns(".*"),
+    )
     create_key(stranger.key)
     with pytest.raises(WeightlineError, match="not enrolled as first"):
         joining.renew("first", stranger, f"https://{real.host('c1')}:7401")

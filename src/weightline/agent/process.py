@@ -161,8 +161,10 @@ class Agent:
                 self._emit(message)
             case messages.Manifests():
                 self._emit(events.ManifestsArrived(message.manifests))
+            case messages.Revoked():
+                self._transfers.set_revoked(self._link.revoked)
             case messages.Welcome():
-                self._transfers.set_revoked(message.revoked)
+                self._transfers.set_revoked(self._link.revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
             case messages.Question(ask=messages.VerifyCopies(version=version)):

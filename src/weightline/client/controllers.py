@@ -18,6 +18,7 @@ import msgspec
 
 from weightline.client.connections import Controller
 from weightline.protocol import lookup
+from weightline.protocol.identity import KEY_EXCHANGE
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 
@@ -285,6 +286,9 @@ class _Race:
 
 def _trust(ca_file: str | None) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=ca_file)
+        context = ssl.create_default_context(cafile=ca_file)
     except OSError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"cannot use ca_file {ca_file}: {error}") from None
+    # Offering the controllers' curve at once saves a round trip.
+    context.set_ecdh_curve(KEY_EXCHANGE)
+    return context

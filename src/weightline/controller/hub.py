@@ -13,6 +13,7 @@ from weightline.catalog.store import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.fitness import Fitness
 from weightline.controller.relay import Relay
+from weightline.controller.revocations import Revocations
 from weightline.policy.orders import adoption_for, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.channel import HEARTBEAT, Channel, frame
@@ -56,6 +57,8 @@ class _Session:
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
     adopting: bool = False
+    takes_revoked: bool = False
+    """Otherwise the agent is of level 1, and needs the whole list in a Welcome."""
     open_questions: int = 0
     """A move would have them asked again, and some take hours."""
 
@@ -87,9 +90,9 @@ class Hub:
         self._invitations_left = 0
         self._invite_to = ""
         self._early_guidance: dict[str, Guidance] = {}
-        self._directory: tuple[tuple[str, ...], ...] = ((),)
-        """The fields of Welcome from `controllers` on, as agents were last told."""
-        self._revoked: dict[str, None] = {}
+        self._directory: tuple[tuple[str, ...], ...] = ((), (), ())
+        """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
+        self._revocations = Revocations()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def __len__(self) -> int:
@@ -138,7 +141,7 @@ class Hub:
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
             if isinstance(record, Enrolment):
-                self._revoked |= dict.fromkeys(record.revoked)
+                self._revocations.note(record)
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
         for name in dict.fromkeys(machines_in(transitions, (Machine,))):
@@ -158,11 +161,21 @@ class Hub:
             del self._leaving[next(iter(self._leaving))]
         addresses = tuple(member.address for member in self._catalog.members)
         urls = tuple(member.api for member in self._catalog.members)
-        directory = addresses, tuple(self._revoked), self._catalog.replica.barred, urls
+        directory = addresses, self._catalog.replica.barred, urls
         if directory != self._directory:
             self._directory = directory
             for session in list(self._sessions.values()):
                 self._welcome(session)
+        self._announce_revocations()
+
+    def _announce_revocations(self) -> None:
+        if change := self._revocations.update(self._clock.now()):
+            framed = frame(change)
+            for session in list(self._sessions.values()):
+                if session.takes_revoked:
+                    session.channel.send_framed(framed)
+                else:
+                    self._welcome(session)
 
     def _receive(self, session: _Session, message: FromAgent) -> None:
         active = self._sessions.get(session.name) is session
@@ -217,7 +230,11 @@ class Hub:
         earlier = self._sessions.get(session.name)
         if earlier not in (None, session):
             earlier.channel.close()
+        self._announce_revocations()
         self._sessions[session.name] = session
+        session.takes_revoked = hello.revoked_digest is not None
+        if hello.revoked_digest not in (None, self._revocations.digest):
+            session.channel.send(self._revocations.whole())
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)
         self._welcome(session)
@@ -252,7 +269,10 @@ class Hub:
         return machine
 
     def _welcome(self, session: _Session) -> None:
-        session.channel.send(Welcome(self._catalog.generation, session.incarnation, *self._directory))
+        addresses, barred, urls = self._directory
+        revoked = () if session.takes_revoked else tuple(self._revocations.listed)
+        generation = self._catalog.generation
+        session.channel.send(Welcome(generation, session.incarnation, addresses, revoked, barred, urls))
 
     def _send_orders(self, session: _Session) -> None:
         catalog = self._catalog

@@ -12,6 +12,10 @@ from weightline.records.reasons import Code, WeightlineError
 
 T = TypeVar("T")
 
+KEY_EXCHANGE = "prime256v1"
+"""The curve that every TLS 1.3 client must have. Offered its default list of groups instead, OpenSSL 3.0
+takes seven times as long over a handshake (journal/reconnect-storms.md)."""
+
 
 class Role(StrEnum):
     CONTROLLER = "controller"
@@ -97,6 +101,7 @@ class _RenewingContext(ssl.SSLContext):
     def _load(self) -> ssl.SSLContext:
         context = ssl.SSLContext(self.protocol)
         context.load_cert_chain(self._credentials.certificate, self._credentials.key)
+        context.set_ecdh_curve(KEY_EXCHANGE)
         if self._mutual:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             # Nodes are known by role and name, not by address; callers check the Identity.

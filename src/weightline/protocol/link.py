@@ -12,7 +12,16 @@ from msgspec import msgpack
 from weightline.protocol.channel import Channel, connect
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Role
-from weightline.protocol.messages import HEARTBEAT_S, FromAgent, Heartbeat, Hello, Rejection, ToAgent, Welcome
+from weightline.protocol.messages import (
+    HEARTBEAT_S,
+    FromAgent,
+    Heartbeat,
+    Hello,
+    Rejection,
+    Revoked,
+    ToAgent,
+    Welcome,
+)
 from weightline.records.machines import MachineSpec
 from weightline.records.reasons import Code, Reason, WeightlineError
 
@@ -31,6 +40,7 @@ MAX_BACKOFF_S = 1.0
 MAX_TURNED_AWAY_S = 3.0
 """A controller hangs up on callers for which it has no time. Dialling on at once adds to the crowd."""
 
+_UNKNOWN_DIGEST = -1
 _decoder: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
 
 
@@ -57,6 +67,9 @@ class Link:
         """Whether `send` leads anywhere. What is sent meanwhile is dropped."""
         self.barred: set[str] = set()
         """Controllers that have been replaced. It only grows, since another controller may be behind."""
+        self.revoked: set[str] = set()
+        """Credentials that may no longer read weights. It changes with a Welcome or a Revoked."""
+        self._revoked_digest = 0
         self._configured = self._controllers = tuple(controllers)
         self._context = context
         self._gate = gate
@@ -188,7 +201,7 @@ class Link:
     def _say_hello(self) -> None:
         if self._active:
             self._active.channel.send(
-                Hello(self._process_id, self._incarnation, self._generation, self._spec)
+                Hello(self._process_id, self._incarnation, self._generation, self._spec, self._revoked_digest)
             )
 
     def _hear(self, message: ToAgent) -> None:
@@ -208,6 +221,12 @@ class Link:
                 self._controllers = message.controllers or self._controllers
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
                 self._bar(message.barred)
+                if message.revoked:
+                    self.revoked, self._revoked_digest = set(message.revoked), _UNKNOWN_DIGEST
+                self._on_message(message)
+            case Revoked():
+                kept = () if message.whole else self.revoked.difference(message.expired)
+                self.revoked, self._revoked_digest = {*kept, *message.added}, message.digest
                 self._on_message(message)
             case _ if self.welcomed:
                 self._on_message(message)

@@ -21,6 +21,8 @@ class Hello(Data, tag="hello"):
     incarnation: int
     generation: int
     spec: MachineSpec
+    revoked_digest: int | None = None
+    """That of the last Revoked message, or 0. Without it, the revoked credentials come in each Welcome."""
 
 
 class Heartbeat(Data, tag="beat"):
@@ -39,11 +41,21 @@ class Welcome(Data, tag="welcome"):
     incarnation: int
     controllers: tuple[str, ...]
     revoked: tuple[str, ...] = ()
-    """Credentials that may no longer read weights."""
+    """Credentials that may no longer read weights, for an agent of level 1."""
     barred: tuple[str, ...] = ()
     """The names of controllers that have been replaced, and must not be obeyed."""
     api: tuple[str, ...] = ()
     """The controllers' URLs, where the agent renews its certificate."""
+
+
+class Revoked(Data, tag="revoked"):
+    """A change to the credentials that may no longer read weights, or the whole list."""
+
+    digest: int
+    """Of the list afterwards."""
+    added: tuple[str, ...] = ()
+    expired: tuple[str, ...] = ()
+    whole: bool = False
 
 
 class Rejection(Data, tag="rejection"):
@@ -83,4 +95,4 @@ class Answer(Data, tag="answer"):
 
 
 FromAgent = Hello | Heartbeat | Report | Inventory | Answer
-ToAgent = Welcome | Rejection | Heartbeat | Manifests | Orders | Guidance | Question
+ToAgent = Welcome | Revoked | Rejection | Heartbeat | Manifests | Orders | Guidance | Question

@@ -4,6 +4,9 @@ from enum import StrEnum
 
 from weightline.records.base import Data
 
+REVOCATION_KEPT_S = 400 * 86_400.0
+"""A certificate lasts a year and a revoked one is never renewed, so after this it is of no use to anyone."""
+
 
 class MachineSpec(Data):
     """What an agent says of its machine."""
@@ -75,6 +78,8 @@ class Enrolment(Data, tag="enrolment"):
     credential: str | None
     """None once the machine is forgotten, which frees the name."""
     revoked: tuple[str, ...] = ()
+    revoked_at: dict[str, float] = {}
+    """When each of `revoked` was revoked, where that is known."""
     lost: tuple[str, ...] = ()
     duty: Duty = Duty.ACTIVE
     """These two are kept from a Machine record that was removed, until the name is registered again."""

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Iterable, Iterator
 
+from msgspec.structs import replace
+
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
@@ -15,6 +17,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import MachinesBody, MachineState, MachineView, Page
 
 DIAGNOSE_AFTER_S = 2.0
+SLICE = 100
 
 routes = Routes()
 
@@ -124,8 +127,27 @@ async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
 async def _change(
     api: Api, command: SetDuty | DeclareDead | ForgetMachines, key: str | None
 ) -> Page[MachineView]:
-    await api.core.submit(command, key)
+    if isinstance(command, ForgetMachines) or len(command.machines) <= SLICE:
+        await api.core.submit(command, key)
+    else:
+        await _submit_in_slices(api, command, key)
     return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
+
+
+async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str | None) -> None:
+    """Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds."""
+    await api.catch_up()
+    for name in command.machines:
+        api.machine(name)
+    for first in range(0, len(command.machines), SLICE):
+        part = replace(command, machines=command.machines[first : first + SLICE])
+        try:
+            await api.core.submit(part, key and f"{key}/{first}")
+        except WeightlineError as error:
+            if not first:
+                raise
+            message = f"only the first {first} machines are known to be changed: {error}"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
 
 
 def _rendered(

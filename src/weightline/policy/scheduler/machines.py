@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.catalog import Deletion
 from weightline.records.commands import EnrolMachine, ForgetMachines, SetDuty
-from weightline.records.machines import Duty, Enrolment, Inventory, Machine
+from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, WeightlineError
 
 
@@ -44,8 +44,16 @@ def forget(ledger: Ledger, command: ForgetMachines) -> None:
     for name in command.machines:
         remove(ledger, name)
         if (enrolment := state.enrolments.get(name)) and enrolment.credential:
-            revoked = (*enrolment.revoked, enrolment.credential)
-            ledger.write(replace(enrolment, credential=None, revoked=revoked, duty=Duty.ACTIVE))
+            ledger.write(_revoke(enrolment, enrolment.credential, ledger.now))
+
+
+def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
+    times = enrolment.revoked_at | {credential: now}
+    kept = [
+        each for each in (*enrolment.revoked, credential) if now - times.get(each, now) < REVOCATION_KEPT_S
+    ]
+    times = {each: times[each] for each in kept if each in times}
+    return replace(enrolment, credential=None, revoked=tuple(kept), revoked_at=times, duty=Duty.ACTIVE)
 
 
 def _check_no_last_copy(ledger: Ledger, names: tuple[str, ...]) -> None:
