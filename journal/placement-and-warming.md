@@ -96,3 +96,16 @@ In 0.1.0 the longest call of `wants` took 67 to 97 ms at 10,000 machines. Review
 interrupted; and part of it was the garbage collector. Now one count of effort (`effort.py`) covers a call, and a sweep is a generator that stops when its share is spent.
 Counting work, not reading a clock, keeps runs repeatable. The price is that three bursts of 1,000 at once take about eight calls to reach all their machines.
 docs/performance.md has the timings.
+
+## Offers that fail
+Background warming once tried its best 100 offers and, if more were left, began again after about 4 s. On a week of traffic derived from
+Alibaba's ServeGen, with an autoscaler period of 600 s, the same offers failed each time. One simulated run each:
+
+| Rule | Tries | Fetches begun | Mean wait, s | Fetched, TB | Run time, s |
+|---|---|---|---|---|---|
+| Begin again while offers are left (0.3.0) | 1,752,345 | 7,344 | 0.95 | 274 | 159 |
+| Begin again only if one succeeded | 111,976 | 6,172 | 1.13 | 242 | 25 |
+| **Try each offer once, and again only after new starts** | 72,949 | 6,399 | 1.11 | 232 | 20 |
+
+The retries were not all waste: now and then one met a machine that had just become idle, which made more copies and a shorter wait.
+The first row also lacks other changes to placement that the next two have.

@@ -4,6 +4,7 @@ import heapq
 from collections.abc import Mapping
 
 from weightline.policy.planner.budget import Budget
+from weightline.policy.planner.effort import MACHINE
 from weightline.policy.planner.entities import Purpose, Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.popularity import Popularity
@@ -33,8 +34,6 @@ class Standing:
         self._warmer = warmer
         self._budget = budget
         self._share = share
-        self.begun = 0
-        """Fetches so far."""
 
     @property
     def links_busy(self) -> bool:
@@ -53,6 +52,7 @@ class Standing:
             offers.clear()
         if not offers or ledger.fetching.bit_count() >= self._share * fleet.size:
             return False
+        ledger.effort.spent += MACHINE
         negated, name = heapq.heappop(offers)
         stock = ledger.stocks[name]
         candidates = warmer.candidates(stock) & warmer.suited(stock) & fleet.with_free_gpus(stock.gpus)
@@ -61,7 +61,6 @@ class Standing:
             and warmer.origin_has_room(stock)
             and warmer.begin(stock, fleet.emptiest(candidates), Purpose.STANDING, -negated / _MARGIN, now)
         ):
-            self.begun += 1
             ledger.stirred[stock] = None
             heapq.heappush(offers, (-self._values.marginal(stock), name))
         return True

@@ -14,7 +14,6 @@ from weightline.policy.planner.surges import Surges
 from weightline.policy.planner.value import Values
 
 _CONSIDERED_MODELS = 500
-_MOST_TRIED = 100
 _LEAST_PAUSE_S = 0.5
 _MACHINES_PER_WAVE = 50
 """A sweep is due after one wave for this many machines."""
@@ -90,16 +89,12 @@ class Sweeps:
         if Lever.STANDING not in self._levers:
             gains = {stock: gains[stock] for stock in releases if stock in gains}
         offers = self._standing.offers(gains, self._now)
-        begun = self._standing.begun
-        for _ in range(_MOST_TRIED):
+        # Each offer gets one try. One that fails waits until new starts have changed what copies are worth.
+        while self._standing.warm_best(offers, self._now):
             yield
-            if not self._standing.warm_best(offers, self._now):
-                break
-        if offers:
+        if offers and self._standing.links_busy:
             self._releases |= releases
-            # Offers that all failed would fail again, until new starts have changed what copies are worth.
-            if self._standing.begun > begun or self._standing.links_busy:
-                self._due_at_wave = 0
+            self._due_at_wave = 0
         if Lever.REREAD in self._levers:
             self._keep_fresh(busiest)
 
