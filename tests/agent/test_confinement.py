@@ -1,6 +1,7 @@
 """What a confined process can and cannot do, under a root agent and under an ordinary one."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -18,8 +19,13 @@ if user:
     os.setgid(int(user))
     os.setuid(int(user))
     confinement.prctl(4, 1)  # PR_SET_DUMPABLE: as if it had been started as that user.
+confinement.begin_pid_namespace()
+if child := os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 hidden = [f"{home}/credentials", f"{home}/token"]
-confinement.confine(f"{home}/store", f"{home}/store/scratch/s1", 1_000_000, hidden)
+binds = [(f"{home}/store/copy", place, False) for place in (f"{home}/store/copy", "/dev/shm/weightline/copy")]
+confinement.confine(f"{home}/store", hidden, binds, 1_000_000)
+os.environ.update(SCRATCH=confinement.SCRATCH, SHARED=f"/dev/shm/{os.path.basename(home)}")
 os.chdir(home)
 os.execv("/bin/sh", ["sh", "-c", script])
 """
@@ -35,16 +41,26 @@ FORBIDDEN = [
     "mv store elsewhere",
     "mkdir store/copy/__pycache__",
     "ln store/copy/weights link",
-    "ln store/copy/weights store/scratch/s1/link",
+    "ln store/copy/weights $SCRATCH/link",
     "mount -o remount,rw,bind store",
     "umount store",
     "cat credentials/key.pem",
     "grep -q . token",
-    "head -c 2000000 /dev/zero > store/scratch/s1/big",
+    "head -c 2000000 /dev/zero > $SCRATCH/big",
+    "cd $SCRATCH && seq 1000 | xargs touch",
+    "echo x >> /dev/shm/weightline/copy/weights",
+    "cat store/other/weights",
+    "cat store/copy/../other/weights",
+    "cat store/logs/s2.log",
+    "cat moved/weights",
+    f"test -e /proc/{os.getpid()}",
 ]
 ALLOWED = [
     "cat store/copy/weights",
-    "echo x > store/scratch/s1/note",
+    "cat /dev/shm/weightline/copy/weights",
+    "echo x > $SCRATCH/note",
+    "echo x > $SHARED.private",
+    "grep -q content $SHARED/earlier",
     "echo x > outside",
     "cat /proc/self/status",
 ]
@@ -56,10 +72,15 @@ ALLOWED = [
 def run_confined(request):
     with tempfile.TemporaryDirectory() as name:
         home = Path(name)
-        for path in ("store/copy/weights", "credentials/key.pem", "token"):
+        shared = Path("/dev/shm", home.name)
+        shared.mkdir()
+        request.addfinalizer(lambda: shutil.rmtree(shared))
+        (shared / "earlier").write_text("content")
+        stored = ("store/copy/weights", "store/other/weights", "store/logs/s2.log", "moved/weights")
+        for path in (*stored, "credentials/key.pem", "token"):
             (home / path).parent.mkdir(parents=True, exist_ok=True)
             (home / path).write_text("content")
-        (home / "store/scratch").mkdir()
+        (home / "store/staging").symlink_to(home / "moved")
         for path in (home, *home.rglob("*")) if request.param else ():
             os.chown(path, NOBODY, NOBODY)
 
@@ -71,7 +92,7 @@ def run_confined(request):
 
         yield run
         assert (home / "store/copy/weights").read_text() == "content"
-        assert list((home / "store/scratch").iterdir()) == []
+        assert not Path(f"{shared}.private").exists()
 
 
 def test_the_copy_and_the_secrets_are_out_of_reach(run_confined):

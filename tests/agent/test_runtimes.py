@@ -2,6 +2,8 @@
 
 import marshal
 import subprocess
+from itertools import pairwise
+from pathlib import Path
 
 import pytest
 
@@ -38,6 +40,13 @@ def test_numbers_units_and_json_are_accepted(tmp_path):
         ('command = "vllm serve"', "list"),
         ("command = []", "command"),
         ('command = ["x", "{modeldir}"]', "{modeldir}"),
+        ('command = ["x", "{model-dir}"]', "did you mean {model_dir}?"),
+        ('command = ["x", "--file={modle_dir}/a.gguf"]', "{modle_dir}"),
+        ('command = ["x", "{ port }"]', "did you mean {port}?"),
+        ('command = ["x", "{MODEL_DIR}"]', "did you mean {model_dir}?"),
+        ('command = ["sh", "-c", "exec x {model-dir} --fast"]', "did you mean {model_dir}?"),
+        ('command = ["x"]\nenv = { HOME = "{scratch}" }', "{scratch}"),
+        ('command = ["x"]\ndaemon = { stop = ["x", "{id}"] }', "{id}"),
         ('command = ["x"]\nredy = {}', "did you mean `ready`"),
         ('command = ["x"]\nready = { http = "/health" }', "{port}"),
         ('command = ["x", "{port}"]\nready = { http = "health" }', '"/health"'),
@@ -52,6 +61,24 @@ def test_a_mistake_is_named(tmp_path, body, words):
     with pytest.raises(WeightlineError) as raised:
         load(tmp_path, f"[runtimes.mine]\n{body}")
     assert words in str(raised.value) and "runtimes.toml" in str(raised.value)
+
+
+@pytest.mark.parametrize("word", ["${HOME}/x", "{{ messages }}", 'print(f"{name} {PORT}")', "{with.draft}/w"])
+def test_braces_that_are_no_slip_are_accepted(tmp_path, word):
+    assert load(tmp_path, f"[runtimes.mine]\ncommand = ['x', '{word}']")["mine"].command == ("x", word)
+
+
+def test_a_runtime_of_the_last_release_may_keep_a_param_that_is_now_a_placeholder(tmp_path):
+    text = '[runtimes.mine]\ncommand = ["x", "{cache_dir}"]\nparams = { cache_dir = "/var/cache" }'
+    assert "cache_dir" not in load(tmp_path, text)["mine"].placeholders
+
+
+def test_the_shipped_vllm_keeps_its_name_through_a_roll_and_finishes_its_requests():
+    vllm = load_runtimes(Path(__file__).parents[2] / "deploy/runtimes.toml")["vllm"]
+    options = dict(pairwise(vllm.command))
+    assert options["--served-model-name"] == "{deployment}"
+    assert 0 < int(options["--shutdown-timeout"]) < vllm.stop_grace_s
+    assert (vllm.env["TMPDIR"], vllm.env["VLLM_NO_USAGE_STATS"]) == ("{scratch_dir}", "1")
 
 
 @pytest.mark.parametrize("found", [b"right", b"wrong", b"righ", b"right+", None])

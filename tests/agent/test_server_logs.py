@@ -5,27 +5,30 @@ from random import Random
 
 import pytest
 
-from weightline.agent.keeper import EXIT, BoundedLog
+from weightline.agent.keeper import BoundedLog
+from weightline.agent.keeper_record import EXIT
 from weightline.agent.server_logs import ServerLogs
 
 
 @pytest.mark.parametrize("budget_bytes", [0, 62_500, 1_000_000])
-def test_logs_keep_to_their_budget_in_whole_blocks(tmp_path, budget_bytes):
+async def test_logs_keep_to_their_budget_in_whole_blocks(tmp_path, budget_bytes):
     rng, allowed, live = Random(budget_bytes), {}, {}
     logs = ServerLogs(tmp_path, budget_bytes, {})
     for step in range(1500):
         if rng.random() < 0.2:
             name = f"s{step:04}"
             allowed[name] = logs.admit(name)
+            for path in logs.stale_files:
+                Path(path).unlink(missing_ok=True)
             live[name] = BoundedLog(logs.files(name), allowed[name])
         elif live and rng.random() < 0.2:
             del live[name := rng.choice(list(live))]
             Path(f"{logs.files(name)}{EXIT}3").touch()
-            logs.retire(name)
-            assert "status 3" in logs.exit_reason(name).message
+            await logs.retire(name)
+            assert "status 3" in (await logs.marked_exit(name)).message
         elif live:
             live[name := rng.choice(list(live))].write(b"x" * rng.choice([10, 3000, 60_000]) + b"end")
-            assert logs.tail(name, 3) == ("end" if allowed[name] else "")
+            assert await logs.read(name, 3) == ("end" if allowed[name] else "")
         if rng.random() < 0.02:
             logs = ServerLogs(tmp_path, budget_bytes, {name: allowed[name] for name in live})
         assert sum(-(-path.stat().st_size // 4096) * 4096 for path in tmp_path.iterdir()) <= budget_bytes

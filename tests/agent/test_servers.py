@@ -29,7 +29,7 @@ model, outcomes = os.environ["WEIGHTLINE_MODEL_DIR"], {}
 for name, deed in {
     "rewrite": lambda: open(f"{model}/a.bin", "r+b").write(b"x"),
     "lock file": lambda: open(f"{model}/.lock", "w"),
-    "blob": lambda: [os.truncate(entry, 0) for entry in os.scandir(f"{model}/../../blobs")],
+    "store": lambda: open(os.environ["WEIGHTLINE_AGENT_DIR"] + "/mine", "w"),
     "key": lambda: open(sys.argv[1], "rb").read()[0],
     "token": lambda: open(sys.argv[2], "rb").read()[0],
     "scratch": lambda: open(os.environ["WEIGHTLINE_SCRATCH_DIR"] + "/big", "wb").write(bytes(30_000_000)),
@@ -67,7 +67,7 @@ RUNTIMES = {
     "missing": {"command": ["no-such-server"]},
     "mute": shell("echo not ready >&2; exec sleep 600", ready_timeout=1),
     "stubborn": shell("trap '' TERM; (env -i setsid sleep 600 &); echo ready; sleep 600"),
-    "family": shell("setsid sleep 600 & echo ready; wait"),
+    "family": shell("env -i setsid sleep 600 & echo ready; wait"),
     "chatty": shell("seq 3000000; echo ready; exec sleep 600"),
     "late": {
         "command": [
@@ -139,7 +139,8 @@ def test_a_server_gets_its_facts_and_params_as_text_and_no_secret(cluster, clien
     environment = dict(line.split("=", 1) for line in lines[:-1])
     assert environment["CUDA_VISIBLE_DEVICES"] == ",".join(map(str, start.gpus)) and len(start.gpus) == 2
     assert (environment["WEIGHTLINE_VERSION"], environment["WEIGHTLINE_MACHINE"]) == (version, "m0")
-    assert environment["WEIGHTLINE_MODEL_DIR"] == start.model_dir and "CLOUD_SECRET" not in environment
+    assert environment["WEIGHTLINE_MODEL_DIR"] == f"/dev/shm/weightline/models/{Path(start.model_dir).name}"
+    assert "CLOUD_SECRET" not in environment
 
 
 def test_a_server_can_change_nothing_but_its_scratch_which_is_off_the_disk(cluster, client, version):
@@ -176,12 +177,12 @@ def test_a_start_is_stopped_only_once_every_descendant_has_been_killed(cluster, 
     assert are_gone(family)
 
 
-@pytest.mark.parametrize("victim", ["server", "keeper"])
+@pytest.mark.parametrize("victim", ["server", "parent", "keeper"])
 def test_nothing_is_left_when_a_process_is_killed_from_outside(cluster, client, version, victim):
     (start,) = run_replicas(cluster, version, runtime="family")
     server = server_of(start)
     family = [server, *server.children()]
-    (server if victim == "server" else server.parent()).kill()
+    {"server": server, "parent": server.parent(), "keeper": server.parent().parent()}[victim].kill()
     assert reaches(client, start, State.FAILED).reason.code is Code.SERVER_EXITED
     assert are_gone(family)
 

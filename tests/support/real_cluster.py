@@ -161,7 +161,7 @@ class RealCluster:
         for other in psutil.process_iter(["environ"]):
             if (
                 (other.info["environ"] or {})
-                .get("WEIGHTLINE_MODEL_DIR", "")
+                .get("WEIGHTLINE_AGENT_DIR", "")
                 .startswith(f"{self.root}{os.sep}")
             ):
                 doomed.append(other)

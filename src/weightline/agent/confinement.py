@@ -1,7 +1,8 @@
-"""Gives a server a view of the machine in which it cannot change the agent's directory or read its secrets.
+"""The namespaces in which a server runs: it sees its own copies, read-only, and nothing else of the store.
 
-Mode bits do not stop root or the owner, and a read-only mount does. The mounts are in a namespace of the
-server's own, so they vanish with it, and it lacks the capabilities that would undo or sidestep them.
+Mode bits do not stop root or the owner, and mounts do. The mounts are in a namespace of the server's own, so
+they vanish with it, and it lacks the capabilities that would undo them. It also has a PID namespace with its
+own /proc, since it could otherwise read other servers' files through /proc/PID/root.
 """
 
 import ctypes
@@ -9,10 +10,18 @@ import os
 
 from weightline.agent.kernel import check, libc
 
-_CLONE_NEWNS, _CLONE_NEWUSER = 0x20000, 0x10000000
+SHARED_MEMORY = "/dev/shm"
+SERVER_HOME = f"{SHARED_MEMORY}/weightline"
+"""Where a server finds its folders on every machine. No other place is private and needs no set-up."""
+SCRATCH = f"{SERVER_HOME}/scratch"
+
+Bind = tuple[str, str, bool]
+"""A folder of the machine, where the server sees it, and whether the server may write to it."""
+
+_CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x20000, 0x8000000, 0x10000000, 0x20000000
 _MS_RDONLY, _MS_NOSUID, _MS_NODEV, _MS_NOEXEC, _MS_REMOUNT = 1, 2, 4, 8, 32
 _MS_BIND, _MS_REC, _MS_SLAVE = 1 << 12, 1 << 14, 1 << 19
-PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
+PR_SET_PDEATHSIG = 1
 _PR_CAPBSET_DROP, _PR_SET_NO_NEW_PRIVS = 24, 38
 _CAPABILITY_VERSION = 0x20080522
 _KEPT_CAPABILITIES = {
@@ -25,37 +34,23 @@ _KEPT_CAPABILITIES = {
     "IPC_LOCK": 14,
     "SYS_NICE": 23,
 }
-"""What a root agent's servers keep. None of these gets past a read-only mount."""
+"""What a root agent's servers keep. None of these gets past a mount."""
+_BYTES_PER_FILE = 16 * 1024
+"""A file costs the kernel about 1 kB that tmpfs does not count, so the number of files is bounded too."""
+_FEWEST_FILES = 256
 
 
 def prctl(option: int, value: int) -> None:
     check(f"prctl {option}", libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))))
 
 
-def confine(agent_dir: str, scratch_dir: str, scratch_bytes: int, hidden: list[str]) -> None:
-    """Applies to this process and all that it starts. Raises OSError."""
-    _enter_mount_namespace()
-    _mount(None, "/", None, _MS_REC | _MS_SLAVE)
-    for path in hidden:
-        if os.path.isdir(path):
-            _mount("hidden", path, "tmpfs", _MS_RDONLY, "size=4k")
-        elif os.path.exists(path):
-            _mount(os.devnull, path, None, _MS_BIND)
-    _mount(agent_dir, agent_dir, None, _MS_BIND | _MS_REC)
-    inherited = os.statvfs(agent_dir).f_flag & (_MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
-    _mount(None, agent_dir, None, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | inherited)
-    _mount("scratch", os.path.dirname(scratch_dir), "tmpfs", _MS_NOSUID | _MS_NODEV, f"size={scratch_bytes}")
-    os.mkdir(scratch_dir)
-    os.chdir(scratch_dir)
-    _drop_capabilities()
-
-
-def _enter_mount_namespace() -> None:
+def begin_pid_namespace() -> None:
+    """Makes this process's next child the first process of a new PID namespace. Raises OSError."""
     user, group = os.geteuid(), os.getegid()
-    if libc.unshare(_CLONE_NEWNS) == 0:
+    if libc.unshare(_CLONE_NEWPID) == 0:
         return
     # Without CAP_SYS_ADMIN it takes a user namespace, in which the server is still the same user.
-    check("unshare", libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNS))
+    check("unshare", libc.unshare(_CLONE_NEWUSER | _CLONE_NEWPID))
     for name, text in (
         ("setgroups", "deny"),
         ("uid_map", f"{user} {user} 1"),
@@ -63,6 +58,77 @@ def _enter_mount_namespace() -> None:
     ):
         with open(f"/proc/self/{name}", "wb", buffering=0) as file:
             file.write(text.encode())
+
+
+def confine(store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int) -> None:
+    """Applies to this process, which is in the new PID namespace, and all that it starts. Raises OSError."""
+    check("unshare", libc.unshare(_CLONE_NEWNS | _CLONE_NEWIPC))
+    _mount(None, "/", None, _MS_REC | _MS_SLAVE)
+    _mount("proc", "/proc", "proc", _MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
+    sources = [_open_folder(source) for source, _, _ in binds]
+    # An operator may have moved a part of the store to another disk.
+    moved = [entry.path for entry in os.scandir(store) if entry.is_symlink()]
+    hidden = sorted(set(map(os.path.realpath, (store, *moved, *hidden))))
+    _layer_shared_memory()
+    covers = [path for path in hidden if _hide(path)]
+    for source, (_, target, writable) in zip(sources, binds, strict=True):
+        os.makedirs(target, exist_ok=True)
+        _mount(f"/proc/self/fd/{source}", target, None, _MS_BIND)
+        os.close(source)
+        if not writable:
+            _make_read_only(target)
+    for path in covers:
+        _make_read_only(path)
+    os.makedirs(SCRATCH)
+    _mount_memory(SCRATCH, scratch_bytes)
+    os.chdir(SCRATCH)
+    _drop_capabilities()
+
+
+def _open_folder(path: str) -> int:
+    try:
+        return os.open(path, os.O_PATH | os.O_DIRECTORY)
+    except OSError as error:
+        raise OSError(error.errno, f"{path}: {error.strerror}") from None
+
+
+def _layer_shared_memory() -> None:
+    """What is in /dev/shm stays in view. What the server adds is private, and vanishes with it."""
+    below, usage = os.open(SHARED_MEMORY, os.O_RDONLY | os.O_DIRECTORY), os.statvfs(SHARED_MEMORY)
+    _mount_memory(SHARED_MEMORY, usage.f_blocks * usage.f_frsize)
+    for entry in os.scandir(below):
+        path = f"{SHARED_MEMORY}/{entry.name}"
+        if path == SERVER_HOME:
+            continue
+        try:
+            if entry.is_symlink():
+                os.symlink(os.readlink(entry.name, dir_fd=below), path)
+                continue
+            (os.mkdir if entry.is_dir() else os.mknod)(path)
+            _mount(f"/proc/self/fd/{below}/{entry.name}", path, None, _MS_BIND | _MS_REC)
+        except FileNotFoundError:
+            continue  # Its owner has just deleted it.
+    os.close(below)
+
+
+def _hide(path: str) -> bool:
+    """Makes a file or folder look empty, and says whether it is a folder."""
+    if os.path.isdir(path):
+        _mount("hidden", path, "tmpfs", _MS_NOSUID | _MS_NODEV, "size=4k,mode=755")
+        return True
+    if os.path.exists(path):
+        _mount(os.devnull, path, None, _MS_BIND)
+    return False
+
+
+def _mount_memory(path: str, size: int) -> None:
+    files = max(_FEWEST_FILES, size // _BYTES_PER_FILE) if size else 0
+    _mount("private", path, "tmpfs", _MS_NOSUID | _MS_NODEV, f"size={size},nr_inodes={files}")
+
+
+def _make_read_only(path: str) -> None:
+    inherited = os.statvfs(path).f_flag & (_MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
+    _mount(None, path, None, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | inherited)
 
 
 def _drop_capabilities() -> None:

@@ -1,20 +1,28 @@
-"""The parent of one server. It needs no agent, so a server's log and its stop work while none is running.
+"""The keeper: it holds one start's pin, and runs its server. It needs no agent, and outlives any.
 
-It lives exactly as long as the server and all its descendants, and holds the `Charter`, from which a later
-agent learns what is pinned. It uses only light parts of the standard library: there is one for each server.
+At the launch it becomes two processes. The child is the server's parent, and the first process of its PID
+namespace, so it ends only when every descendant has. It never touches a disk. The original process writes
+the log, so a slow disk holds up no signal and no news. Both import little: each server has its own.
 
-Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe for "ready"; argv[1] is a memory file with the
-charter, or until the launch with the pin. SIGTERM stops the server.
+Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte after each new note; argv[1] is
+the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
 """
 
-import marshal
 import os
 import select
 import sys
 import time
-from types import SimpleNamespace
 
 from weightline.agent import confinement, kernel
+from weightline.agent.keeper_record import (
+    CANNOT_LAUNCH,
+    EXIT,
+    LOG,
+    OLDER_LOG,
+    Charter,
+    add_notes,
+    read_record,
+)
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,26 +31,11 @@ else:
     # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
     import _signal as signal
 
-LOG, OLDER_LOG, READY, EXIT = ".log", ".older", ".ready", ".exit="
-"""Suffixes. The markers are empty and so take no block: the exit status ends the name."""
-CANNOT_LAUNCH = 127
-
-
-class Charter(SimpleNamespace):
-    """Stored with marshal. Keepers outlive upgrades, so `adoption` only ever gains fields."""
-
-    adoption: bytes
-    """For the next agent."""
-    command: list[str]
-    """Empty for a pin with no server."""
-    environment: dict[str, str]
-    stdin: bytes
-    confinement: tuple[str, str, int, list[str]] | None
-    ready_text: bytes
-    stop_grace_s: float
-    files: str
-    """The path of its log and markers, less the suffix."""
-    log_bytes: int
+_CANNOT_CONFINE = "cannot confine the server (the agent needs root, or unprivileged user namespaces)"
+_PIECE_BYTES = 1 << 16
+_BACKLOG_BYTES = 1 << 20
+_LOG_WAIT_S = 1.0
+"""How long anything waits for the log's disk. After that the oldest unwritten output may be dropped."""
 
 
 class BoundedLog:
@@ -66,82 +59,155 @@ class BoundedLog:
             pass  # A full disk loses lines, not the server.
 
 
-class _Keeper:
-    def __init__(self, charter: Charter) -> None:
+class _LogFeed:
+    """Passes output to the process that writes the log, a piece at a time, and never blocks."""
+
+    def __init__(self, pipe: int, receipts: int) -> None:
+        os.set_blocking(pipe, False)
+        self._pipe = pipe
+        self.receipts = receipts
+        self.writer_alive = True
+        self.tail = b""
+        self._backlog = bytearray()
+        self._sent_at: float | None = None
+
+    @property
+    def busy(self) -> bool:
+        """Whether a piece is being written, by a disk that has not stalled."""
+        return self._sent_at is not None and time.monotonic() - self._sent_at < _LOG_WAIT_S
+
+    @property
+    def full(self) -> bool:
+        return self.busy and len(self._backlog) >= _BACKLOG_BYTES - 2 * _PIECE_BYTES
+
+    def add(self, data: bytes) -> None:
+        self.tail = (self.tail + data)[-_PIECE_BYTES:]
+        self._backlog += data
+        del self._backlog[:-_BACKLOG_BYTES]
+        self._send()
+
+    def take_receipt(self) -> None:
+        self.writer_alive = bool(os.read(self.receipts, 4096))
+        self._sent_at = None
+        self._send()
+
+    def _send(self) -> None:
+        if self._backlog and self._sent_at is None:
+            try:
+                del self._backlog[: os.write(self._pipe, self._backlog[:_PIECE_BYTES])]
+                self._sent_at = time.monotonic()
+            except OSError:
+                return
+
+
+class _Parent:
+    """The server's parent: it relays output, passes on a stop, and reaps every descendant."""
+
+    def __init__(self, charter: Charter, record: int, log: _LogFeed) -> None:
         self._charter = charter
-        self._log = BoundedLog(charter.files, charter.log_bytes)
+        self._record = record
+        self._log = log
         self._unmatched: bytes | None = b"" if charter.ready_text else None
+        self._ready_by: float | None = None
         self._status: int | None = None
         self._kill_at: float | None = None
 
     def run(self) -> None:
-        (self._stdout, stdout), (stderr_end, stderr), (signals, wakeup) = os.pipe(), os.pipe(), os.pipe()
+        (self._stdout, stdout), (stderr_end, stderr), (self._outcome, failed) = (os.pipe() for _ in range(3))
+        self._signals, wakeup = os.pipe()
         os.set_blocking(wakeup, False)
         signal.set_wakeup_fd(wakeup, warn_on_full_buffer=False)
         for number in (signal.SIGTERM, signal.SIGCHLD):
             signal.signal(number, lambda *_: None)
-        self._server, launched = _fork_server(self._charter, stdout, stderr)
-        if launched and not self._charter.ready_text:
-            _announce_ready(self._charter)
-        os.close(stdout)
-        os.close(stderr)
-        pipes = [self._stdout, stderr_end]
+        self._server = os.fork() or _become_server(self._charter, stdout, stderr, failed)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        for descriptor in (stdout, stderr, failed):
+            os.close(descriptor)
+        self._pipes = [self._stdout, stderr_end, self._outcome]
         while self._reap():
-            timeout_s = None
-            if self._kill_at is not None:
-                timeout_s = max(0.05, self._kill_at - time.monotonic())
-                if time.monotonic() >= self._kill_at:
-                    _signal_all(_descendants(), signal.SIGKILL)
-            for pipe in select.select([signals, *pipes], [], [], timeout_s)[0]:
-                if pipe != signals:
-                    self._relay(pipe, pipes)
-                elif signal.SIGTERM in os.read(signals, 4096):
+            if self._kill_at is not None and time.monotonic() >= self._kill_at:
+                self._signal_all(signal.SIGKILL)
+            self._wait()
+        # A daemon may have been handed the server's output, so its end is not awaited.
+        while self._log.busy or select.select(self._pipes, [], [], 0)[0]:
+            self._wait()
+        _tell(self._record, output=self._log.tail)
+
+    def _wait(self) -> None:
+        log = self._log
+        watched = [self._signals, *([log.receipts] if log.writer_alive else ())]
+        timed = self._kill_at is not None or self._ready_by is not None or log.busy
+        watched += () if log.full else self._pipes
+        for pipe in select.select(watched, [], [], 0.05 if timed else None)[0]:
+            if pipe == self._signals:
+                if signal.SIGTERM in os.read(pipe, 4096):
                     self._stop()
-        while readable := select.select(pipes, [], [], 0)[0]:
-            self._relay(readable[0], pipes)
-        _mark(f"{self._charter.files}{EXIT}{self._status}")
+            elif pipe == log.receipts:
+                log.take_receipt()
+                if not log.writer_alive:
+                    _tell(self._record, killed=True)
+                    self._kill_at = time.monotonic()
+            else:
+                self._relay(pipe)
+        # Whoever sees the start running should find the ready line in its log.
+        if self._ready_by is not None and (not log.busy or time.monotonic() >= self._ready_by):
+            self._ready_by = None
+            _tell(self._record, ready=True)
 
     def _reap(self) -> bool:
         """Whether any descendant is left. Orphans become this process's children, however they detach."""
-        was_running = self._status is None
         try:
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                if ended[0] == self._server:
+                if ended[0] == self._server and self._status is None:
                     self._status = os.waitstatus_to_exitcode(ended[1])
+                    _tell(self._record, status=self._status)
+                    self._kill_at = self._kill_at or time.monotonic() + self._charter.stop_grace_s
+                    self._signal_all(signal.SIGTERM)
         except ChildProcessError:
             return False
-        if was_running and self._status is not None:
-            self._kill_at = self._kill_at or time.monotonic() + self._charter.stop_grace_s
-            _signal_all(_descendants(), signal.SIGTERM)
         return True
 
     def _stop(self) -> None:
         if self._kill_at is None:
             self._kill_at = time.monotonic() + self._charter.stop_grace_s
-            # Its process group. What has left the group is told once the server itself has gone.
-            _signal_all([-self._server], signal.SIGTERM)
+            _tell(self._record, stopped=True)
+            # The server alone, since it needs its workers to finish the requests in flight.
+            os.kill(self._server, signal.SIGTERM)
 
-    def _relay(self, pipe: int, pipes: list[int]) -> None:
-        data = os.read(pipe, 1 << 16)
-        if not data:
-            return pipes.remove(pipe)
-        self._log.write(data)
-        if pipe == self._stdout and self._unmatched is not None:
-            wanted, seen = self._charter.ready_text, self._unmatched + data
-            self._unmatched = None if wanted in seen else seen[-len(wanted) :]
-            if self._unmatched is None:
-                _announce_ready(self._charter)
-        return None
+    def _signal_all(self, number: int) -> None:
+        try:
+            # Only in a PID namespace does -1 mean this start's processes. A built-in server has no children.
+            if os.getpid() == 1:
+                os.kill(-1, number)
+            elif self._status is None:
+                os.kill(self._server, number)
+        except ProcessLookupError:
+            return
+
+    def _relay(self, pipe: int) -> None:
+        data = os.read(pipe, _PIECE_BYTES)
+        if pipe == self._outcome or not data:
+            self._pipes.remove(pipe)
+            is_ready = pipe == self._outcome and not data and not self._charter.ready_text
+        else:
+            self._log.add(data)
+            is_ready = pipe == self._stdout and self._completes_ready_text(data)
+        if is_ready:
+            self._ready_by = time.monotonic() + _LOG_WAIT_S
+
+    def _completes_ready_text(self, data: bytes) -> bool:
+        if self._unmatched is None:
+            return False
+        wanted, seen = self._charter.ready_text, self._unmatched + data
+        self._unmatched = None if wanted in seen else seen[-len(wanted) :]
+        return self._unmatched is None
 
 
-def _fork_server(charter: Charter, stdout: int, stderr: int) -> tuple[int, bool]:
-    """Returns the child's id, and whether it got as far as running its program."""
-    outcome, failed = os.pipe()
-    if child := os.fork():
-        os.close(failed)
-        return child, not os.read(outcome, 1)
-    failure = "cannot confine the server (the agent needs root, or unprivileged user namespaces)"
+def _become_server(charter: Charter, stdout: int, stderr: int, failed: int) -> int:
+    """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
+    failure = _CANNOT_CONFINE
     try:
+        signal.set_wakeup_fd(-1)
         os.setpgid(0, 0)
         stdin = kernel.memfd_create("stdin")
         os.pwrite(stdin, charter.stdin, 0)
@@ -162,67 +228,83 @@ def _fork_server(charter: Charter, stdout: int, stderr: int) -> tuple[int, bool]
         os._exit(CANNOT_LAUNCH)
 
 
-def _descendants() -> list[int]:
-    children: dict[int, list[int]] = {}
-    for name in filter(str.isdigit, os.listdir("/proc")):
+def _run_server(charter: Charter, record: int) -> int | None:
+    """Starts the server's parent, and writes the log until that has ended. Returns the server's status."""
+    (output, feed), (receipts, receipt) = os.pipe(), os.pipe()
+    log, failure = BoundedLog(charter.files, charter.log_bytes), _CANNOT_CONFINE
+    try:
+        if charter.confinement:
+            confinement.begin_pid_namespace()
+        failure = "cannot start a process"
+        parent = os.fork()
+    except OSError as error:
+        message = f"{failure}: {error.strerror}\n".encode()
+        _tell(record, status=CANNOT_LAUNCH, output=message)
+        _delete(charter.stale_files)
+        log.write(message)
+        return CANNOT_LAUNCH
+    if not parent:
         try:
-            with open(f"/proc/{name}/stat", "rb") as file:
-                children.setdefault(int(file.read().rpartition(b")")[2].split()[1]), []).append(int(name))
-        except (OSError, IndexError):
-            continue
-    found = [os.getpid()]
-    for parent in found:
-        found += children.pop(parent, ())
-    return found[1:]
+            os.close(output)
+            os.close(receipt)
+            _Parent(charter, record, _LogFeed(feed, receipts)).run()
+        finally:
+            os._exit(0)
+    _tell(record, parent=parent)
+    os.close(feed)
+    _delete(charter.stale_files)
+    while data := os.read(output, _PIECE_BYTES):
+        log.write(data)
+        os.write(receipt, b".")
+    if (status := read_record(record)[1].status) is None:
+        _tell(record, killed=True)
+    os.waitpid(parent, 0)
+    return status
 
 
-def _signal_all(processes: list[int], number: int) -> None:
-    for process in processes:
+def _tell(record: int, **notes: object) -> None:
+    add_notes(record, **notes)
+    try:
+        os.write(1, b"\n")
+    except BrokenPipeError:
+        return  # No agent is running. The next one reads the notes.
+
+
+def _delete(paths: list[str]) -> None:
+    for path in paths:
         try:
-            os.kill(process, number)
+            os.unlink(path)
         except OSError:
             continue
 
 
-def _mark(path: str) -> None:
+def _mark_exit(charter: Charter, status: int) -> bool:
     try:
-        os.close(os.open(path, os.O_CREAT, 0o644))
+        os.close(os.open(f"{charter.files}{EXIT}{status}", os.O_CREAT, 0o644))
     except OSError:
-        return
-
-
-def _announce_ready(charter: Charter) -> None:
-    """The pipe is for the agent that launched it, and the marker for a later one."""
-    _mark(charter.files + READY)
-    try:
-        os.write(1, b"\n")
-    except BrokenPipeError:
-        return
-
-
-def read_record(path: str) -> Charter | bytes | None:
-    """Bytes are a pin. None if nothing is written, or not wholly."""
-    with open(path, "rb") as file:
-        try:
-            record = marshal.loads(file.read())
-        except EOFError:
-            return None
-    return record if isinstance(record, bytes) else Charter(**record)
+        return False
+    return True
 
 
 def main() -> None:
-    confinement.prctl(confinement.PR_SET_CHILD_SUBREAPER, 1)
-    os.set_inheritable(int(sys.argv[1]), False)
+    record = int(sys.argv[1])
+    os.set_inheritable(record, False)
     os.read(0, 1)
-    match read_record(f"/proc/self/fd/{sys.argv[1]}"):
+    match read_record(record)[0]:
         case bytes():
             # The agent died before the launch. The next one takes the pin, and ends this process.
             signal.pause()
-        case Charter(command=[]) as charter:
+        case Charter(command=[]):
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-            _announce_ready(charter)
+            _tell(record, ready=True)
             signal.sigwait([signal.SIGTERM])
-            _mark(f"{charter.files}{EXIT}0")
+            _tell(record, stopped=True, status=0)
         case Charter() as charter:
-            _Keeper(charter).run()
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            status = _run_server(charter, record)
+            # An exit that was asked for is no failure of the server, so it leaves no marker.
+            told = status is not None and (read_record(record)[1].stopped or _mark_exit(charter, status))
+            if not told or charter.needs_clean_up:
+                # The notes are all that an agent has to go by, so they stay until one has read them.
+                signal.sigwait([signal.SIGTERM])
     os._exit(0)

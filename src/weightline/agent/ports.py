@@ -1,15 +1,18 @@
-"""Ports for servers, and asking a server on one whether it is ready."""
+"""Where servers listen: a port for each, and the address that makes its endpoint reach it."""
 
 import asyncio
 import random
 import socket
 from contextlib import suppress
+from typing import NamedTuple
 
+from weightline.protocol.config import is_loopback
+from weightline.protocol.threads import in_thread
 from weightline.records.reasons import Code, WeightlineError
 
 PORTS = range(15_000, 20_000)
 """Below the kernel's ephemeral range, so that no outgoing connection takes one while a server loads."""
-PROBE_TIMEOUT_S = 5.0
+_LOOK_UP_EVERY_S = 10.0
 
 
 class Port:
@@ -37,22 +40,57 @@ class Port:
         self._claim.close()
 
 
-async def answers(host: str, port: int, path: str | None) -> bool:
-    """Whether it takes a connection and, given a path, answers a GET of it with a 2xx status."""
-    try:
-        async with asyncio.timeout(PROBE_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(host, port)
+class Addresses(NamedTuple):
+    listen: str
+    """What a server is told to listen on."""
+    probe: str
+    """Where the agent calls it."""
+
+
+class Host:
+    """The host in this machine's endpoints. It is how others reach the machine, and may mean nothing here."""
+
+    def __init__(self, name: str, may_be_translated: bool) -> None:
+        self.name = name
+        self._may_be_translated = may_be_translated
+        self._known = asyncio.Event()
+        self._addresses = Addresses(name, name)
+
+    async def addresses(self) -> Addresses:
+        await self._known.wait()
+        return self._addresses
+
+    async def track(self) -> None:
+        """Follows a name's address. A launch or a probe thus never waits for a name server but once."""
+        while not is_loopback(self.name):
             try:
-                if path is None:
-                    return True
-                request = f"GET {path} HTTP/1.1\r\nHost: {endpoint(host, port)}\r\nConnection: close\r\n\r\n"
-                writer.write(request.encode())
-                version, status, *_ = (await reader.readline()).split()
-                return version.startswith(b"HTTP/") and status.startswith(b"2")
-            finally:
-                writer.close()
-    except (OSError, ValueError):
-        return False
+                self._addresses = await in_thread("look-up", self._look_up)
+            except OSError:
+                if not self._known.is_set():
+                    self._addresses = Addresses("0.0.0.0", "127.0.0.1")
+            self._known.set()
+            await asyncio.sleep(_LOOK_UP_EVERY_S)
+        self._known.set()
+
+    def _look_up(self) -> Addresses:
+        found = socket.getaddrinfo(self.name, None, type=socket.SOCK_STREAM)
+        addresses = [str(entry[4][0]) for entry in sorted(found, key=lambda entry: entry[0])]
+        for address in addresses:
+            if not is_loopback(address) and _is_local(address):
+                return Addresses(address, address)
+        first = addresses[0]
+        everywhere, loopback = ("::", "::1") if ":" in first else ("0.0.0.0", "127.0.0.1")
+        if is_loopback(first):
+            # Debian gives a machine's own name a loopback address, which no other machine can reach.
+            return Addresses(everywhere, first)
+        return Addresses(everywhere, loopback) if self._may_be_translated else Addresses(first, first)
+
+
+def _is_local(address: str) -> bool:
+    with suppress(OSError), socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as trial:
+        trial.bind((address, 0))
+        return True
+    return False
 
 
 def endpoint(host: str, port: int) -> str:

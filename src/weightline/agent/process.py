@@ -170,15 +170,17 @@ class Agent:
             case messages.Question(ask=messages.VerifyCopies(version=version)):
                 self._emit(events.VerifyAsked(message.id, version))
             case messages.Question(ask=messages.ReadLogs() as ask):
-                self._link.send(self._read_logs(message.id, ask))
+                self._tasks.create_task(self._send_logs(message.id, ask))
 
-    def _read_logs(self, question: int, ask: messages.ReadLogs) -> messages.Answer:
+    async def _send_logs(self, question: int, ask: messages.ReadLogs) -> None:
         if self._servers.logs.knows(ask.start_id):
-            return messages.Answer(question, self._servers.logs.tail(ask.start_id, ask.max_bytes))
+            text = await self._servers.logs.read(ask.start_id, ask.max_bytes)
+            self._link.send(messages.Answer(question, text))
+            return
         message = (
             f"{self._config.name} has no log of it: it was never launched there, or newer logs replaced it"
         )
-        return messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message))
+        self._link.send(messages.Answer(question, refusal=Reason(Code.NOT_FOUND, message)))
 
     def _remember(self, welcome: messages.Welcome) -> None:
         known = KnownControllers(welcome.controllers, welcome.api, frozenset(self._link.barred))
@@ -205,11 +207,13 @@ class Agent:
         config = self._config
         return MachineSpec(
             rack=config.rack,
-            gpus=config.gpus,
+            gpus=len(self._servers.gpus.devices),
+            gpu_indexes=self._servers.gpus.numbers,
             disk_bytes=layout.Budget.of_cap(self._cap.bytes).weights_bytes,
             disk_cap_bytes=self._cap.bytes,
             peer_address=config.peer_address,
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},
+            runtime_digests={name: runtime.digest for name, runtime in self._watcher.runtimes.items()},
             default_runtime=config.default_runtime,
             labels=config.labels,
             level=LEVEL,

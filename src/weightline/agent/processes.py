@@ -1,19 +1,20 @@
 """Starting keepers, and finding them again. The process table, not the disk, says what is running."""
 
 import asyncio
+import fcntl
 import marshal
 import os
 import signal
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from weightline.agent import kernel
-from weightline.agent.keeper import Charter, read_record
+from weightline.agent.keeper_record import Charter, Notes, add_notes, read_record
 from weightline.protocol.threads import in_thread
 
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
@@ -31,66 +32,124 @@ def light_python(module: str, *packages: str) -> list[str]:
 _KEEPER = light_python("weightline.agent.keeper")
 
 
-class Process:
-    """A handle that cannot come to mean another process when the id is reused."""
+class Keeper:
+    """The agent's handle on a keeper. It holds pidfds, so a process id that is reused cannot mislead it."""
 
-    def __init__(self, pid: int) -> None:
-        self._handle: int | None = kernel.pidfd_open(pid)
+    def __init__(self, pid: int, session: int, record: int, wakeups: int) -> None:
+        self.session = session
+        """A keeper leads a session, which its server's processes inherit."""
+        self.notes = Notes()
+        self.parent: int | None = None
+        """The process from which all the server's processes descend, once it is known."""
+        self._handles = [kernel.pidfd_open(pid)]
+        """The keeper's first process, and then the server's parent."""
+        self._record = record
+        self._wakeups = wakeups
+        self._stopping = False
 
-    def send(self, number: signal.Signals) -> None:
-        if self._handle is not None:
-            with suppress(ProcessLookupError):
-                kernel.pidfd_send_signal(self._handle, number)
+    @classmethod
+    def find(cls, pid: int, record_number: str) -> "Keeper":
+        """One that an earlier agent started. Raises OSError if it has gone."""
+        opened: list[int] = []
+        try:
+            opened.append(os.open(f"/proc/{pid}/fd/{record_number}", os.O_RDWR | os.O_APPEND))
+            opened.append(os.open(f"/proc/{pid}/fd/1", os.O_RDONLY | os.O_NONBLOCK))
+            return cls(pid, os.getsid(pid), *opened)
+        except OSError:
+            for descriptor in opened:
+                os.close(descriptor)
+            raise
 
-    async def ended(self) -> None:
-        if self._handle is not None:
-            await readable(self._handle)
-            os.close(self._handle)
-            self._handle = None
+    def read(self) -> Charter | bytes | None:
+        record, self.notes = read_record(self._record)
+        return record
 
+    def note_has_served(self) -> None:
+        with suppress(OSError):
+            add_notes(self._record, has_served=True)
 
-class PinKeeper(Process):
-    """Its agent died between the pin and the launch."""
-
-    def __init__(self, pid: int, record_path: str, pin: bytes) -> None:
-        super().__init__(pid)
-        self.pin = pin
-        self._record = open(record_path, "r+b", buffering=0)  # noqa: SIM115
+    def stop(self) -> None:
+        self._stopping = True
+        _send(self._handles[-1], signal.SIGTERM)
 
     def void(self) -> None:
-        """The record is gone on return, however long the process takes to die."""
-        with self._record as file:
-            file.truncate()
-        self.send(signal.SIGKILL)
+        """Gives up a pin. The record is gone on return, however long the process takes to die."""
+        os.ftruncate(self._record, 0)
+        _send(self._handles[0], signal.SIGKILL)
+
+    async def follow(self, on_news: Callable[[], None]) -> None:
+        """Keeps `notes` current, and returns once the server's parent has ended."""
+        watched = [self._wakeups]
+        while True:
+            self.read()
+            if self.notes.parent and not self.parent and not self._attach(self.notes.parent):
+                break
+            if self.parent and not watched and self.notes.status is None:
+                self.notes.killed = True  # Both its processes were, so neither could say so.
+            on_news()
+            if self.notes.status is not None and not self.notes.parent:
+                break
+            if await readable(self._handles[-1], *watched) == self._wakeups:
+                with suppress(BlockingIOError):
+                    watched = watched if os.read(self._wakeups, 4096) else []
+            elif self.parent or not read_record(self._record)[1].parent:
+                break
+        self.read()
+
+    async def close(self) -> None:
+        """Lets a keeper whose server has gone exit, and waits for that."""
+        _send(self._handles[0], signal.SIGTERM)
+        await readable(self._handles[0])
+        for descriptor in (*self._handles, self._record, self._wakeups):
+            os.close(descriptor)
+
+    def _attach(self, pid: int) -> bool:
+        try:
+            self._handles.append(kernel.pidfd_open(pid))
+            if os.getsid(pid) != self.session:
+                os.close(self._handles.pop())
+                return False
+        except ProcessLookupError:
+            return False
+        self.parent = pid
+        if self._stopping:
+            self.stop()
+        return True
 
 
-class NewKeeper(Process):
-    """Starts at once, and runs nothing until it is given a charter."""
+class NewKeeper(Keeper):
+    """A keeper that this agent starts. It runs nothing until it is given a charter."""
 
     def __init__(self, root: Path) -> None:
-        self._record = open(kernel.memfd_create("charter"), "wb")  # noqa: SIM115
-        descriptor = str(self._record.fileno())
-        (go, self._go), (self.ready_pipe, ready) = os.pipe(), os.pipe()
+        ours: list[int] = []
+        theirs: list[int] = []
         try:
+            ours.append(record := kernel.memfd_create("charter"))
+            fcntl.fcntl(record, fcntl.F_SETFL, os.O_APPEND)
+            go, self._go = os.pipe()
+            ours.append(self._go)
+            theirs.append(go)
+            wakeups, wake = os.pipe()
+            ours.append(wakeups)
+            theirs.append(wake)
             self._child = subprocess.Popen(
-                [*_KEEPER, descriptor],
+                [*_KEEPER, str(record)],
                 stdin=go,
-                stdout=ready,
+                stdout=wake,
                 # Not the agent's: whoever reads that must see it end when the agent does.
                 stderr=subprocess.DEVNULL,
-                pass_fds=[int(descriptor)],
+                pass_fds=[record],
                 cwd="/",
-                env={DIR_VARIABLE: str(root), _CHARTER_VARIABLE: descriptor, **_interpreter_needs()},
+                env={DIR_VARIABLE: str(root), _CHARTER_VARIABLE: str(record), **_interpreter_needs()},
                 start_new_session=True,
             )
+            super().__init__(self._child.pid, self._child.pid, record, wakeups)
         except OSError:
-            self.release(None)
-            os.close(self.ready_pipe)
+            theirs += ours
             raise
         finally:
-            os.close(go)
-            os.close(ready)
-        super().__init__(self._child.pid)
+            for descriptor in theirs:
+                os.close(descriptor)
 
     @property
     def alive(self) -> bool:
@@ -98,81 +157,128 @@ class NewKeeper(Process):
 
     def record(self, content: bytes | dict[str, Any] | None) -> None:
         """A pin, or a charter's fields. A crash halfway leaves neither."""
-        self._record.seek(0)
-        self._record.truncate()
-        self._record.write(marshal.dumps(content) if content else b"")
-        self._record.flush()
+        with open(self._record, "wb", closefd=False) as file:
+            file.seek(0)
+            file.truncate()
+            file.write(marshal.dumps(content) if content else b"")
 
     def release(self, charter: Charter | None) -> None:
-        """Launches the server, or with None lets the keeper exit."""
-        try:
-            with self._record:
-                self.record(vars(charter) if charter else None)
-        finally:
-            os.close(self._go)
+        """Launches the server, or with None lets the keeper exit. Raises OSError if it has done neither."""
+        self.record(vars(charter) if charter else None)
+        os.close(self._go)
 
-    async def ended(self) -> None:
-        await super().ended()
+    async def close(self) -> None:
+        await super().close()
         self._child.wait()
 
 
-async def readable(descriptor: int) -> None:
-    loop, event = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor, event.set)
+async def readable(*descriptors: int) -> int:
+    """Waits until one of them can be read, and returns it."""
+    loop = asyncio.get_running_loop()
+    first: asyncio.Future[int] = loop.create_future()
+
+    def found(descriptor: int) -> None:
+        if not first.done():
+            first.set_result(descriptor)
+
+    for descriptor in descriptors:
+        loop.add_reader(descriptor, found, descriptor)
     try:
-        await event.wait()
+        return await first
     finally:
-        loop.remove_reader(descriptor)
+        for descriptor in descriptors:
+            loop.remove_reader(descriptor)
 
 
-def survivors(root: Path) -> tuple[list[tuple[Process, Charter]], list[PinKeeper], set[str]]:
-    """The keepers of earlier agents on this directory, and the ids of all starts with a process left."""
-    keepers, pins, starts = [], [], set()
-    for pid, environment in _marked(root):
+class Survivors(NamedTuple):
+    """What earlier agents on a directory left running."""
+
+    keepers: dict[int, tuple[int, str]]
+    """By session: a process of each keeper, and the number of its memory file."""
+    starts: dict[str, str]
+    """Every start with a process that still has its environment, and its CUDA_VISIBLE_DEVICES."""
+
+
+def survivors(root: Path) -> Survivors:
+    found = Survivors({}, {})
+    for pid in _pids():
+        environment = _environment(pid, root)
         if START_VARIABLE in environment:
-            starts.add(environment[START_VARIABLE])
+            found.starts[environment[START_VARIABLE]] = environment.get("CUDA_VISIBLE_DEVICES", "")
         elif _CHARTER_VARIABLE in environment:
-            with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                path = f"/proc/{pid}/fd/{environment[_CHARTER_VARIABLE]}"
-                match read_record(path):
-                    # Until its exec, a keeper's child looks the same, but leads no session.
-                    case Charter() as charter if os.getsid(pid) == pid:
-                        keepers.append((Process(pid), charter))
-                    case bytes(pin):
-                        pins.append(PinKeeper(pid, path, pin))
-    return keepers, pins, starts
+            with suppress(ProcessLookupError):
+                if (session := os.getsid(pid)) == pid or session not in found.keepers:
+                    found.keepers[session] = pid, environment[_CHARTER_VARIABLE]
+    return found
 
 
 def has_servers(root: Path) -> bool:
     """Keepers count too: a start of the `pin` runtime has no other process."""
-    keepers, _, starts = survivors(root)
-    return bool(keepers or starts)
+    found = survivors(root)
+    for pid, number in found.keepers.values():
+        with suppress(OSError), open(f"/proc/{pid}/fd/{number}", "rb") as file:
+            if isinstance(read_record(file.fileno())[0], Charter):
+                return True
+    return bool(found.starts)
 
 
-async def kill_strays(root: Path, start_id: str) -> None:
-    """For when a keeper was itself killed. Returns once no process of that start is left."""
+async def kill_strays(root: Path, start_id: str, session: int | None = None) -> None:
+    """For a keeper that was killed outside a PID namespace. Returns once nothing of that start is left."""
+
+    def is_stray(pid: int) -> bool:
+        # The session finds workers that have overwritten their environment, as vLLM's do.
+        state, _, _, its_session, *_ = _read_proc(pid, "stat").rpartition(b")")[2].split() or [b"Z"] * 4
+        if state in (b"Z", b"X") or pid == session:
+            return False
+        return int(its_session) == session or _environment(pid, root).get(START_VARIABLE) == start_id
 
     def kill() -> bool:
-        strays = [pid for pid, environment in _marked(root) if environment.get(START_VARIABLE) == start_id]
+        strays = list(filter(is_stray, _pids()))
         for pid in strays:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         return bool(strays)
 
+    delay_s = 0.05
     while await in_thread("kill", kill):
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, 2.0)
 
 
-def _marked(root: Path) -> Iterator[tuple[int, dict[str, str]]]:
-    mark = os.fsencode(f"\0{DIR_VARIABLE}={root}\0")
-    for name in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            with open(f"/proc/{name}/environ", "rb", buffering=0) as file:
-                block = file.read()
-        except OSError:
-            continue
-        if mark in b"\0" + block:
-            yield int(name), dict(os.fsdecode(entry).partition("=")[::2] for entry in block.split(b"\0"))
+def descendants(pid: int) -> Iterator[int]:
+    """Parents first."""
+    family = [pid]
+    for member in family:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for thread in os.listdir(f"/proc/{member}/task"):
+                children = list(map(int, _read_proc(member, f"task/{thread}/children").split()))
+                family += children
+                yield from children
+
+
+def _send(handle: int, number: signal.Signals) -> None:
+    with suppress(ProcessLookupError):
+        kernel.pidfd_send_signal(handle, number)
+
+
+def _pids() -> Iterator[int]:
+    return map(int, filter(str.isdigit, os.listdir("/proc")))
+
+
+def _read_proc(pid: int, name: str) -> bytes:
+    try:
+        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+            return file.read()
+    except OSError:
+        return b""
+
+
+def _environment(pid: int, root: Path) -> dict[str, str]:
+    """Empty unless an agent on this directory started the process."""
+    block = _read_proc(pid, "environ")
+    if os.fsencode(f"\0{DIR_VARIABLE}={root}\0") not in b"\0" + block:
+        return {}
+    return dict(os.fsdecode(entry).partition("=")[::2] for entry in block.split(b"\0"))
 
 
 def _interpreter_needs() -> dict[str, str]:

@@ -1,22 +1,23 @@
-"""Launches, watches, stops and adopts servers, each through its keeper."""
+"""Launches, stops and adopts servers, each through its keeper. Nothing here waits for a disk."""
 
 import asyncio
 import logging
-import os
 import random
-import signal
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from msgspec import json
 
 from weightline.agent import ports, processes
-from weightline.agent.charters import Drafter, Launched
-from weightline.agent.processes import NewKeeper, Process
+from weightline.agent.caches import Caches
+from weightline.agent.charters import Allotment, Drafter, Launched
+from weightline.agent.gpus import Gpus
+from weightline.agent.keeper_record import Charter
+from weightline.agent.processes import Keeper, NewKeeper
 from weightline.agent.runtimes import RuntimesWatcher
 from weightline.agent.server_logs import ServerLogs
+from weightline.agent.supervision import EXPLAIN_AFTER_S, Supervisor
 from weightline.policy.agent import events, layout
 from weightline.protocol.config import AgentConfig
 from weightline.records.manifests import Manifest
@@ -28,9 +29,14 @@ log = logging.getLogger(__name__)
 PREPARE_AFTER_S = (0.5, 2.5)
 """While a fetch begins, the machine has better things to do than start a keeper."""
 MAX_SPARE_KEEPERS = 8
+CACHE = "cache"
+"""The further version of this name fills `{cache_dir}`."""
+_STRAYS_WAIT_S = 3.0
 
 
 class Servers:
+    """The launcher: it carries out the state machine's actions on servers, and emits their events."""
+
     def __init__(
         self,
         config: AgentConfig,
@@ -46,11 +52,20 @@ class Servers:
         self._watcher = watcher
         self._tasks = tasks
         self._emit = emit
+        self.gpus = Gpus(config)
+        self._host = ports.Host(config.host, may_be_translated=config.listen_peer is not None)
+        self._caches = Caches(drafter.caches, config.cache_bytes)
         self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
-        self._keepers: dict[str, Process] = {}
-        found, pins, self._with_processes = processes.survivors(root)
-        self._pins_before = [(json.decode(keeper.pin, type=Start), keeper) for keeper in pins]
-        self._found = [(keeper, json.decode(charter.adoption, type=Launched)) for keeper, charter in found]
+        self._launching: dict[str, asyncio.Task[None]] = {}
+        self._supervisors: dict[str, Supervisor] = {}
+        self._devices: dict[str, tuple[str, ...]] = {}
+        """The GPUs of every start that has a process."""
+        self._pins_before: list[tuple[Start, Keeper]] = []
+        self._found: list[tuple[Keeper, Launched]] = []
+        self._survivors = processes.survivors(root)
+        for pid, record_number in self._survivors.keepers.values():
+            with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                self._inherit(Keeper.find(pid, record_number))
         self.logs = ServerLogs(
             root / layout.LOGS,
             layout.Budget.of_cap(config.disk_bytes).logs_bytes,
@@ -59,8 +74,12 @@ class Servers:
 
     async def boot(self) -> None:
         """Tells the state machine of the servers that earlier agents left."""
-        for start_id in self._with_processes - {launched.start.name for _, launched in self._found}:
-            await processes.kill_strays(self._root, start_id)
+        self._tasks.create_task(self._host.track())
+        self._tasks.create_task(self._watcher.watch())
+        self._tasks.create_task(self._caches.trim())
+        if strays := self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}:
+            killing = [self._tasks.create_task(self._kill_strays(start_id)) for start_id in strays]
+            await asyncio.wait(killing, timeout=_STRAYS_WAIT_S)
         adopted = []
         for keeper, launched in self._found:
             log.info("adopted the server of %s", launched.start.name)
@@ -68,12 +87,14 @@ class Servers:
             if launched.port:
                 with suppress(OSError):
                     held.callback(ports.Port(launched.port).release)
-            adopted.append(
-                events.Adoption(launched.start, self._endpoint(launched), launched.ready_timeout_s)
-            )
-            self._look_after(keeper, launched, held)
+            gpus = tuple(map(str, launched.start.gpus))
+            self._hold_devices(launched.start.name, launched.devices or gpus, held)
+            if launched.cache_dir:
+                self._hold_cache(launched.cache_dir, held)
+            adopted.append(events.Adoption(launched.start, *self._facts(launched)))
+            self._supervise(keeper, launched, held)
         pins = tuple(start for start, _ in self._pins_before)
-        self._emit(events.Booted(tuple(adopted), self.logs.exit_reasons(), pins))
+        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
 
     def prepare(self, start_id: str, soon: bool) -> None:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
@@ -92,32 +113,39 @@ class Servers:
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
-    def launch(self, start: Start, manifest: Manifest) -> None:
-        keeper, held = self._take_spare(start.name), ExitStack()
-        try:
-            launched = self._launch(start, manifest, keeper := keeper or NewKeeper(self._root), held)
-        except (WeightlineError, OSError) as error:
-            held.close()
-            self._void_earlier_pin(start.name)
-            if keeper:
-                self._dismiss(keeper)
-            self.logs.retire(start.name)
-            code = error.reason.code if isinstance(error, WeightlineError) else Code.SERVER_EXITED
-            self._emit(events.ServerExited(start.name, Reason(code, f"cannot launch the server: {error}")))
-            return
-        self._look_after(keeper, launched, held)
-        self._emit(events.ServerLaunched(start.name, self._endpoint(launched), launched.ready_timeout_s))
+    def launch(self, start: Start, manifest: Manifest, folders: Mapping[str, str] | None = None) -> None:
+        """`folders` gives each version's place under the agent's directory, if that is not its usual one."""
+        places = {version: layout.copy_path(version) for version in start.spec.versions} | dict(folders or {})
+        copies = {version: f"{self._root}/{place}" for version, place in places.items()}
+        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, copies))
 
     def stop(self, start_id: str) -> None:
-        if keeper := self._keepers.get(start_id):
-            keeper.send(signal.SIGTERM)
+        if launching := self._launching.pop(start_id, None):
+            launching.cancel()
+            self._fail(start_id, Reason(Code.SERVER_EXITED, "it was stopped before its launch"))
+        elif supervisor := self._supervisors.get(start_id):
+            supervisor.stop()
+
+    def _inherit(self, keeper: Keeper) -> None:
+        match keeper.read():
+            case Charter() as charter:
+                self._found.append((keeper, json.decode(charter.adoption, type=Launched)))
+            case bytes(pin):
+                self._pins_before.append((json.decode(pin, type=Start), keeper))
+            case None:
+                self._tasks.create_task(keeper.close())
+
+    async def _kill_strays(self, start_id: str) -> None:
+        with ExitStack() as held:
+            self._hold_devices(start_id, tuple(self._survivors.starts[start_id].split(",")), held)
+            await processes.kill_strays(self._root, start_id)
 
     def _void_earlier_pin(self, start_id: str) -> None:
         for start, keeper in self._pins_before.copy():
             if start.name == start_id:
                 keeper.void()
                 self._pins_before.remove((start, keeper))
-                self._tasks.create_task(keeper.ended())
+                self._tasks.create_task(keeper.close())
 
     def _prepare(self, start_id: str) -> None:
         del self._spares[start_id]
@@ -138,69 +166,90 @@ class Servers:
 
     def _dismiss(self, keeper: NewKeeper) -> None:
         keeper.release(None)
-        os.close(keeper.ready_pipe)
-        self._tasks.create_task(keeper.ended())
+        self._tasks.create_task(keeper.close())
 
-    def _launch(self, start: Start, manifest: Manifest, keeper: NewKeeper, held: ExitStack) -> Launched:
+    async def _launch(self, start: Start, manifest: Manifest, copies: dict[str, str]) -> None:
         name = start.spec.runtime or self._config.default_runtime or ""
-        runtime = self._watcher.runtimes.get(name)
-        if runtime is None:
-            raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine no longer has the runtime {name!r}")
-        port = ports.Port.choose() if runtime.uses_port else None
-        if port:
-            held.callback(port.release)
-        launched = Launched(
-            start,
-            port.number if port else None,
-            runtime.ready.http,
-            runtime.ready.stdout is not None,
-            runtime.ready_timeout_s,
-            self.logs.admit(start.name),
-        )
-        charter = self._drafter.draft(launched, name, runtime, manifest, self.logs.files(start.name))
-        self._void_earlier_pin(start.name)
-        keeper.release(charter)
-        held.callback(os.close, keeper.ready_pipe)
-        log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
-        return launched
+        try:
+            with ExitStack() as held:
+                if (runtime := self._watcher.runtimes.get(name)) is None:
+                    raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
+                listen = (await self._host.addresses()).listen if "host" in runtime.placeholders else ""
+                cache = None
+                if "cache_dir" in runtime.placeholders:
+                    self._hold_cache(cache := self._caches.folder(name, start.spec.version), held)
+                    contents = copies.get(start.spec.with_versions.get(CACHE, ""))
+                    await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
+                busy = {device for devices in self._devices.values() for device in devices}
+                self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
+                if port := runtime.uses_port and ports.Port.choose():
+                    held.callback(port.release)
+                log_bytes = self.logs.admit(start.name)
+                logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
+                given = Allotment(copies, devices, listen, port.number if port else None, cache, *logs)
+                launched, charter = self._drafter.draft(start, name, runtime, manifest, given)
+                keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+                self._void_earlier_pin(start.name)
+                keeper.release(charter)
+                del self._spares[start.name], self._launching[start.name]
+                self._supervise(keeper, launched, held.pop_all())
+        except (WeightlineError, OSError) as error:
+            del self._launching[start.name]
+            why = error.reason if isinstance(error, WeightlineError) else Reason(Code.SERVER_EXITED, "")
+            self._fail(start.name, Reason(why.code, f"cannot launch the server: {error}", why.cause))
+        else:
+            log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
+            self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
 
-    def _look_after(self, keeper: Process, launched: Launched, held: ExitStack) -> None:
-        self._keepers[launched.start.name] = keeper
-        self._tasks.create_task(self._watch(keeper, launched, held))
+    async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
+        if self._caches.root.is_relative_to(self._root):
+            raise WeightlineError(
+                Code.BAD_CONFIG, "set the agent's `cache_dir` to a folder outside its `dir`"
+            )
+        slow = Reason(Code.NOT_READY, f"its cache folder {cache} is still being prepared", "filling_cache")
+        trouble = events.ServerTrouble(start_id, slow)
+        timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
+        try:
+            await asyncio.wait_for(self._caches.prepare(cache, contents), limit_s)
+        except TimeoutError:
+            raise WeightlineError.of(slow) from None
+        finally:
+            timer.cancel()
+        self._emit(events.ServerTrouble(start_id, None))
 
-    async def _watch(self, keeper: Process, launched: Launched, held: ExitStack) -> None:
-        start_id = launched.start.name
-        with held:
-            readiness = self._tasks.create_task(self._await_ready(keeper, launched))
-            await keeper.ended()
-            readiness.cancel()
-            await asyncio.wait([readiness])
-        del self._keepers[start_id]
-        self.logs.retire(start_id)
-        reason = self.logs.exit_reason(start_id)
-        if reason is None:
-            await processes.kill_strays(self._root, start_id)
-            reason = Reason(Code.SERVER_EXITED, "the server's keeper process was killed")
-        log.info("%s ended: %s", start_id, reason.message)
+    def _fail(self, start_id: str, reason: Reason) -> None:
+        self.discard(start_id)
+        if self.logs.knows(start_id):
+            self._tasks.create_task(self.logs.retire(start_id))
         self._emit(events.ServerExited(start_id, reason))
 
-    async def _await_ready(self, keeper: Process, launched: Launched) -> None:
-        began = time.monotonic()
-        if isinstance(keeper, NewKeeper) and (launched.ready_on_stdout or not launched.port):
-            await processes.readable(keeper.ready_pipe)
-            if not os.read(keeper.ready_pipe, 1):
-                return
-        else:
-            while not await self._probe(launched):
-                # Polling adds at most a twentieth to the time that the server has taken.
-                await asyncio.sleep(min(1.0, max(0.005, (time.monotonic() - began) / 20)))
-        log.info("%s is ready", launched.start.name)
-        self._emit(events.ServerReady(launched.start.name))
+    def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
+        self._devices[start_id] = devices
+        held.callback(self._devices.pop, start_id)
 
-    async def _probe(self, launched: Launched) -> bool:
-        if launched.ready_on_stdout or not launched.port:
-            return self.logs.is_ready(launched.start.name)
-        return await ports.answers(self._config.host, launched.port, launched.ready_http)
+    def _hold_cache(self, folder: str, held: ExitStack) -> None:
+        self._caches.hold(folder)
+        held.callback(self._caches.release, folder)
 
-    def _endpoint(self, launched: Launched) -> str | None:
-        return ports.endpoint(self._config.host, launched.port) if launched.port else None
+    def _supervise(self, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
+        start_id = launched.start.name
+        supervisor = Supervisor(keeper, launched, self._root, self._host, self.logs, self._emit)
+        self._supervisors[start_id] = supervisor
+
+        async def until_it_ends() -> None:
+            with held:
+                reason = await supervisor.run()
+            del self._supervisors[start_id]
+            log.info("%s ended: %s", start_id, reason.message)
+            self._emit(events.ServerExited(start_id, reason))
+            await keeper.close()
+            await self.logs.retire(start_id)
+            if launched.cache_dir:
+                await self._caches.trim()
+
+        self._tasks.create_task(until_it_ends())
+
+    def _facts(self, launched: Launched) -> tuple[str | None, float, str | None, str | None]:
+        """The fields that `ServerLaunched` and `Adoption` share."""
+        endpoint = ports.endpoint(self._config.host, launched.port) if launched.port else None
+        return endpoint, launched.ready_timeout_s, launched.runtime_digest, launched.cache_dir

@@ -84,7 +84,7 @@ def agent(
     dir: Path,
     join: list[str] | None = None,
     token_file: Path | None = None,
-    gpus: int | None = None,
+    gpus: str | None = None,
     disk: str | None = None,
     store: Path | None = None,
     rack: str | None = None,
@@ -108,7 +108,7 @@ def agent(
     token_file
         A file with the join token. Default: DIR/join.token, which is deleted once it has been used.
     gpus
-        How many GPUs servers may use.
+        How many GPUs servers may use, or a list of their numbers, such as 0,1,2,3,6,7.
     disk
         The most that the store may hold, such as 3.5TB.
     store
@@ -132,6 +132,7 @@ def agent(
     renew
         Only renew the certificate and the origin's token, now instead of within the hour, and exit.
     """
+    from weightline.agent.gpus import parse_gpus
     from weightline.agent.process import run
     from weightline.agent.runtimes import load_runtimes
     from weightline.install import machine
@@ -146,7 +147,7 @@ def agent(
         load_runtimes(runtimes.expanduser())
     given = {
         "name": name,
-        "gpus": gpus,
+        **(parse_gpus(gpus) if gpus is not None else {}),
         "disk_bytes": disk and parse_quantity("--disk", "disk_bytes", disk, real=True),
         "dir": store and str(store.expanduser().absolute()),
         "rack": rack,

@@ -56,6 +56,7 @@ class Process(NamedTuple):
 class NodeProcesses:
     def __init__(self, layout: Layout, blueprint: Blueprint) -> None:
         self._layout = layout
+        self._gpus = blueprint.options.gpus
         cluster = int.from_bytes(hashlib.blake2b(os.fsencode(layout.root), digest_size=5).digest())
         self._marks = {node.name: 1 << 60 | cluster << 20 | i for i, node in enumerate(blueprint.nodes)}
 
@@ -78,6 +79,7 @@ class NodeProcesses:
                 stdout=log,
                 stderr=log,
                 cwd=layout.run,
+                env=_environment(self._gpus),
                 start_new_session=True,
                 preexec_fn=set_limits,
             )
@@ -145,6 +147,15 @@ class NodeProcesses:
             # Look again, for children that were born meanwhile.
             if not (batch := [process for process in self.find(names) if process not in done]):
                 return
+
+
+def _environment(gpus: int) -> dict[str, str]:
+    """A local machine has as many GPUs as it was given. Those beyond the visible ones are made up."""
+    environment = dict(os.environ)
+    if (visible := environment.get("CUDA_VISIBLE_DEVICES")) is not None:
+        made_up = [f"none-{index}" for index in range(gpus)]
+        environment["CUDA_VISIBLE_DEVICES"] = ",".join([f",{visible}".partition(",-")[0], *made_up])
+    return environment
 
 
 def _signal(

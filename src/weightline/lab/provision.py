@@ -76,6 +76,8 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         "host": LOCALHOST,
         "runtimes_file": options.runtimes,
         "default_runtime": "checksum",
+        # On real machines, the other nodes' disks and keys would be out of a server's reach.
+        "hide": [str(path) for path in (layout.disks, layout.configs, layout.cluster_file)],
         "link_bytes_per_s": options.slow.get(int(node.name[1:]), options.link_bytes_per_s),
         "disk_bytes_per_s": options.disk_bytes_per_s,
         "rack_bytes_per_s": options.rack_bytes_per_s,

@@ -112,6 +112,13 @@ class AgentConfig(Config, kw_only=True):
     origin: OriginAccess
     listen_peer: Address | None = None
     labels: dict[str, str] = {}
+    gpu_indexes: tuple[Annotated[int, Meta(ge=0, lt=MAX_GPUS)], ...] = ()
+    """The GPUs that servers may use. Default: those in CUDA_VISIBLE_DEVICES, or else the first `gpus`."""
+    cache_dir: FilePath | None = None
+    """Where servers' `{cache_dir}` folders go. Default: `caches`, beside the credentials folder."""
+    cache_bytes: Size = 10 * 10**9
+    hide: tuple[FilePath, ...] = ()
+    """More files and folders that no server may read."""
     runtimes_file: FilePath | None = None
     default_runtime: str | None = None
     link_bytes_per_s: Size | None = None

@@ -30,6 +30,8 @@ class Adoption(Data):
     start: Start
     endpoint: str | None
     ready_timeout_s: float
+    runtime_digest: str | None = None
+    cache_dir: str | None = None
 
 
 class Booted(Data):
@@ -134,6 +136,8 @@ class ServerLaunched(Data):
     start_id: str
     endpoint: str | None
     ready_timeout_s: float
+    runtime_digest: str | None = None
+    cache_dir: str | None = None
 
 
 class ServerReady(Data):

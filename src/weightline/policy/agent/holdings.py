@@ -46,6 +46,8 @@ class Hold:
     """What is wrong with its live server at present."""
     deadline: float = inf
     ready_timeout_s: float = inf
+    runtime_digest: str | None = None
+    cache_dir: str | None = None
 
     @property
     def version(self) -> str:
@@ -69,7 +71,8 @@ class Holdings:
         self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:
             self.holds[server.start.name] = Hold(server.start, Phase.STARTING, launched=True)
-            self.launched(ServerLaunched(server.start.name, server.endpoint, server.ready_timeout_s), now)
+            facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
+            self.launched(ServerLaunched(server.start.name, *facts), now)
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
@@ -134,6 +137,7 @@ class Holdings:
     def launched(self, event: ServerLaunched, now: float) -> None:
         hold = self.holds[event.start_id]
         hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
+        hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
         hold.deadline = now + event.ready_timeout_s
 
     def ready(self, start_id: str) -> None:
@@ -177,6 +181,8 @@ class Holdings:
                 folder,
                 hold.trouble or hold.reason,
                 start.deployment,
+                cache_dir=hold.cache_dir,
+                runtime_digest=hold.runtime_digest,
             )
 
     def _watch(self, hold: Hold, now: float) -> None:

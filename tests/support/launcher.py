@@ -1,0 +1,139 @@
+"""An agent's launcher by itself: real keepers and servers, and the list of events that they cause."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+import tomli_w
+from msgspec import convert
+
+from weightline.agent.charters import Drafter
+from weightline.agent.runtimes import RuntimesWatcher
+from weightline.agent.servers import Servers
+from weightline.policy.agent import events, layout
+from weightline.protocol.config import AgentConfig
+from weightline.records.manifests import Manifest
+from weightline.records.starts import Start, StartSpec, State
+
+PATIENCE_S = 60.0
+T = TypeVar("T")
+
+
+class Launcher:
+    """It stops a server on fatal trouble, as the state machine does."""
+
+    def __init__(self, home: Path, tasks: asyncio.TaskGroup, **settings: Any) -> None:
+        self.root = home / "store"
+        self.events: list[events.Event] = []
+        (self.root / layout.LOGS).mkdir(parents=True, exist_ok=True)
+        table = {
+            "name": "m0",
+            "dir": str(self.root),
+            "credentials": str(home / "credentials"),
+            "controllers": ["127.0.0.1:1"],
+            "rack": "r0",
+            "gpus": 8,
+            "disk_bytes": 10**9,
+            "peer_address": "127.0.0.1:2",
+            "host": "127.0.0.1",
+            "origin": {"url": "http://127.0.0.1:3"},
+        }
+        config = convert(table | settings, AgentConfig)
+        drafter, watcher = Drafter(config, self.root, None), RuntimesWatcher(str(home / "runtimes.toml"))
+        self.servers = Servers(config, self.root, drafter, watcher, tasks, self._hear)
+
+    def add_copy(self, version: str, **files: str) -> Path:
+        folder = self.root / layout.copy_path(version)
+        folder.mkdir(parents=True, exist_ok=True)
+        for name, text in files.items():
+            (folder / name).write_text(text)
+        return folder
+
+    def launch(
+        self,
+        runtime: str,
+        version: str = "m:1",
+        gpus: tuple[int, ...] = (),
+        deployment: str | None = None,
+        **spec: Any,
+    ) -> str:
+        name = f"s-{time.time_ns():x}"
+        self.add_copy(version)
+        wanted = StartSpec(version, len(gpus), runtime, **spec)
+        start = Start(name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment)
+        self.servers.launch(start, convert({"version": version, "files": [], "format": 1}, Manifest))
+        return name
+
+    async def run(self, runtime: str, *arguments: Any, **options: Any) -> str:
+        """Launches a server, and waits until it is ready."""
+        start = self.launch(runtime, *arguments, **options)
+        await until(lambda: self.seen(start, events.ServerReady) or self.seen(start, events.ServerExited))
+        assert not self.seen(start, events.ServerExited)
+        return start
+
+    async def stop(self, start: str) -> None:
+        self.servers.stop(start)
+        await self.next(start, events.ServerExited)
+
+    def seen(self, start: str, kind: type[T]) -> list[T]:
+        return [event for event in self.events if isinstance(event, kind) and event.start_id == start]
+
+    async def next(self, start: str, kind: type[T]) -> T:
+        return (await until(lambda: self.seen(start, kind)))[0]
+
+    def trouble(self, start: str) -> str:
+        """The message of its present trouble."""
+        reasons = [event.reason for event in self.seen(start, events.ServerTrouble)]
+        return reasons[-1].message if reasons and reasons[-1] else ""
+
+    async def output(self, start: str) -> str:
+        return await self.servers.logs.read(start, 10_000)
+
+    def server(self, start: str) -> psutil.Process:
+        found = marked("WEIGHTLINE_START_ID", start)
+        return next(process for process in found if process.parent() not in found)
+
+    def _hear(self, event: events.Event) -> None:
+        self.events.append(event)
+        if getattr(event, "fatal", False):
+            self.servers.stop(event.start_id)
+
+
+class _Crash(Exception):
+    pass
+
+
+@asynccontextmanager
+async def launcher(home: Path, runtimes: dict[str, Any], **settings: Any) -> AsyncIterator[Launcher]:
+    """Its servers outlive it, as they outlive an agent."""
+    (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            made = Launcher(home, tasks, **settings)
+            await made.servers.boot()
+            yield made
+            raise _Crash
+    except* _Crash:
+        pass
+
+
+def marked(variable: str, value: object) -> list[psutil.Process]:
+    everyone = psutil.process_iter(["environ"])
+    return [process for process in everyone if (process.info["environ"] or {}).get(variable) == str(value)]
+
+
+def kill_servers(home: Path) -> None:
+    for process in marked("WEIGHTLINE_AGENT_DIR", home / "store"):
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
+
+
+async def until(probe: Callable[[], T]) -> T:
+    async with asyncio.timeout(PATIENCE_S):
+        while not (result := probe()):
+            await asyncio.sleep(0.01)
+    return result
