@@ -92,13 +92,13 @@ class Node:
         self.transfers.offer(file, self.folder / file.digest, lambda: chunk_list)
 
     def account(self) -> None:
-        station = getattr(self.transfers, "station", None)
+        context = getattr(self.transfers, "context", None)
         totals = {
             "cpu_s": time.process_time() - self.cpu_before,
             "peak_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
             "stall_s": self.longest_stall_s,
             "fetched_bytes": self.transfers.fetched_bytes,
-            "cross_rack_bytes": station.inbound.cross_rack_bytes if station else 0,
+            "cross_rack_bytes": context.inbound.cross_rack_bytes if context else 0,
         }
         wrong = [d for d, file in self.files.items() if digest_of(chunk_list_of(self.folder / d, file)) != d]
         self.pipe.send(("account", totals | {"wrong_files": len(wrong)}))

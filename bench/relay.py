@@ -47,10 +47,11 @@ from weightline.protocol.identity import Credentials, Role
 from weightline.protocol.limiter import Limiter
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
+from weightline.transfer.frames import RUN_BYTES, Kind
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
 from weightline.transfer.stripes import cut, file_order
-from weightline.transfer.wire import Hello, Want, Wire
+from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 MIB = 1 << 20
 FILES = 4
@@ -207,7 +208,7 @@ class AgentRun(Run):
             while fetch.work().detail is None:
                 await asyncio.sleep(TICK_S)
             await asyncio.to_thread(self.begin)
-            source = Peer("source", "r", self.addresses["source"])
+            source = Peer("m", "r", self.addresses["source"])
             fetch.update(FetchPlan((Route((source,), LIMIT_S),)), True)
             ticking = asyncio.create_task(self._tick())
             await fetch.wait()
@@ -217,23 +218,21 @@ class AgentRun(Run):
         uvloop.run(relay())
 
     def sink(self) -> None:
-        streams, manifest = Streams(self.model.credentials, Gate()), self.model.manifest
+        streams, manifest = Streams(self.model.credentials, Gate(), self.encrypt), self.model.manifest
+        count = stripe_count(manifest.bytes)
 
         def drain(stripe: int) -> None:
-            wire = Wire(streams.connect(self.addresses["relay"], 30))
-            wire.send(Hello("r", plain=not self.encrypt))
-            if not self.encrypt:
-                wire.receive()
-                wire.stream.stop_encrypting()
-            for digest in file_order(manifest, stripe):
-                edges = cut(manifest)[digest]
-                wire.send(Want(digest, edges[stripe], edges[stripe + 1] - edges[stripe], True, True))
-                for _ in range(*edges[stripe : stripe + 2]):
-                    while not isinstance(wire.receive(self.model.chunk_bytes)[0], memoryview):
-                        pass
+            stream = streams.connect(Peer("m", "r", self.addresses["relay"]), 30)
+            stream.send([frame_of(Hello("r"))])
+            for digest in file_order(manifest, stripe, count):
+                first, end = cut(manifest, count)[digest][stripe : stripe + 2]
+                stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True))])
+                while first < end:
+                    frames = stream.receive(self.model.chunk_bytes, 30, RUN_BYTES)
+                    first += sum(frame.kind == Kind.PIECE for frame in frames)
 
         self.begin()
-        in_threads(drain, stripe_count(manifest.bytes))
+        in_threads(drain, count)
         self.end()
 
     async def _start(self, name: str) -> Transfers:

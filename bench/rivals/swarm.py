@@ -28,10 +28,11 @@ from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import CopyWork, Phase
+from weightline.transfer.context import TransferContext
 from weightline.transfer.files import ArrivingFile
-from weightline.transfer.station import Station
+from weightline.transfer.frames import Frame, Kind
 from weightline.transfer.stream import Stream
-from weightline.transfer.wire import CHUNK_LIST, Note
+from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 NEAR = int(os.environ.get("SWARM_NEAR", 8))
 FAR = int(os.environ.get("SWARM_FAR", 2))
@@ -105,30 +106,33 @@ def sleep_until(due: float) -> None:
         time.sleep(delay)
 
 
-def read(stream: Stream, size: int) -> memoryview:
-    stream.read_into(view := memoryview(bytearray(size)))
-    return view
+def read(stream: Stream, most_bytes: int) -> memoryview:
+    return memoryview(stream.receive_one(most_bytes).body)
+
+
+def write(stream: Stream, data: bytes | memoryview) -> None:
+    stream.send([Frame(Kind.PIECE, data)])
 
 
 class Swarm:
     """Stands in for Transfers. It serves only what it has fetched."""
 
     def __init__(self, config: AgentConfig, gate: Gate) -> None:
-        self.station = Station(config, gate)
+        self.context = TransferContext(config, gate)
         self._fetches: dict[str, Fetch] = {}
 
     @property
     def fetched_bytes(self) -> int:
-        return self.station.inbound.total_bytes
+        return self.context.inbound.plain_bytes
 
     async def start(self) -> None:
-        spawn(self._accept, socket.create_server(split_address(self.station.config.peer_address)))
+        spawn(self._accept, socket.create_server(split_address(self.context.config.peer_address)))
 
     def offer(self, *_: object) -> None:
         pass
 
     def fetch(self, manifest: Manifest, targets: Mapping[str, Path], *_: object) -> "Fetch":
-        self._fetches[manifest.version] = Fetch(self.station, manifest, targets)
+        self._fetches[manifest.version] = Fetch(self.context, manifest, targets)
         return self._fetches[manifest.version]
 
     def _accept(self, listener: socket.socket) -> None:
@@ -136,9 +140,9 @@ class Swarm:
             spawn(self._serve, listener.accept()[0])
 
     def _serve(self, connection: socket.socket) -> None:
-        with suppress(OSError), closing(self.station.streams.accept(connection, TIMEOUT_S)) as stream:
+        with suppress(OSError), closing(self.context.streams.accept(connection, TIMEOUT_S)) as stream:
             version, rack = map(bytes.decode, GREETING.unpack(read(stream, GREETING.size)))
-            stream.set_timeout(3600)
+            stream.timeout_s = 3600
             while version not in self._fetches:
                 time.sleep(0.01)
             self._fetches[version].serve(stream, rack)
@@ -147,10 +151,12 @@ class Swarm:
 class Fetch:
     """Sets of pieces are the bits of an integer."""
 
-    def __init__(self, station: Station, manifest: Manifest, targets: Mapping[str, Path]) -> None:
-        self._station, self._manifest = station, manifest
+    def __init__(self, context: TransferContext, manifest: Manifest, targets: Mapping[str, Path]) -> None:
+        self._context, self._manifest = context, manifest
         entries = manifest.distinct_files()
-        self._files = {d: ArrivingFile(entries[d], path, lambda *_: Note()) for d, path in targets.items()}
+        self._files = {
+            d: ArrivingFile(entries[d], path, lambda *_: Keepalive()) for d, path in targets.items()
+        }
         for file in self._files.values():
             file.prepare()
         self._pieces = pieces_of(manifest)
@@ -193,7 +199,7 @@ class Fetch:
         while True:
             (piece,) = NUMBER.unpack(read(stream, NUMBER.size))
             size = 0 if piece == NEWS_ONLY else self._size(piece)
-            sleep_until(self._station.outbound.reserve(size, rack) if size else 0)
+            sleep_until(self._context.outbound.reserve(size, size, rack) if size else 0)
             with self._changed:
                 if not size and told == len(self._held):
                     self._changed.wait(QUIET_S)
@@ -208,37 +214,39 @@ class Fetch:
             elif size:
                 digest, chunk = self._pieces[piece]
                 self._files[digest].read(chunk, reply[len(head) :])
-            stream.write(reply)
+            write(stream, reply)
 
     def _pull(self, peer: Peer) -> None:
         while self._lacking and peer in self._plan.neighbours:
-            with suppress(OSError), closing(self._station.streams.connect(peer.address, TIMEOUT_S)) as stream:
-                stream.write(
-                    GREETING.pack(self._manifest.version.encode(), self._station.config.rack.encode())
+            with suppress(OSError), closing(self._context.streams.connect(peer, TIMEOUT_S)) as stream:
+                write(
+                    stream, GREETING.pack(self._manifest.version.encode(), self._context.config.rack.encode())
                 )
                 self._theirs[peer] = 0
-                buffer = memoryview(bytearray(max(map(self._size, range(len(self._pieces))))))
+                most_bytes = max(map(self._size, range(len(self._pieces)))) + NUMBER.size * (
+                    len(self._pieces) + 1
+                )
                 while self._lacking and peer in self._plan.neighbours:
-                    self._trade(stream, peer, buffer)
+                    self._trade(stream, peer, most_bytes)
             self._theirs.pop(peer, None)
             time.sleep(1)
 
-    def _trade(self, stream: Stream, peer: Peer, buffer: memoryview) -> None:
+    def _trade(self, stream: Stream, peer: Peer, most_bytes: int) -> None:
         with self._changed:
             piece, began = self._choose(peer), time.monotonic()
             if piece != NEWS_ONLY:
                 self._unclaimed &= ~(1 << piece)
                 self._asked_at[piece] = began
         try:
-            stream.write(NUMBER.pack(piece))
-            (news,) = NUMBER.unpack(read(stream, NUMBER.size))
-            numbers = NUMBER.iter_unpack(read(stream, news * NUMBER.size))
+            write(stream, NUMBER.pack(piece))
+            reply = read(stream, most_bytes)
+            news_end = NUMBER.size * (1 + NUMBER.unpack_from(reply)[0])
+            numbers, data = NUMBER.iter_unpack(reply[NUMBER.size : news_end]), reply[news_end:]
             self._theirs[peer] = self._theirs.get(peer, 0) | sum(1 << number for (number,) in numbers)
             if piece != NEWS_ONLY:
-                stream.read_into(data := buffer[: self._size(piece)])
                 self._asked_at.pop(piece, None)
                 self._round_s += 0.05 * (time.monotonic() - began - self._round_s)
-                sleep_until(self._station.inbound.reserve(len(data), peer.rack))
+                sleep_until(self._context.inbound.reserve(len(data), len(data), peer.rack))
                 self._keep(piece, data)
             elif self._choose(peer) == NEWS_ONLY:
                 # Hearing of every piece at once would cost more CPU than moving it.
@@ -249,7 +257,7 @@ class Fetch:
             raise
 
     def _choose(self, peer: Peer) -> int:
-        offered, rack = self._theirs.get(peer, 0), self._station.config.rack
+        offered, rack = self._theirs.get(peer, 0), self._context.config.rack
         if self._lacking & 1 << LISTS:
             return LISTS if offered & self._unclaimed & 1 << LISTS else NEWS_ONLY
         # Those that at least one, two and three other neighbours have.
@@ -285,11 +293,12 @@ class Fetch:
                 parts = await self._read_origin(piece)
         if piece != LISTS:
             await self._tasks[LISTS]
-        await asyncio.sleep(self._station.inbound.reserve(self._size(piece), None) - time.monotonic())
+        size = self._size(piece)
+        await asyncio.sleep(self._context.inbound.reserve(size, size, None) - time.monotonic())
         self._keep(piece, memoryview(b"".join(parts)))
 
     async def _read_origin(self, piece: int) -> list[bytes]:
-        origin, (digest, chunk) = self._station.origin, self._pieces[piece]
+        origin, (digest, chunk) = self._context.origin, self._pieces[piece]
         if piece == LISTS:
             return await asyncio.gather(*(origin.chunk_list(file.entry) for file in self._files.values()))
         entry = self._files[digest].entry
@@ -309,7 +318,7 @@ class Fetch:
             if piece == LISTS:
                 file.chunk_list = bytes(part)
             else:
-                file.write(chunk, part)
+                file.write(chunk, [part])
         with self._changed:
             if self._lacking >> piece & 1:
                 self._lacking &= ~(1 << piece)

@@ -42,7 +42,7 @@ SAFEGUARDS = {
         {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice", "deployment_reverted"},
     ),
     "chunk-check": Sabotage(
-        "transfer/feed.py",
+        "transfer/mover.py",
         {"if not piece.file.matches(piece.chunk, data):": "if False:"},
         ["lie", "change_origin"],
         {"wrong_bytes"},

@@ -16,6 +16,7 @@ from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Role
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
+from weightline.transfer.packing import Codec
 from weightline.transfer.service import Fetch, Transfers
 
 
@@ -79,7 +80,11 @@ class Rig:
         return await asyncio.to_thread(self.origin.counter, "sent")
 
     async def machine(
-        self, authority: Authority | None = None, role: Role = Role.AGENT, **settings: Any
+        self,
+        authority: Authority | None = None,
+        role: Role = Role.AGENT,
+        codec: Codec | None = None,
+        **settings: Any,
     ) -> Machine:
         name = f"m{self._count}"
         self._count += 1
@@ -104,7 +109,9 @@ class Rig:
             gate_file=str(home / "gate"),
             **({"rack": "r0", "origin": self.origin.access} | settings),
         )
-        machine = Machine(Peer(name, config.rack, address), config, Transfers(config, Gate(config.gate_file)))
+        machine = Machine(
+            Peer(name, config.rack, address), config, Transfers(config, Gate(config.gate_file), codec)
+        )
         machine.transfers.on_damage = machine.damaged.append
         await machine.transfers.start()
         self._exits.push_async_callback(machine.transfers.close)

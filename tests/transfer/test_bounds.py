@@ -17,8 +17,8 @@ from tests.support.transfer import Model, Rig, until, via
 from weightline import chunks
 from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.plans import FetchPlan
-from weightline.transfer import feed, read_ahead, sources, turns, upload
-from weightline.transfer.wire import Hello, Want, Wire
+from weightline.transfer import origin_source, pool, read_ahead, stripe_fetcher, upload
+from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 
 async def test_with_no_threads_to_be_had_both_ends_wait(
@@ -40,8 +40,8 @@ async def test_with_no_threads_to_be_had_both_ends_wait(
 async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(turns, "MAX_THREADS", 3)
-    monkeypatch.setattr(feed, "TURN_S", (0.05, 1.0))
+    monkeypatch.setattr(pool, "MAX_THREADS", 3)
+    monkeypatch.setattr(stripe_fetcher, "TURN_S", (0.05, 1.0))
     stalled = [await rig.publish({"w": noise(300_000 + i)}, f"stalled:{i}") for i in range(4)]
     cut, holder, machine = [await rig.machine() for _ in range(3)]
     holder.hold(model)
@@ -49,15 +49,15 @@ async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
         cut.hold(each)
     cut.set_gate(CUT_INBOUND | CUT_OUTBOUND)
     fetches = [machine.fetch(each, via(cut)) for each in stalled]
-    working, most, take_turn = set(), [], feed.Feed.take_turn
+    working, most, take_turn = set(), [], stripe_fetcher.StripeFetcher.take_turn
 
-    def counted(self: feed.Feed) -> None:
+    def counted(self: stripe_fetcher.StripeFetcher) -> None:
         working.add(self)
         most.append(len(working))
         take_turn(self)
         working.remove(self)
 
-    monkeypatch.setattr(feed.Feed, "take_turn", counted)
+    monkeypatch.setattr(stripe_fetcher.StripeFetcher, "take_turn", counted)
     await machine.get(model, via(holder))
     await fetches.pop().close()
     cut.set_gate(0)
@@ -72,7 +72,7 @@ async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
     monkeypatch.setattr(read_ahead, "MEMORY_BYTES", room)
     models = [await rig.publish({"w": noise(2_000_000 + i)}, f"many:{i}") for i in range(3)]
     machine, lengths, most = await rig.machine(), [], []
-    origin = machine.transfers.station.origin
+    origin = machine.transfers.context.origin
     read = origin.read
 
     async def counted(file: Any, offset: int, length: int, at_once: bool) -> Any:
@@ -90,9 +90,9 @@ async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
 async def test_a_read_of_the_origin_that_is_lost_is_made_again(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(sources, "LOST_S", 2.0)
+    monkeypatch.setattr(origin_source, "LOST_S", 2.0)
     machine = await rig.machine()
-    origin = machine.transfers.station.origin
+    origin = machine.transfers.context.origin
 
     async def never(file: Any) -> None:
         del origin.chunk_list
@@ -119,18 +119,19 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
         cleanup.callback(lambda: child.returncode is None and child.kill())
         assert await child.stdout.readline() == b"serving\n"
         for _ in range(upload.MAX_CONNECTIONS):
-            stream = holder.transfers.station.streams.connect(busy.peer.address, 60)
+            stream = holder.transfers.context.streams.connect(busy.peer, 60)
             cleanup.enter_context(closing(stream))
-            Wire(stream).send(Hello("r0"), Want(model.digest("w"), 0, 8, True, True))
+            stream.send([frame_of(Hello("r0")), frame_of(ChunkRequest(model.digest("w"), 0, 8, True, True))])
         finishing, threads = asyncio.create_task(child.communicate(b"\n")), []
         with suppress(psutil.NoSuchProcess):
             while not finishing.done():
                 threads.append(psutil.Process(child.pid).num_threads())
                 await asyncio.sleep(0.05)
         peak_bytes = int((await finishing)[0]) * 1024
-    origin_client_threads = 2 + 2 * (read_ahead.MAX_READS + turns.MAX_THREADS)
-    assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + turns.MAX_THREADS + origin_client_threads
-    assert peak_bytes < 280e6  # The rest of an agent takes under 20 MB.
+    origin_client_threads = 2 + 2 * (read_ahead.MAX_READS + pool.MAX_THREADS)
+    assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
+    # A connection holds a chunk sealed and plain. The origin's reads and the interpreter take the rest.
+    assert peak_bytes < (upload.MAX_CONNECTIONS + pool.MAX_THREADS) * 2 * chunks.MAX_CHUNK_BYTES + 200e6
     for copy in Path(busy.config.dir).iterdir():
         assert copy.read_bytes() == model.content[model.digest("w")]
         copy.unlink()
@@ -155,11 +156,11 @@ async def test_a_peer_that_stops_reading_keeps_no_withdrawn_file_open(
     def is_open() -> bool:
         return str(holder.path(digest)) in {file.path for file in psutil.Process().open_files()}
 
-    streams = reader.transfers.station.streams
-    with closing(await asyncio.to_thread(streams.connect, holder.peer.address, 60)) as stream:
-        Wire(stream).send(Hello("r0"), *[Want(digest, 0, 38, True, True)] * 40)
+    streams = reader.transfers.context.streams
+    with closing(await asyncio.to_thread(streams.connect, holder.peer, 60)) as stream:
+        stream.send([frame_of(Hello("r0")), *[frame_of(ChunkRequest(digest, 0, 38, True, True))] * 40])
         sent = -1
-        while not is_open() or sent != holder.transfers.sent_bytes:
+        while sent <= 0 or sent != holder.transfers.sent_bytes:
             sent = holder.transfers.sent_bytes
             await asyncio.sleep(0.3)
         holder.transfers.withdraw(digest)

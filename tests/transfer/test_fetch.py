@@ -17,7 +17,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Route, stripe_count
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
-from weightline.transfer.feed import MIN_WINDOW_CHUNKS
+from weightline.transfer.requests import MIN_WINDOW_CHUNKS
 
 ORIGIN = FetchPlan()
 
@@ -33,7 +33,7 @@ async def test_reads_of_the_origin_run_no_further_ahead_than_what_has_arrived(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     machine = await rig.machine()
-    origin = machine.transfers.station.origin
+    origin = machine.transfers.context.origin
     read, asked, arrived, excess = origin.read, 0, 0, 0
 
     async def counted(file: FileEntry, offset: int, length: int, at_once: bool) -> AsyncIterator[Buffer]:

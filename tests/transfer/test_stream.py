@@ -20,9 +20,18 @@ from tests.support.transfer import Model, Rig, until, via
 from weightline.protocol.authority import Authority
 from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
+from weightline.records.plans import Peer
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer import pump
-from weightline.transfer.stream import MAX_IN_FLIGHT_BYTES, MIN_IN_FLIGHT_BYTES, QUEUE_S, Stream, Streams
+from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, Kind
+from weightline.transfer.stream import (
+    MAX_IN_FLIGHT_BYTES,
+    MIN_IN_FLIGHT_BYTES,
+    QUEUE_S,
+    Stream,
+    Streams,
+    UnreachableError,
+)
 
 PATIENCE_S = 30.0
 
@@ -32,6 +41,7 @@ class Site:
         self.folder, self.pool, self.listener = folder, pool, listener
         self.authority = Authority.create(folder / "authority")
         self.address = f"127.0.0.1:{listener.getsockname()[1]}"
+        self.peer = Peer("server", "r", self.address)
         self.server = Streams(self.credentials("server"), Gate())
         self.client = Streams(self.credentials("client"), Gate())
 
@@ -53,11 +63,17 @@ class Site:
         return socket.create_connection(self.listener.getsockname(), PATIENCE_S)
 
     def pair(self, plain: bool = False) -> tuple[Stream, Stream]:
+        if plain:
+            self.server, self.client = (
+                Streams(self.credentials(n), Gate(), False) for n in ("server", "client")
+            )
         accepting = self.accept()
-        ends = self.client.connect(self.address, PATIENCE_S), accepting.result()
-        for end in ends if plain else ():
-            end.stop_encrypting()
-        return ends
+        return self.client.connect(self.peer, PATIENCE_S), accepting.result()
+
+    def pair_with_old_agent(self) -> tuple[ssl.SSLSocket, Stream]:
+        """The standard library's TLS names no protocol, just as 0.3.0."""
+        accepting = self.accept()
+        return self.credentials("old").client_context().wrap_socket(self.dial()), accepting.result()
 
 
 @pytest.fixture
@@ -66,28 +82,46 @@ def site(tmp_path: Path) -> Iterator[Site]:
         yield Site(tmp_path, pool, listener)
 
 
-def read(stream: Stream, size: int) -> bytearray:
-    stream.read_into(memoryview(data := bytearray(size)))
+def read(stream: Stream) -> bytes:
+    return bytes(stream.receive_one(64 << 20).body)
+
+
+def write(stream: Stream, data: bytes) -> None:
+    stream.send([Frame(Kind.PIECE, data)])
+
+
+def tap(stream: Stream, size: int) -> bytes:
+    """Takes bytes off the socket as a machine in the middle would see them."""
+    stream._socket.setblocking(True)
+    data = stream._socket.recv(size, socket.MSG_WAITALL)
+    stream._socket.setblocking(False)
     return data
 
 
 @pytest.mark.parametrize("plain", [False, True])
-def test_bytes_survive_any_split_and_any_signal(site: Site, plain: bool) -> None:
+def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
     client, server = site.pair(plain)
     assert (client.peer.name, server.peer.name) == ("server", "client")
-    data, got = Random(1).randbytes(30_000_000), []
+    rng, got = Random(1), []
+    sizes = [0, 1, 9, 4096, 16384, 16385, 278_528, 3_000_000]
+    frames = [
+        Frame(rng.randrange(4), rng.randbytes(rng.choice(sizes)), rng.randrange(9) / 4) for _ in range(90)
+    ]
 
-    def in_pieces(move: Callable[[int, int], object], rng: Random) -> None:
+    def send(rng: Random) -> None:
         at = 0
-        while at < len(data):
-            size = min(rng.choice([0, 1, 9, 4096, 4097, 16384, 16385, 278_528, 3_000_000]), len(data) - at)
-            move(at, size)
-            at += size
+        while at < len(frames):
+            client.send(frames[at : (at := at + rng.randint(1, 5))])
             time.sleep(rng.choice([0, 0, 0.01]))
 
+    def receive(rng: Random) -> None:
+        while len(got) < len(frames):
+            run = server.receive(max(sizes), rng.choice([0, 0.001, 1]), rng.choice([0, 50, 300_000, 8 << 20]))
+            got.extend(frame._replace(body=bytes(frame.body)) for frame in run)
+
     ends = [
-        threading.Thread(target=in_pieces, args=(lambda at, n: client.write(data[at : at + n]), Random(2))),
-        threading.Thread(target=in_pieces, args=(lambda _, n: got.append(read(server, n)), Random(3))),
+        threading.Thread(target=send, args=(Random(2),)),
+        threading.Thread(target=receive, args=(Random(3),)),
     ]
     before = signal.signal(signal.SIGUSR1, lambda *_: None)
     for end in ends:
@@ -98,38 +132,61 @@ def test_bytes_survive_any_split_and_any_signal(site: Site, plain: bool) -> None
                 signal.pthread_kill(ident, signal.SIGUSR1)
         time.sleep(0.001)
     signal.signal(signal.SIGUSR1, before)
-    assert b"".join(got) == data
+    assert got == frames
 
 
-@pytest.mark.parametrize("plain", [False, True])
-def test_any_part_of_a_file_arrives_behind_its_head(site: Site, plain: bool) -> None:
-    client, server = site.pair(plain)
-    rng, head = Random(4), memoryview(bytearray(4))
-    (site.folder / "file").write_bytes(data := rng.randbytes(20_000_000))
-    with open(site.folder / "file", "rb") as file:
-        for size in (0, 1, 16_384, 17_409, 131_072, 131_073, 524_289, 2 << 20, 19_000_000):
-            offset, body = rng.randrange(len(data) - size), memoryview(bytearray(size))
-            writing = site.pool.submit(server.write_file, b"head", file.fileno(), offset, size)
-            client.read_frame(head, b"he", body)
-            writing.result()
-            assert (head, body) == (b"head", data[offset : offset + size])
-        server.write(b"notemore")
-        client.read_frame(head, b"he", body := memoryview(bytearray(4)))
-        assert (head, body, read(client, 4)) == (b"note", bytes(4), b"more")
-        with pytest.raises(OSError, match="No data"):
-            server.write_file(b"head", file.fileno(), len(data) - 5, 6)
+def test_frames_that_are_waiting_come_in_one_call_within_its_bound(site: Site) -> None:
+    client, server = site.pair()
+    client.send([Frame(Kind.PIECE, bytes([n]) * 1000) for n in range(5)])
+    assert [frame.body[0] for frame in server.receive(1000, PATIENCE_S, 3500)] == [0, 1, 2]
+    assert [frame.body[0] for frame in server.receive(1000, PATIENCE_S)] == [3]
+    with pytest.raises(ConnectionError, match="1000 bytes"):
+        server.receive(999, PATIENCE_S)
 
 
-@pytest.mark.parametrize("plain", [False, True])
-def test_bytes_that_trickle_for_longer_than_the_timeout_are_no_silence(site: Site, plain: bool) -> None:
-    client, server = site.pair(plain)
-    client.set_timeout(2.0)
-    reading = site.pool.submit(read, client, 1_000_000)
-    for _ in range(50):
-        server.write(b"x")
-        time.sleep(0.05)
-    server.write(bytes(1_000_000 - 50))
-    assert reading.result().count(b"x") == 50
+def test_a_frame_that_trickles_is_seen_to_advance(site: Site) -> None:
+    client, server = site.pair()
+    write(server, b"weights")
+    for count, byte in enumerate(tap(client, HEADER.size + 7 + TAG_BYTES), 1):
+        server._socket.send(bytes([byte]))
+        frames = []
+        while client.received_bytes < count:
+            frames += client.receive(7, 0.01)
+    assert [bytes(frame.body) for frame in frames] == [b"weights"]
+
+
+@pytest.mark.parametrize(
+    "harm", ["header", "body", "tag", "repeated", "dropped", "reflected", "other connection"]
+)
+def test_a_frame_that_was_tampered_with_is_refused(site: Site, harm: str) -> None:
+    client, server = site.pair()
+    size = HEADER.size + 7 + TAG_BYTES
+    server.send([Frame(Kind.PIECE, b"weights")] * 2)
+    first, second = bytearray(tap(client, size)), tap(client, size)
+    assert b"weights" not in first and first[HEADER.size :] != second[HEADER.size :]
+    if harm == "repeated":
+        server._socket.sendall(first)
+        assert read(client) == b"weights"
+    elif harm == "dropped":
+        first[:] = second
+    elif harm == "reflected":
+        client, server = server, client
+    elif harm == "other connection":
+        client, server = site.pair()
+    else:
+        first[{"header": HEADER.size - 1, "body": HEADER.size, "tag": -1}[harm]] ^= 1
+    server._socket.sendall(first)
+    with pytest.raises(ConnectionError, match="changed on its way"):
+        read(client)
+
+
+@pytest.mark.parametrize("encrypting", [(True, True), (True, False), (False, True), (False, False)])
+def test_frames_travel_plain_only_if_both_ends_allow_it(site: Site, encrypting: tuple[bool, bool]) -> None:
+    site.server = Streams(site.credentials("server"), Gate(), encrypting[0])
+    site.client = Streams(site.credentials("client"), Gate(), encrypting[1])
+    client, server = site.pair()
+    write(server, b"secret weights")
+    assert (b"secret" in tap(client, HEADER.size + 14)) == (not any(encrypting))
 
 
 def test_a_changed_source_is_not_served_by_the_old_build(
@@ -141,29 +198,27 @@ def test_a_changed_source_is_not_served_by_the_old_build(
         pump.library.__wrapped__()
 
 
-def test_it_is_ordinary_tls_and_hides_the_bytes(site: Site) -> None:
-    accepting = site.accept()
-    with site.credentials("other").client_context().wrap_socket(site.dial()) as theirs:
-        ours = accepting.result()
+def test_an_old_agent_gets_its_frames_in_ordinary_tls(site: Site) -> None:
+    theirs, ours = site.pair_with_old_agent()
+    with theirs:
         assert theirs.version() == "TLSv1.3"
-        theirs.sendall(b"ping")
-        assert read(ours, 4) == b"ping"
-        ours.write(b"secret weights")
+        data = Random(5).randbytes(3_000_000)
+        site.pool.submit(theirs.sendall, HEADER.pack(Kind.PIECE, len(data), 0) + data)
+        assert read(ours) == data
+        writing = site.pool.submit(write, ours, b"secret weights" + data)
         assert b"secret" not in socket.socket.recv(theirs, 100, socket.MSG_PEEK)
-        assert theirs.recv(100) == b"secret weights"
+        expected = HEADER.pack(Kind.PIECE, 14 + len(data), 0) + b"secret weights" + data
+        assert theirs.makefile("rb").read(len(expected)) == expected
+        writing.result()
         socket.socket.sendall(theirs, b"\x17\x03\x03\x00\x20" + bytes(32))
         with pytest.raises(ConnectionError, match="bad record mac"):
-            read(ours, 4)
+            read(ours)
 
 
-def test_plain_bytes_may_follow_encrypted_ones_at_once(site: Site) -> None:
-    client, server = site.pair()
-    server.write(b"terms")
-    server.stop_encrypting()
-    server.write(b"plain")
-    assert read(client, 2) + read(client, 3) == b"terms"
-    client.stop_encrypting()
-    assert read(client, 5) == b"plain"
+def test_another_machine_at_the_address_is_named(site: Site) -> None:
+    site.accept()
+    with pytest.raises(UnreachableError, match="server answers there instead"):
+        site.client.connect(Peer("m7", "r", site.address), PATIENCE_S)
 
 
 @pytest.mark.parametrize("caller", ["anonymous", "foreign", "controller"])
@@ -182,15 +237,16 @@ def test_a_server_of_another_cluster_is_not_believed(site: Site) -> None:
     site.server = Streams(site.foreign_credentials(), Gate())
     site.accept()
     with pytest.raises(ConnectionError, match="certificate verify failed"):
-        site.client.connect(site.address, PATIENCE_S)
+        site.client.connect(site.peer, PATIENCE_S)
 
 
 def test_new_connections_use_a_renewed_certificate_and_old_ones_go_on(site: Site) -> None:
     client, server = site.pair()
     site.authority.issue(site.folder / "server", Role.AGENT, "renewed")
+    site.peer = Peer("renewed", "r", site.address)
     assert site.pair()[0].peer.name == "renewed"
-    server.write(b"still")
-    assert read(client, 5) == b"still"
+    write(server, b"still")
+    assert read(client) == b"still"
     (site.folder / "server" / "cert.pem").write_text("torn")
     assert site.pair()[0].peer.name == "renewed"
 
@@ -215,10 +271,10 @@ def test_a_dribbled_handshake_times_out(site: Site) -> None:
 
 @pytest.mark.parametrize("plain", [False, True])
 def test_silence_a_close_and_an_abort_each_end_a_call(site: Site, plain: bool) -> None:
-    for call in (lambda stream: read(stream, 100_000), lambda stream: stream.write(bytes(64 << 20))):
+    for call in (read, lambda stream: write(stream, bytes(64 << 20))):
         client, server = site.pair(plain)
-        server.write(bytes(50_000))
-        client.set_timeout(0.1)
+        server._socket.sendall(HEADER.pack(Kind.PIECE, 100_000, 0) + bytes(10_000))
+        client.timeout_s = 0.1
         with pytest.raises(TimeoutError):
             call(client)
         for by_peer in (True, False):
@@ -236,8 +292,8 @@ def test_connections_leave_no_memory_behind(site: Site) -> None:
         for _ in range(count):
             client, server = site.pair()
             with closing(client), closing(server):
-                writing = site.pool.submit(client.write, bytes(500_000))
-                read(server, 500_000)
+                writing = site.pool.submit(write, client, bytes(500_000))
+                read(server)
                 writing.result()
         return psutil.Process().memory_info().rss
 
@@ -272,6 +328,6 @@ def test_a_receiver_limits_what_is_in_flight_until_its_link_proves_fast(site: Si
         assert window_at(5e6) == pytest.approx(5e6 * QUEUE_S, rel=0.5)
         assert window_at(1) == MIN_IN_FLIGHT_BYTES
         data = Random(0).randbytes(20 * MIN_IN_FLIGHT_BYTES)
-        site.pool.submit(sender.write, data)
-        assert read(receiver, len(data)) == data
+        site.pool.submit(write, sender, data)
+        assert read(receiver) == data
         assert window_at(1e9) > MAX_IN_FLIGHT_BYTES

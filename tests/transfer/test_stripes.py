@@ -9,24 +9,25 @@ from weightline.chunks import chunk_bytes_for
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.stripes import Piece, Stripes
-from weightline.transfer.wire import Note
+from weightline.transfer.wire import Keepalive
 
 
-def stripes_of(sizes: list[int]) -> tuple[Stripes, list[ArrivingFile]]:
+def stripes_of(sizes: list[int], count: int = 2) -> tuple[Stripes, list[ArrivingFile]]:
     entries = tuple(
         FileEntry(f"f{i}", size, "", chunk_bytes_for(size), f"d{i}") for i, size in enumerate(sizes)
     )
-    files = {entry.digest: ArrivingFile(entry, Path(entry.path), lambda *_: Note()) for entry in entries}
+    files = {entry.digest: ArrivingFile(entry, Path(entry.path), lambda *_: Keepalive()) for entry in entries}
     for file in files.values():
         file.chunk_list = b""
-    return Stripes(Manifest(1, "m:1", entries), files), list(files.values())
+    return Stripes(Manifest(1, "m:1", entries), files, count), list(files.values())
 
 
 @pytest.mark.parametrize("seed", range(30))
 def test_each_chunk_is_out_with_one_feed_at_a_time_and_none_is_missed(seed: int) -> None:
     rng = Random(seed)
     stripes, files = stripes_of(
-        [rng.choice([0, 1, 65_537, rng.randrange(10**9)]) for _ in range(rng.randint(1, 4))]
+        [rng.choice([0, 1, 65_537, rng.randrange(10**9)]) for _ in range(rng.randint(1, 4))],
+        rng.randint(2, 9),
     )
     assert sum(stripes.lacking_bytes) == sum(file.entry.bytes for file in files)
     out: list[Piece] = []

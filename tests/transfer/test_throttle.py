@@ -7,7 +7,7 @@ from tests.support.transfer import Rig
 from weightline.origin import store
 from weightline.protocol.config import OriginAccess
 from weightline.transfer import throttle as throttling
-from weightline.transfer.sources import OriginSource
+from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.throttle import FAR_AFTER, LEAST_BYTES, PARTS, QUICK_S, Throttle
 
 MIB = 1024 * 1024
@@ -91,10 +91,10 @@ async def test_a_far_origin_is_let_go_after_a_few_small_requests() -> None:
 
 @pytest.mark.parametrize(("url", "throttled"), [("s3://weights", False), ("http://127.0.0.1:1", True)])
 async def test_object_storage_is_never_throttled(rig: Rig, url: str, throttled: bool) -> None:
-    station = (await rig.machine()).transfers.station
+    context = (await rig.machine()).transfers.context
     options = {"endpoint": "http://127.0.0.1:1", "access_key_id": "key", "secret_access_key": "secret"}
-    station.origin = store.Origin(OriginAccess(url=url, options=options))
-    source = OriginSource(station)
+    context.origin = store.Origin(OriginAccess(url=url, options=options))
+    source = OriginSource(context)
     source.expect(1e6)
     assert (source._throttle.in_flight_bytes < math.inf) == throttled
     source.close()

@@ -6,9 +6,11 @@ as it receives.
 
 from weightline.records.base import Data
 
+MAX_STRIPES = 32
+
 
 def stripe_count(version_bytes: int) -> int:
-    """More stripes use more cores, but fill the pipeline more slowly, which only a small version feels."""
+    """What 0.3.0 assumes whatever the plan says, and so the number for a plan that gives none."""
     return 2 if version_bytes < 512 * 1024**2 else 4 if version_bytes < 8 * 1024**3 else 8
 
 
@@ -36,6 +38,13 @@ class FetchPlan(Data):
     """By stripe, repeated if there are too few."""
     awaited: bool = False
     """A start waits for what this machine forwards, here or further down."""
+    stripes: int | None = None
+
+    def stripes_for(self, version_bytes: int) -> int:
+        return min(max(self.stripes, 1), MAX_STRIPES) if self.stripes else stripe_count(version_bytes)
+
+    def route(self, stripe: int) -> Route:
+        return self.routes[stripe % len(self.routes)] if self.routes else Route()
 
 
 class StripeState(Data, array_like=True):
@@ -43,11 +52,20 @@ class StripeState(Data, array_like=True):
     source: str | None = None
     """The machine that it is reading from; None for the origin, or while it has no source."""
     bytes_per_s: int = 0
+    """Bytes on the link, which are fewer than the file's if chunks travel packed."""
     starved: float = 0.0
     """The share of the time for which the source had nothing to send."""
     measured_s: float = 0.0
     """The span that the rate and the share cover."""
     origin_fails: bool = False
+
+
+class UnreachablePeer(Data):
+    """A machine that a receiver could not connect to."""
+
+    name: str
+    address: str
+    problem: str
 
 
 class FetchDetail(Data):
@@ -56,3 +74,4 @@ class FetchDetail(Data):
     sources: tuple[str, ...] = ()
     """For people: the machines, or "origin", that it is reading from."""
     stripes: tuple[StripeState, ...] = ()
+    unreachable: tuple[UnreachablePeer, ...] = ()

@@ -1,1 +1,6 @@
-"""Moving verified chunks between machines."""
+"""Moving verified chunks between machines. `service.Transfers` is the only entry.
+
+A `Fetch` runs one `StripeFetcher` thread for each stripe. Its `StripeMachine` decides, with no clock or I/O,
+what to ask of which source, and its `Mover` receives, checks and writes the chunks. `upload` is the other
+end. Between them lie `wire` (messages), `stream` (frames) and `tls` (the handshake and the keys).
+"""

@@ -1,18 +1,18 @@
-"""The files of one fetch as they fill: what its feeds share."""
+"""The files of one fetch as they fill: what its stripes share."""
 
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from weightline.chunks import Buffer
 from weightline.protocol.threads import Crew
 from weightline.records.manifests import Manifest
 from weightline.transfer.files import ArrivingFile
-from weightline.transfer.meter import Meter
-from weightline.transfer.shelf import Shelf
-from weightline.transfer.stripes import Piece, Stripes
-from weightline.transfer.wire import CHUNK_LIST, Note
+from weightline.transfer.served import ServedFiles
+from weightline.transfer.stripes import Stripes
+from weightline.transfer.wire import CHUNK_LIST, Keepalive
+from weightline.transfer.write_back import WriteBack
 
 CHECKING_THREADS = 4
 """More of them only queue for the GIL."""
@@ -20,22 +20,35 @@ _CHECKERS = Crew("check", CHECKING_THREADS - 1)
 
 
 class ArrivingCopy:
+    """Stores checked pieces, and passes them on to peers and to the write-back."""
+
+    stripes: Stripes
+
     def __init__(
-        self, manifest: Manifest, targets: Mapping[str, Path], shelf: Shelf, explain: Callable[[int], Note]
+        self,
+        manifest: Manifest,
+        targets: Mapping[str, Path],
+        served: ServedFiles,
+        write_back: WriteBack,
+        explain: Callable[[int], Keepalive],
     ) -> None:
         """`explain` says what a stripe is waiting for."""
 
-        def explain_chunk(file: ArrivingFile, chunk: int) -> Note:
+        def explain_chunk(file: ArrivingFile, chunk: int) -> Keepalive:
             return explain(self.stripes.stripe_of(file, chunk))
 
         entries = manifest.distinct_files()
         self.files = {d: ArrivingFile(entries[d], path, explain_chunk) for d, path in targets.items()}
-        self.stripes: Stripes = Stripes(manifest, self.files)
-        self.meters = [Meter() for _ in range(self.stripes.count)]
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
-        self._shelf = shelf
+        self._manifest = manifest
+        self._served = served
+        self._write_back = write_back
+
+    def cut(self, count: int) -> None:
+        """Divides what is still lacking into that many stripes. Nothing may be storing pieces meanwhile."""
+        self.stripes = Stripes(self._manifest, self.files, count)
 
     @property
     def complete(self) -> bool:
@@ -59,26 +72,27 @@ class ArrivingCopy:
         _CHECKERS.share(check, leftovers, min(CHECKING_THREADS, 1 + len(leftovers) // 256))
         for file in self.files.values():
             if file.leftovers and file.matches(CHUNK_LIST, file.leftovers):
-                self._learn(file, bytes(file.leftovers))
+                self.learn(file, bytes(file.leftovers))
         self.advanced_at = time.monotonic()
         self.checked_bytes = None
 
-    def keep(self, piece: Piece, data: Buffer) -> None:
-        """Stores a piece that has passed its hash, and lets peers have it."""
-        if piece.chunk == CHUNK_LIST:
-            self._learn(piece.file, bytes(data))
-        else:
-            piece.file.write(piece.chunk, data)
-            self._hold(piece.file, piece.chunk)
-        self.advanced_at = time.monotonic()
-
-    def _learn(self, file: ArrivingFile, chunk_list: bytes) -> None:
+    def learn(self, file: ArrivingFile, chunk_list: bytes) -> None:
+        """Takes a chunk list that has passed its hash."""
         file.chunk_list = chunk_list
-        self._shelf.announce(file.entry.digest, CHUNK_LIST)
+        self._served.announce(file.entry.digest, CHUNK_LIST)
         for chunk in file.good_leftovers(chunk_list):
             self._hold(file, chunk)
         file.leftovers = None
+        self.advanced_at = time.monotonic()
+
+    def write(self, file: ArrivingFile, first: int, chunks: Sequence[Buffer]) -> None:
+        """Stores neighbouring chunks that have passed their hashes."""
+        file.write(first, chunks)
+        for chunk in range(first, first + len(chunks)):
+            self._hold(file, chunk)
+        self.advanced_at = time.monotonic()
 
     def _hold(self, file: ArrivingFile, chunk: int) -> None:
-        self.stripes.hold(file, chunk)
-        self._shelf.announce(file.entry.digest, chunk)
+        if self.stripes.hold(file, chunk):
+            self._write_back.pending.append((file, chunk * file.entry.chunk_bytes, file.piece_bytes(chunk)))
+        self._served.announce(file.entry.digest, chunk)

@@ -6,19 +6,23 @@ import logging
 import random
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Mapping
 from functools import partial
 from pathlib import Path
 
 from weightline.records.manifests import Manifest
-from weightline.records.plans import FetchDetail, FetchPlan, Peer, Route
+from weightline.records.plans import FetchDetail, FetchPlan, Peer, Route, UnreachablePeer
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import CopyWork, Phase
+from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
-from weightline.transfer.feed import Feed
+from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import Handle
-from weightline.transfer.station import Station
-from weightline.transfer.wire import Note
+from weightline.transfer.routing import ORIGIN
+from weightline.transfer.stripe_events import Observed
+from weightline.transfer.stripe_fetcher import StripeFetcher
+from weightline.transfer.wire import Keepalive
+from weightline.transfer.write_back import WriteBack
 
 log = logging.getLogger(__name__)
 
@@ -26,28 +30,30 @@ PLAN_WAIT_S = (3.0, 6.0)
 """With no plan: longer than a failover, and spread so that the origin sees no spike."""
 REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
-_CHECKING = Note(reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"))
+MAX_UNREACHABLE = 8
+"""So many are reported, which keeps a report small."""
+_CHECKING = Keepalive(reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"))
 
 
 class Fetch:
-    """Use it from the event loop. The bytes move in threads."""
+    """One version's fetch: its stripes and its write-back. Use it from the event loop."""
 
     def __init__(
-        self, station: Station, others: set["Fetch"], manifest: Manifest, targets: Mapping[str, Path]
+        self, context: TransferContext, others: set["Fetch"], manifest: Manifest, targets: Mapping[str, Path]
     ) -> None:
-        self._station = station
+        self._context = context
         self._others = others
+        self._manifest = manifest
         self._version = manifest.version
         self._total_bytes = manifest.bytes
         self._rank = 0
         self._plan = FetchPlan((Route(origin_after_s=random.uniform(*PLAN_WAIT_S)),))
-        self._copy = ArrivingCopy(manifest, targets, station.shelf, self._explain)
+        self._write_back = WriteBack(context.write_back_threads)
+        self._copy = ArrivingCopy(manifest, targets, context.served, self._write_back, self._explain)
+        self._wanted_bytes = sum(file.entry.bytes for file in self._copy.files.values())
+        self._fetchers: list[StripeFetcher] = []
+        self._stop_fetchers = threading.Event()
         self._stop = threading.Event()
-        self._feeds: list[Feed] = []
-        self._feeds += [
-            Feed(station, self._copy, stripe, self._plan.routes[0], self._stop, self._outranked, self._feeds)
-            for stripe in range(self._copy.stripes.count)
-        ]
         self._ended = asyncio.Event()
         self._failure: WeightlineError | None = None
 
@@ -55,40 +61,52 @@ class Fetch:
         for digest, handle in handles.items():
             self._copy.files[digest].handle = handle
         self._others.add(self)
-        self._station.shelf.arriving.update(self._copy.files)
+        self._context.served.arriving.update(self._copy.files)
+        self._make_fetchers()
         self._working = asyncio.create_task(self._work())
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
         """With no plan, the last one stays."""
         if plan is not None and plan != self._plan:
             self._plan = plan
-            routes = plan.routes or (Route(),)
-            for stripe, feed in enumerate(self._feeds):
-                feed.steer(routes[stripe % len(routes)])
+            for route in plan.routes:
+                for peer in route.peers[:2]:
+                    self._context.streams.dialer.prefetch(peer.address)
+            if plan.stripes_for(self._total_bytes) != len(self._fetchers):
+                self._halt_fetchers()
+            for stripe, fetcher in enumerate(self._fetchers):
+                fetcher.steer(plan.route(stripe))
         self._rank = 2 if urgent else int(self._plan.awaited)
-        for feed in self._feeds:
-            feed.awaited = self._rank > 0
+        for fetcher in self._fetchers:
+            fetcher.awaited = self._rank > 0
 
     def work(self) -> CopyWork:
+        """Bytes count as done once they are on the disk, so the last flush is progress like any other."""
         now = time.monotonic()
         if (checked := self._copy.checked_bytes) is not None:
             return CopyWork(self._version, Phase.VERIFYING, checked, self._total_bytes)
-        stripes = tuple(feed.state(now) for feed in self._feeds)
-        reading = filter(None, (feed.reading for feed in self._feeds))
+        machines = [fetcher.machine for fetcher in self._fetchers]
+        reading = filter(None, (machine.reading for machine in machines))
         sources = tuple(sorted({each.name if isinstance(each, Peer) else each for each in reading}))
-        stalled = now > self._copy.advanced_at + REASON_AFTER_S and not self._copy.complete
+        problems = {peer: problem for each in machines for peer, problem in each.router.unreachable.items()}
+        unreachable = tuple(UnreachablePeer(peer.name, peer.address, text) for peer, text in problems.items())
+        bytes_per_s = sum(machine.meter.read(now).plain_bytes_per_s for machine in machines)
+        if self._is_behind_on_disk(bytes_per_s):
+            bytes_per_s = self._write_back.bytes_per_s
         return CopyWork(
             self._version,
             Phase.FETCHING,
-            self._total_bytes - sum(stripe.lacking_bytes for stripe in stripes),
+            self._total_bytes - self._wanted_bytes + self._write_back.written_bytes,
             self._total_bytes,
-            float(sum(stripe.bytes_per_s for stripe in stripes)),
-            self._stall_reason(sources) if stalled else None,
-            FetchDetail(sources, stripes),
+            float(round(bytes_per_s)),
+            self._stall_reason(sources, now),
+            FetchDetail(
+                sources, tuple(machine.state(now) for machine in machines), unreachable[:MAX_UNREACHABLE]
+            ),
         )
 
     async def wait(self) -> dict[str, bytes]:
-        """The chunk list of each target, once every byte is hashed and written."""
+        """Each target's chunk list, once every byte is hashed and written back. The caller still syncs."""
         await self._ended.wait()
         if self._failure:
             raise self._failure
@@ -97,11 +115,10 @@ class Fetch:
     async def close(self) -> None:
         """Stops fetching and serving the targets. Nothing writes to them once it has returned."""
         self._end(WeightlineError(Code.STALLED, f"the fetch of {self._version} was cancelled"))
-        arriving = self._station.shelf.arriving
+        arriving = self._context.served.arriving
         for digest, file in self._copy.files.items():
             if arriving.get(digest) is file:
                 del arriving[digest]
-                self._station.shelf.recall(digest)
         await asyncio.shield(self._working)
         for file in self._copy.files.values():
             file.handle = None
@@ -113,53 +130,109 @@ class Fetch:
             self._end(WeightlineError(Code.DISK_ERROR, message))
 
     async def _work(self) -> None:
-        await self._take_turn(partial(self._copy.prepare, self._stop))
-        await asyncio.gather(*map(self._run_feed, self._feeds))
+        writing = asyncio.create_task(self._ending_on_failure(self._write_back.run()))
+        await self._ending_on_failure(self._prepare())
+        while not (self._stop.is_set() or self._copy.complete):
+            if self._stop_fetchers.is_set():
+                self._make_fetchers()
+            await asyncio.gather(*(self._ending_on_failure(self._run(each)) for each in self._fetchers))
+        self._write_back.finish()
+        await writing
+        self._end(None)
 
-    async def _run_feed(self, feed: Feed) -> None:
-        while not self._stop.is_set():
-            await self._take_turn(feed.take_turn)
+    async def _prepare(self) -> None:
+        while True:
+            try:
+                return await self._context.pool.run(partial(self._copy.prepare, self._stop), self._stop)
+            except OSError as error:
+                if not is_shortage(error):
+                    raise
+            await asyncio.sleep(RETRY_S)
 
-    async def _take_turn(self, work: Callable[[], None]) -> None:
-        failure = None
+    async def _run(self, fetcher: StripeFetcher) -> None:
+        while not (self._stop_fetchers.is_set() or self._copy.complete):
+            await self._context.pool.run(fetcher.take_turn, self._stop_fetchers)
+        self._halt_fetchers()
+
+    def _make_fetchers(self) -> None:
+        """Cuts what is lacking into as many stripes as the plan has. No earlier fetcher may be running."""
+        self._copy.cut(self._plan.stripes_for(self._total_bytes))
+        self._stop_fetchers = stop = threading.Event()
+        self._fetchers = [
+            StripeFetcher(self._context, self._copy, stripe, self._plan.route(stripe), stop, self._observe)
+            for stripe in range(self._copy.stripes.count)
+        ]
+        for fetcher in self._fetchers:
+            fetcher.awaited = self._rank > 0
+
+    def _halt_fetchers(self) -> None:
+        if not self._stop_fetchers.is_set():
+            self._stop_fetchers.set()
+            for fetcher in self._fetchers:
+                fetcher.interrupt()
+
+    async def _ending_on_failure(self, work: Awaitable[None]) -> None:
         try:
-            await self._station.turns.take(work, self._stop)
+            await work
         except WeightlineError as error:
-            failure = error
+            self._end(error)
         except OSError as error:
             code = Code.NO_DISK_SPACE if error.errno in (errno.ENOSPC, errno.EDQUOT) else Code.DISK_ERROR
-            failure = WeightlineError(code, f"cannot write {self._version} to this machine's disk: {error}")
+            self._end(WeightlineError(code, f"cannot write {self._version} to this machine's disk: {error}"))
         except Exception as error:
             log.exception("the fetch of %s broke", self._version)
-            failure = WeightlineError(Code.STALLED, f"the fetch of {self._version} broke: {error}")
-        if failure or self._copy.complete:
-            self._end(failure)
+            self._end(WeightlineError(Code.STALLED, f"the fetch of {self._version} broke: {error}"))
 
     def _end(self, failure: WeightlineError | None) -> None:
         if not self._ended.is_set():
             self._failure = failure
             self._ended.set()
             self._stop.set()
-            for feed in self._feeds:
-                feed.interrupt()
+            self._halt_fetchers()
+            self._write_back.cancel()
 
-    def _outranked(self) -> bool:
-        """Whether a more pressing fetch is using the link."""
-        if self._rank == 2:
-            return False
-        since = time.monotonic() - ACTIVE_S
-        return any(
-            other._rank > self._rank and other._copy.advanced_at > since and not other._stop.is_set()
-            for other in tuple(self._others)
+    def _observe(self, now: float) -> Observed:
+        """From the stripes' threads."""
+        machines = [fetcher.machine for fetcher in self._fetchers]
+        return Observed(
+            [machine.state(now) for machine in machines],
+            [machine.choice for machine in machines],
+            self._context.inbound.share_bytes_per_s(now),
+            bool(self._context.config.link_bytes_per_s),
+            self._rank < 2 and any(other._takes_link_from(self._rank, now) for other in tuple(self._others)),
         )
 
-    def _explain(self, stripe: int) -> Note:
-        return self._feeds[stripe].explain() if self._copy.checked_bytes is None else _CHECKING
+    def _takes_link_from(self, rank: int, now: float) -> bool:
+        is_receiving = self._copy.advanced_at > now - ACTIVE_S and not self._stop_fetchers.is_set()
+        return self._rank > rank and is_receiving
 
-    def _stall_reason(self, sources: tuple[str, ...]) -> Reason:
-        if reasons := [feed.reason for feed in self._feeds if feed.reason]:
+    def _explain(self, stripe: int) -> Keepalive:
+        """From the uploads' threads."""
+        if self._copy.checked_bytes is not None:
+            return _CHECKING
+        fetchers = self._fetchers
+        return fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
+
+    def _is_behind_on_disk(self, arriving_bytes_per_s: float) -> bool:
+        unwritten = (
+            self._wanted_bytes - sum(self._copy.stripes.lacking_bytes) - self._write_back.written_bytes
+        )
+        return unwritten > arriving_bytes_per_s * ACTIVE_S and self._write_back.busy_since is not None
+
+    def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
+        if (busy_since := self._write_back.busy_since) is not None:
+            stuck = now > max(busy_since, self._write_back.advanced_at) + REASON_AFTER_S
+            return (
+                Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived")
+                if stuck
+                else None
+            )
+        if now <= self._copy.advanced_at + REASON_AFTER_S or self._copy.complete:
+            return None
+        machines = [fetcher.machine for fetcher in self._fetchers]
+        if reasons := [machine.reason for machine in machines if machine.reason]:
             return min(reasons, key=lambda reason: reason.code == Code.STALLED)
         message = f"waiting for bytes from {', '.join(sources)}" if sources else "waiting for a source"
-        if faults := [feed.last_fault for feed in self._feeds if feed.last_fault]:
+        if faults := [machine.last_fault for machine in machines if machine.last_fault]:
             message += f" (gave up on {faults[0]})"
-        return Reason(Code.ORIGIN_UNAVAILABLE if sources == ("origin",) else Code.STALLED, message)
+        return Reason(Code.ORIGIN_UNAVAILABLE if sources == (ORIGIN,) else Code.STALLED, message)

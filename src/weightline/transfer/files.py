@@ -3,7 +3,7 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
@@ -11,11 +11,13 @@ from blake3 import blake3
 
 from weightline.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.records.manifests import FileEntry
-from weightline.transfer.wire import CHUNK_LIST, Note
+from weightline.transfer.descriptors import SPARE
+from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
-WRITEBACK_BYTES = 8 * 1024 * 1024
-_SYNC_FILE_RANGE_WRITE = 2
-_sync_file_range = ctypes.CDLL(None).sync_file_range
+_START_WRITING = 2
+_WRITE_AND_WAIT = 7
+"""Flags of sync_file_range."""
+_sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 T = TypeVar("T")
@@ -28,7 +30,7 @@ class Handle(Protocol):
 
 
 class StoredFile:
-    """A whole, verified file. It is opened for each piece, so nothing holds its space once it is deleted."""
+    """A whole, verified file. It is opened for each read, so nothing holds its space once it is deleted."""
 
     def __init__(self, entry: FileEntry, path: Path, load_chunk_list: Callable[[], bytes]) -> None:
         self.entry = entry
@@ -41,9 +43,9 @@ class StoredFile:
     def holds(self, index: int) -> bool:
         return True
 
-    def explain(self, index: int) -> Note:
+    def explain(self, index: int) -> Keepalive:
         """What a piece that is not held is waiting for."""
-        return Note()
+        return Keepalive()
 
     def piece_bytes(self, index: int) -> int:
         if index == CHUNK_LIST:
@@ -51,8 +53,9 @@ class StoredFile:
         return min(self.entry.chunk_bytes, self.entry.bytes - index * self.entry.chunk_bytes)
 
     def read(self, index: int, into: memoryview) -> None:
+        """Fills `into`, which may span several chunks."""
         if index == CHUNK_LIST:
-            chunk_list = self._load_chunk_list()
+            chunk_list = SPARE.run(self._load_chunk_list)
             count = len(chunk_list)
             if count == len(into):
                 into[:] = chunk_list
@@ -60,12 +63,6 @@ class StoredFile:
             count = self._with_descriptor(os.O_RDONLY, os.preadv, (into,), index * self.entry.chunk_bytes)
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._path)
-
-    def send(self, index: int, write_file: Callable[[int, int, int], None]) -> None:
-        """Calls it with the chunk's descriptor, offset and length."""
-        self._with_descriptor(
-            os.O_RDONLY, write_file, index * self.entry.chunk_bytes, self.piece_bytes(index)
-        )
 
     def matches(self, index: int, data: Buffer) -> bool:
         if index == CHUNK_LIST:
@@ -75,17 +72,23 @@ class StoredFile:
     def _with_descriptor(self, flags: int, use: Callable[..., T], *arguments: Any) -> T:
         if handle := self.handle:
             return use(handle.fileno(), *arguments)
-        descriptor = os.open(self._path, flags, 0o644)
-        try:
-            return use(descriptor, *arguments)
-        finally:
-            os.close(descriptor)
+
+        def open_and_use() -> T:
+            descriptor = os.open(self._path, flags, 0o644)
+            try:
+                return use(descriptor, *arguments)
+            finally:
+                os.close(descriptor)
+
+        return SPARE.run(open_and_use)
 
 
 class ArrivingFile(StoredFile):
     """A file that a fetch is filling. Only pieces that have passed their hash count as held."""
 
-    def __init__(self, entry: FileEntry, path: Path, explain: Callable[["ArrivingFile", int], Note]) -> None:
+    def __init__(
+        self, entry: FileEntry, path: Path, explain: Callable[["ArrivingFile", int], Keepalive]
+    ) -> None:
         super().__init__(entry, path, lambda: self.chunk_list or b"")
         self.chunk_list: bytes | None = None if entry.bytes else b""
         self.held = bytearray(self.chunk_count)
@@ -96,7 +99,7 @@ class ArrivingFile(StoredFile):
     def holds(self, index: int) -> bool:
         return self.chunk_list is not None if index == CHUNK_LIST else bool(self.held[index])
 
-    def explain(self, index: int) -> Note:
+    def explain(self, index: int) -> Keepalive:
         return self._explain(self, index)
 
     def prepare(self) -> list[int]:
@@ -120,8 +123,14 @@ class ArrivingFile(StoredFile):
         spans = range(0, len(found), HASH_BYTES)
         return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
 
-    def write(self, index: int, data: Buffer) -> None:
-        self._with_descriptor(os.O_WRONLY, _write, memoryview(data), index * self.entry.chunk_bytes)
+    def write(self, first: int, chunks: Sequence[Buffer]) -> None:
+        self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
+
+    def write_back(self, offset: int, length: int, *, wait: bool) -> None:
+        """Sends that range from the page cache to the disk. It stays cached."""
+        self._with_descriptor(
+            os.O_RDONLY, _write_back, offset, length, _WRITE_AND_WAIT if wait else _START_WRITING
+        )
 
 
 def _size_and_survey(descriptor: int, entry: FileEntry) -> list[int]:
@@ -143,11 +152,12 @@ def _size_and_survey(descriptor: int, entry: FileEntry) -> list[int]:
     return written
 
 
-def _write(descriptor: int, rest: memoryview, offset: int) -> None:
-    while rest:
-        count = os.pwrite(descriptor, rest, offset)
-        offset += count
-        rest = rest[count:]
-    # Keeps dirty pages few and the store's final fsync short, without dropping the cache.
-    if offset % WRITEBACK_BYTES == 0:
-        _sync_file_range(descriptor, offset - WRITEBACK_BYTES, WRITEBACK_BYTES, _SYNC_FILE_RANGE_WRITE)
+def _write(descriptor: int, chunks: Sequence[Buffer], offset: int) -> None:
+    written = os.pwritev(descriptor, chunks, offset)
+    if written < sum(map(len, chunks)):  # Going on shows the reason, such as a full disk.
+        _write(descriptor, [b"".join(chunks)[written:]], offset + written)
+
+
+def _write_back(descriptor: int, offset: int, length: int, flags: int) -> None:
+    if _sync_file_range(descriptor, offset, length, flags):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

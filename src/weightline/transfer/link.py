@@ -1,15 +1,22 @@
-"""The caps on this machine's traffic."""
+"""This machine's traffic: its totals, its caps, and how much the link is known to carry."""
+
+import math
 
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.limiter import Limiter
+
+LEAST_LINK_BYTES_PER_S = 1_250_000
+"""Assumed of a link until it has shown more."""
+SAMPLE_S = 0.5
+PEAK_MEMORY_S = 600.0
 
 
 class Direction:
     """One direction of the machine's link, and of its rack's uplink."""
 
     def __init__(self, config: AgentConfig, *, inbound: bool) -> None:
-        self.total_bytes = 0
-        self.cross_rack_bytes = 0
+        self.wire_bytes = self.plain_bytes = self.cross_rack_bytes = 0
+        self.is_capped = bool(config.link_bytes_per_s or config.rack_bytes_per_s)
         self._rack = config.rack
         self._machine = Limiter(config.link_bytes_per_s)
         self._uplink = (
@@ -18,11 +25,35 @@ class Direction:
             else Limiter(None)
         )
 
-    def reserve(self, count: int, other_rack: str | None) -> float:
-        """The monotonic time at which `count` bytes have passed. The origin is in no rack."""
-        self.total_bytes += count
-        due = self._machine.reserve(count)
+    def reserve(self, wire_bytes: int, plain_bytes: int, other_rack: str | None) -> float:
+        """The monotonic time at which a piece has passed. The origin is in no rack."""
+        self.wire_bytes += wire_bytes
+        self.plain_bytes += plain_bytes
+        due = self._machine.reserve(wire_bytes)
         if other_rack == self._rack:
             return due
-        self.cross_rack_bytes += count
-        return max(due, self._uplink.reserve(count))
+        self.cross_rack_bytes += wire_bytes
+        return max(due, self._uplink.reserve(wire_bytes))
+
+
+class Inbound(Direction):
+    """It also knows what one stripe can expect of the link."""
+
+    def __init__(self, config: AgentConfig) -> None:
+        super().__init__(config, inbound=True)
+        self.readers: set[object] = set()
+        """The stripes, of all fetches, that have a source open."""
+        self._configured_bytes_per_s = config.link_bytes_per_s
+        self._sample = -math.inf, 0
+        self._peak = -math.inf, 0.0
+
+    def share_bytes_per_s(self, now: float) -> float:
+        """An even share of the configured rate, or else of the best that was seen lately. Call it often."""
+        sampled_at, wire_bytes = self._sample
+        if now >= sampled_at + SAMPLE_S:
+            self._sample = now, self.wire_bytes
+            bytes_per_s = (self.wire_bytes - wire_bytes) / (now - sampled_at)
+            if bytes_per_s > self._peak[1] or now > self._peak[0] + PEAK_MEMORY_S:
+                self._peak = now, bytes_per_s
+        link_bytes_per_s = self._configured_bytes_per_s or max(self._peak[1], LEAST_LINK_BYTES_PER_S)
+        return link_bytes_per_s / max(len(self.readers), 1)

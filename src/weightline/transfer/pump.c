@@ -1,34 +1,20 @@
-// Moves a whole frame through OpenSSL in one call, so that Python gives up the GIL once.
-// It knows nothing of TLS or of the protocol. pump.py declares the same interface.
+// Moves a run of frames between a socket and memory in one call, so that Python gives up the GIL once.
+// Of the protocol it knows only where a header keeps the body's length. pump.py declares the same interface.
 //
-// Every function returns 0, or an error number: ETIMEDOUT after silence, ENODATA if a file is too short,
-// and -1 if the system reported nothing (the other end closed, or OpenSSL has the reason).
+// The socket must not block. Failures are returned as negative error numbers.
 
 #define _GNU_SOURCE
 #include <errno.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <stdint.h>
-#include <string.h>
-#include <sys/sendfile.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <time.h>
-#include <unistd.h>
 
 enum {
-    RECORD_BYTES = 17 * 1024,  // No TLS record is longer.
-    SLICE_BYTES = 128 * 1024,  // Stays in the core's cache from its read to its encryption.
-    BATCH_BYTES = 512 * 1024,  // A reader sleeps until this much has come, since waking it is dear,
+    HEADER_BYTES = 9,
+    BATCH_BYTES = 512 * 1024,  // A reader sleeps until this much has come, since waking it is costly,
     BATCH_MS = 20,             // but no longer than this.
-};
-
-struct pump {
-    int (*read)(void *tls, void *into, int count);
-    int (*write)(void *tls, const void *from, int count);
-    void *tls;   // Null once encryption has been turned off.
-    int socket;  // It does not block.
-    int timeout_ms;
 };
 
 static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
@@ -39,96 +25,77 @@ static int64_t now_ms(void) {
     return now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }
 
-static int wait_for(const struct pump *pump, short event, int timeout_ms) {
-    struct pollfd socket = {.fd = pump->socket, .events = event};
-    int64_t deadline = now_ms() + timeout_ms;
+static int wait_for(int socket, short event, int64_t deadline_ms) {
+    struct pollfd polled = {.fd = socket, .events = event};
     int ready;
-    while ((ready = poll(&socket, 1, timeout_ms)) < 0 && errno == EINTR)
-        timeout_ms = deadline - least(now_ms(), deadline);
-    return ready > 0 ? 0 : ready == 0 ? ETIMEDOUT : errno;
+    do ready = poll(&polled, 1, deadline_ms - least(now_ms(), deadline_ms));
+    while (ready < 0 && errno == EINTR);
+    return ready > 0 ? 0 : ready == 0 ? -ETIMEDOUT : -errno;
 }
 
-static int wait_for_bytes(const struct pump *pump, int count, int timeout_ms) {
-    if (setsockopt(pump->socket, SOL_SOCKET, SO_RCVLOWAT, &count, sizeof count)) return errno;
-    return wait_for(pump, POLLIN, timeout_ms);
+static int wait_for_bytes(int socket, int count, int64_t deadline_ms) {
+    if (setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &count, sizeof count)) return -errno;
+    return wait_for(socket, POLLIN, deadline_ms);
 }
 
-// After a read that gave nothing. TLS may hold a part of one record of what is lacking.
-static int wait_to_read(const struct pump *pump, int64_t lacking) {
-    if (errno != EAGAIN) return errno ? errno : -1;
-    int batch = least(lacking - (pump->tls ? RECORD_BYTES : 0), BATCH_BYTES);
-    if (batch > 1 && !wait_for_bytes(pump, batch, BATCH_MS)) return 0;
-    return wait_for_bytes(pump, 1, pump->timeout_ms);
+static int64_t frame_bytes(const uint8_t *header, int tag_bytes) {
+    return HEADER_BYTES + tag_bytes + ((int64_t)header[1] << 24 | header[2] << 16 | header[3] << 8 | header[4]);
 }
 
-// After a write that took nothing.
-static int wait_to_write(const struct pump *pump) {
-    if (errno != EAGAIN) return errno ? errno : -1;
-    return wait_for(pump, POLLOUT, pump->timeout_ms);
+// The size of the next frame if all of it has arrived, and otherwise 0.
+static int64_t waiting_frame_bytes(int socket, int tag_bytes) {
+    uint8_t header[HEADER_BYTES];
+    int waiting;
+    if (ioctl(socket, FIONREAD, &waiting) || waiting < HEADER_BYTES) return 0;
+    if (recv(socket, header, HEADER_BYTES, MSG_PEEK) != HEADER_BYTES) return 0;
+    return frame_bytes(header, tag_bytes) <= waiting ? frame_bytes(header, tag_bytes) : 0;
 }
 
-int pump_read(const struct pump *pump, char *into, int64_t count) {
-    for (int64_t done = 0; done < count;) {
-        errno = 0;
-        int error, most = least(count - done, INT32_MAX);
-        int moved = pump->tls ? pump->read(pump->tls, into + done, most)
-                              : recv(pump->socket, into + done, most, 0);
-        if (moved > 0) done += moved;
-        else if ((error = wait_to_read(pump, count - done))) return error;
+// `into` holds the first `filled` bytes of a frame. Reads the rest of it, and then any frames that have
+// arrived whole, as long as they all fit in `run_bytes`. Returns how many bytes `into` then holds.
+// It returns early, with the frame unfinished, after `wait_ms` or if the frame exceeds `capacity`.
+int64_t pump_receive(int socket, uint8_t *into, int64_t filled, int64_t capacity, int64_t run_bytes,
+                     int tag_bytes, int wait_ms) {
+    int64_t deadline_ms = now_ms() + wait_ms, end;
+    while (filled < (end = filled < HEADER_BYTES ? HEADER_BYTES : frame_bytes(into, tag_bytes))) {
+        if (end > capacity) return filled;
+        ssize_t got = recv(socket, into + filled, end - filled, 0);
+        if (got > 0) {
+            filled += got;
+            continue;
+        }
+        if (got == 0) return -ECONNRESET;
+        if (errno != EAGAIN) return -errno;
+        if (now_ms() >= deadline_ms) return filled;
+        int batch = least(end - filled, BATCH_BYTES);
+        if (filled && !wait_for_bytes(socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
+        int error = wait_for_bytes(socket, 1, deadline_ms);
+        if (error && error != -ETIMEDOUT) return error;
+    }
+    for (int64_t size; filled < run_bytes && (size = waiting_frame_bytes(socket, tag_bytes)); filled += size) {
+        if (filled + size > least(run_bytes, capacity)) break;
+        if (recv(socket, into + filled, size, 0) != size) return -EPROTO;
+    }
+    return filled;
+}
+
+static int send_all(int socket, const uint8_t *from, int64_t count, int flags, int timeout_ms) {
+    while (count) {
+        ssize_t sent = send(socket, from, count, flags | MSG_NOSIGNAL);
+        if (sent < 0) {
+            int error = errno == EAGAIN ? wait_for(socket, POLLOUT, now_ms() + timeout_ms) : -errno;
+            if (error) return error;
+        } else {
+            from += sent;
+            count -= sent;
+        }
     }
     return 0;
 }
 
-// Reads the body too only if the head begins as expected.
-int pump_read_frame(const struct pump *pump, char *head, int64_t head_bytes, const char *expected,
-                    int64_t expected_bytes, char *body, int64_t body_bytes) {
-    int error = pump_read(pump, head, head_bytes);
-    if (error || expected_bytes > head_bytes || memcmp(head, expected, expected_bytes)) return error;
-    return pump_read(pump, body, body_bytes);
-}
-
-int pump_write(const struct pump *pump, const char *from, int64_t count) {
-    for (int64_t done = 0; done < count;) {
-        errno = 0;
-        int error, most = least(count - done, INT32_MAX);
-        int moved = pump->tls ? pump->write(pump->tls, from + done, most)
-                              : send(pump->socket, from + done, most, 0);
-        if (moved > 0) done += moved;
-        else if ((error = wait_to_write(pump))) return error;
-    }
-    return 0;
-}
-
-static int encrypt_file(const struct pump *pump, int file, off_t offset, off_t end) {
-    _Alignas(64) char slice[SLICE_BYTES];
-    while (offset < end) {
-        ssize_t got = pread(file, slice, least(end - offset, SLICE_BYTES), offset);
-        if (got < 0 && errno == EINTR) continue;
-        int error = got < 0 ? errno : got == 0 ? ENODATA : pump_write(pump, slice, got);
-        if (error) return error;
-        offset += got;
-    }
-    return 0;
-}
-
-static int splice_file(const struct pump *pump, int file, off_t offset, off_t end) {
-    while (offset < end) {
-        ssize_t sent = sendfile(pump->socket, file, &offset, end - offset);
-        int error = sent > 0 ? 0 : sent == 0 ? ENODATA : errno == EINTR ? 0 : wait_to_write(pump);
-        if (error) return error;
-    }
-    return 0;
-}
-
-// While it is on, records share packets.
-static int cork(const struct pump *pump, int on) {
-    return setsockopt(pump->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on) ? errno : 0;
-}
-
-int pump_write_file(const struct pump *pump, const char *head, int64_t head_bytes, int file, int64_t offset,
-                    int64_t count) {
-    int error = cork(pump, 1);
-    if (!error) error = pump_write(pump, head, head_bytes);
-    if (!error) error = (pump->tls ? encrypt_file : splice_file)(pump, file, offset, offset + count);
-    return error ? error : cork(pump, 0);
+// Sends `head` and then `body`. Gives up if the other end takes nothing for `timeout_ms`.
+int64_t pump_send(int socket, const uint8_t *head, int64_t head_bytes, const uint8_t *body, int64_t body_bytes,
+                  int timeout_ms) {
+    int error = send_all(socket, head, head_bytes, body_bytes ? MSG_MORE : 0, timeout_ms);
+    return error ? error : send_all(socket, body, body_bytes, 0, timeout_ms);
 }

@@ -1,52 +1,97 @@
 """Choosing one stripe's source from its route, with no help from the planner. Pure."""
 
-from enum import Enum
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from enum import Enum, auto
 from typing import Literal
 
 from weightline.records.plans import Peer, Route
 from weightline.records.reasons import Code
-from weightline.transfer.wire import Note
+from weightline.transfer.wire import Keepalive
 
 SILENCE_S = 1.2
-"""Five missed notes."""
+"""Five missed keepalives."""
 LATE_PLAN_S = 1.5
 """A source may hear of the plan this much later than we did."""
 STARVED_S = 8.0
 DOUBT_S = 2.0
-MAX_SHUN_S = 60.0
+MAX_BACK_OFF_S = 60.0
+MAX_PROBE_PAUSE_S = 5.0
 MAX_UPSTREAM = 128
+BLIND_TRIES = 2
+"""After so many failed connections in a row, the other peers are probed all at once instead of in turn."""
+PROBE_GRACE_S = 0.5
+"""Those probes have this long before the origin is read."""
+CLEARLY_FASTER = 2.0
+SLOW_MEMORY_S = 60.0
 
 ORIGIN: Literal["origin"] = "origin"
-Choice = Peer | Literal["origin"] | None
+SourceId = Peer | Literal["origin"]
+Choice = SourceId | None
 
 
 class Fault(Enum):
-    """The value is how long a peer is first left alone for it. Each repeat doubles that."""
+    UNREACHABLE = auto()
+    """Its address leads nowhere, or to somebody else."""
+    BROKEN = auto()
+    SILENT = auto()
+    NOT_AHEAD = auto()
+    WRONG_BYTES = auto()
 
-    UNREACHABLE = 2.0
-    SILENT = 4.0
-    NOT_AHEAD = 1.5
-    WRONG_BYTES = MAX_SHUN_S
+
+_FIRST_BACK_OFF_S = {
+    Fault.UNREACHABLE: 2.0,
+    Fault.BROKEN: 2.0,
+    Fault.SILENT: 4.0,
+    Fault.NOT_AHEAD: 1.5,
+    Fault.WRONG_BYTES: MAX_BACK_OFF_S,
+}
+_CONNECTION_FAULTS = (Fault.UNREACHABLE, Fault.BROKEN, Fault.SILENT)
+
+
+@dataclass(slots=True)
+class _History:
+    """Of one peer, since it last delivered."""
+
+    faults: int = 0
+    retry_at: float = -math.inf
+    silent: bool = False
+    answers: bool | None = None
+    """Whether the last connection or probe worked, if there was one."""
+    probing: bool = False
 
 
 class Router:
+    """Prefers the planned peer, then its stand-ins, then the origin, and then the least slow of the slow.
+
+    A peer whose connection failed is used again only once a probe has reached it, so retries never hold up
+    a source that works.
+    """
+
     def __init__(self, machine: str, route: Route, now: float) -> None:
         self.route = route
         self.upstream: tuple[str, ...] = ()
         self.origin_failures = 0
+        self.has_judged = False
+        """Whether it has ever found a source too slow."""
+        self.unreachable: dict[Peer, str] = {}
+        """With what went wrong. It is replaced and never changed, since other threads read it."""
         self._machine = machine
         self._planned_at = self._fed_at = self._explained_at = now
-        self._shunned_until: dict[str, float] = {}
-        self._silent: set[str] = set()
+        self._history: defaultdict[Peer, _History] = defaultdict(_History)
+        self._slow: dict[SourceId, tuple[float, float]] = {}
+        """The rate at which each was found too slow, and when."""
         self._silences: list[float] = []
-        self._faults: dict[str, int] = {}
-        self._loops = 0
-        self._doubt_until = 0.0
+        self._failed_tries = self._loops = 0
+        self._doubt_until = self._probing_until = -math.inf
 
     def steer(self, route: Route, now: float) -> None:
         if route.peers[:1] != self.route.peers[:1]:
             self._planned_at = now
-            self._silent.difference_update(peer.name for peer in route.peers[:1])
+            self._slow.pop(route.peers[0] if route.peers else ORIGIN, None)
+            for peer in route.peers[:1]:
+                self._history[peer].silent = False
         if not self.route.peers:
             self._fed_at = now
             if route.peers:
@@ -55,54 +100,140 @@ class Router:
 
     def choose(self, now: float) -> Choice:
         """None means wait: a moment without a source must not send a whole burst to the origin."""
-        route = self.route
         if now < self._doubt_until:
             return ORIGIN
         silent = None
-        for peer in route.peers or (route.last_resort if self.origin_failures else ()):
-            if now >= self._shunned_until.get(peer.name, now):
-                if peer.name not in self._silent:
-                    return peer
+        slow: list[SourceId] = []
+        for peer in self._peers():
+            history = self._history[peer]
+            unproven = history.answers is None and self._failed_tries >= BLIND_TRIES
+            if now < history.retry_at or history.answers is False or unproven:
+                continue
+            if peer in self._slow:
+                slow.append(peer)
+            elif history.silent:
                 silent = silent or peer
-        # Asking a silent peer again costs a timeout, so any other comes first.
+            else:
+                return peer
         if silent:
             return silent
-        return ORIGIN if now >= self._fed_at + route.origin_after_s else None
+        rationed_until = max(self._fed_at + self.route.origin_after_s, self._probing_until)
+        if now >= rationed_until:
+            if ORIGIN not in self._slow:
+                return ORIGIN
+            slow.append(ORIGIN)
+        return max(slow, key=self._merit, default=None)
+
+    def next_probe(self, choice: Choice, now: float) -> Peer | None:
+        """A peer that would be preferred to `choice` if it were known to answer."""
+        for peer in self._peers():
+            if peer == choice and peer not in self._slow:
+                break
+            history = self._history[peer]
+            in_doubt = self._failed_tries >= BLIND_TRIES if history.answers is None else not history.answers
+            if in_doubt and not history.probing and now >= history.retry_at:
+                history.probing = True
+                return peer
+        return None
 
     def timeout_s(self, now: float) -> float:
-        """It doubles with each recent silence: a run of them says more about this machine than its peers."""
-        self._silences = [at for at in self._silences if at > now - MAX_SHUN_S]
+        """It doubles with each recent silence: a run of them suggests that this machine is overloaded."""
+        self._silences = [at for at in self._silences if at > now - MAX_BACK_OFF_S]
         return SILENCE_S * (1 << min(len(self._silences), 4))
+
+    def is_slow(self, source: SourceId) -> bool:
+        return source in self._slow
+
+    def rate_to_beat(self, source: SourceId) -> float:
+        """What a stand-in must deliver to be worth keeping, if the planned source was left for being slow."""
+        planned = self._planned()
+        return self._merit(planned) if source != planned and planned in self._slow else 0.0
 
     def connected(self, peer: Peer, now: float) -> None:
         self._explained_at = now
         self._loops = 0
         self.upstream = (peer.name,)
+        self._reached(peer)
 
     def fed(self, peer: Peer, now: float) -> None:
-        self._fed_at = now
-        self._faults.pop(peer.name, None)
-        self._silent.discard(peer.name)
+        if peer not in self._slow:
+            self._fed_at = now
+        history = self._history[peer]
+        history.faults, history.silent = 0, False
+        self._failed_tries = 0
         self.connected(peer, now)
 
-    def heard(self, peer: Peer, note: Note, now: float) -> bool:
+    def heard(self, peer: Peer, keepalive: Keepalive, now: float) -> bool:
         """Whether the peer is still worth waiting for."""
         # A loop must be seen more than once, since the path may date from the previous plan.
-        self._loops = self._loops + 1 if self._machine in note.upstream else 0
-        self.upstream = (peer.name, *note.upstream[:MAX_UPSTREAM])
-        if (note.reason or note.advancing) and not self._loops:
-            self._explained_at = self._fed_at = now
-        if note.reason and note.reason.code == Code.ORIGIN_CHANGED:
-            # Each machine sees for itself, all at once, so one faulty reader cannot fail a whole burst.
+        self._loops = self._loops + 1 if self._machine in keepalive.upstream else 0
+        self.upstream = (peer.name, *keepalive.upstream[:MAX_UPSTREAM])
+        if (keepalive.reason or keepalive.advancing) and not self._loops:
+            self._explained_at = now
+            if peer not in self._slow:
+                self._fed_at = now
+        if keepalive.reason and keepalive.reason.code == Code.ORIGIN_CHANGED:
+            # Each machine checks for itself, all at once, so one faulty reader cannot fail a whole burst.
             self._doubt_until = now + DOUBT_S
-        if note.absent and now > self._planned_at + LATE_PLAN_S:
+        if keepalive.absent and now > self._planned_at + LATE_PLAN_S:
             return False
         return self._loops < 3 and now < self._explained_at + STARVED_S
 
-    def shun(self, peer: Peer, fault: Fault, now: float) -> None:
+    def back_off(self, peer: Peer, fault: Fault, problem: str, now: float) -> None:
+        """Leaves the peer alone for a time that doubles with each repeat."""
+        history = self._history[peer]
+        history.retry_at = now + min(_FIRST_BACK_OFF_S[fault] * 2 ** min(history.faults, 8), MAX_BACK_OFF_S)
+        history.faults += 1
         if fault is Fault.SILENT:
-            self._silent.add(peer.name)
+            history.silent = True
             self._silences.append(now)
-        repeats = self._faults.get(peer.name, 0)
-        self._faults[peer.name] = repeats + 1
-        self._shunned_until[peer.name] = now + min(fault.value * 2 ** min(repeats, 8), MAX_SHUN_S)
+        if fault in _CONNECTION_FAULTS:
+            self._not_reached(peer, fault, problem)
+            self._failed_tries += 1
+            if self._failed_tries == BLIND_TRIES:
+                self._probing_until = now + PROBE_GRACE_S
+
+    def probed(self, peer: Peer, fault: Fault | None, problem: str, now: float) -> None:
+        history = self._history[peer]
+        history.probing = False
+        if fault is None:
+            self._reached(peer)
+        else:
+            history.retry_at = now + min(1.0 + history.faults, MAX_PROBE_PAUSE_S)
+            self._not_reached(peer, fault, problem)
+
+    def found_slow(self, source: SourceId, bytes_per_s: float, since: float, now: float) -> None:
+        """Old verdicts lapse only here, so that a source that works is never left to try a slow one again."""
+        self._slow = {each: found for each, found in self._slow.items() if found[1] > now - SLOW_MEMORY_S}
+        self._slow[source], self.has_judged = (bytes_per_s, now), True
+        self._fed_at = min(self._fed_at, since)
+
+    def found_fast(self, source: SourceId) -> None:
+        self._slow.pop(source, None)
+
+    def origin_failed(self, now: float) -> None:
+        self.origin_failures += 1
+        if self._slow:  # A slow peer is better than this.
+            self._slow[ORIGIN] = 0.0, now
+
+    def _peers(self) -> tuple[Peer, ...]:
+        origin_is_poor = self.origin_failures or ORIGIN in self._slow
+        return self.route.peers or (self.route.last_resort if origin_is_poor else ())
+
+    def _planned(self) -> SourceId:
+        return self.route.peers[0] if self.route.peers else ORIGIN
+
+    def _merit(self, source: SourceId) -> float:
+        return self._slow[source][0] * (CLEARLY_FASTER if source == self._planned() else 1)
+
+    def _reached(self, peer: Peer) -> None:
+        self._history[peer].answers = True
+        if peer in self.unreachable:
+            self.unreachable = {each: problem for each, problem in self.unreachable.items() if each != peer}
+
+    def _not_reached(self, peer: Peer, fault: Fault, problem: str) -> None:
+        history = self._history[peer]
+        # One silence may be mere load.
+        if fault is Fault.UNREACHABLE or (fault is Fault.SILENT and history.answers is False):
+            self.unreachable = self.unreachable | {peer: problem}
+        history.answers = False

@@ -9,51 +9,54 @@ from weightline.protocol.config import AgentConfig
 from weightline.protocol.gate import Gate
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
+from weightline.transfer.context import TransferContext
+from weightline.transfer.descriptors import SPARE
 from weightline.transfer.fetch import Fetch
 from weightline.transfer.files import Handle, StoredFile
-from weightline.transfer.station import Station
+from weightline.transfer.packing import Codec
 from weightline.transfer.upload import Uploads
 
 __all__ = ["Fetch", "Transfers"]
 
 
 class Transfers:
-    """Use it from the event loop."""
+    """Serves this machine's files to peers and fetches the ones that it lacks. Use it from the event loop."""
 
-    def __init__(self, config: AgentConfig, gate: Gate) -> None:
+    def __init__(self, config: AgentConfig, gate: Gate, codec: Codec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
         """An offered file was found wrong, and is no longer offered."""
-        self.station = Station(config, gate)
-        self._uploads = Uploads(self.station, self._suspect)
+        self.context = TransferContext(config, gate, codec)
+        self._uploads = Uploads(self.context, self._suspect)
         self._fetches: set[Fetch] = set()
 
     @property
     def fetched_bytes(self) -> int:
-        return self.station.inbound.total_bytes
+        """Plain bytes. `context.inbound` also has what they took on the link."""
+        return self.context.inbound.plain_bytes
 
     @property
     def sent_bytes(self) -> int:
-        return self.station.outbound.total_bytes
+        return self.context.outbound.plain_bytes
 
     async def start(self) -> None:
-        self.station.loop = asyncio.get_running_loop()
-        self._uploads.listen(self.station.config.listen_peer or self.station.config.peer_address)
+        SPARE.reserve()
+        self.context.loop = asyncio.get_running_loop()
+        self._uploads.listen(self.context.config.listen_peer or self.context.config.peer_address)
 
     async def close(self) -> None:
         await self._uploads.close()
         await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
 
     def set_revoked(self, credentials: Iterable[str]) -> None:
-        self.station.revoked = frozenset(credentials)
+        self.context.revoked = frozenset(credentials)
         self._uploads.drop_unwelcome()
 
     def offer(self, file: FileEntry, path: Path, chunk_list: Callable[[], bytes]) -> None:
         """Lets peers read a whole, verified file. `chunk_list` is called from other threads."""
-        self.station.shelf.whole[file.digest] = StoredFile(file, path, chunk_list)
+        self.context.served.whole[file.digest] = StoredFile(file, path, chunk_list)
 
     def withdraw(self, digest: str) -> None:
-        self.station.shelf.whole.pop(digest, None)
-        self.station.shelf.recall(digest)
+        self.context.served.whole.pop(digest, None)
 
     def fetch(
         self,
@@ -67,20 +70,20 @@ class Transfers:
 
         A target in `handles` is read and written only through that, until the fetch is closed.
         """
-        fetch = Fetch(self.station, self._fetches, manifest, targets)
+        fetch = Fetch(self.context, self._fetches, manifest, targets)
         fetch.update(plan, urgent)
         fetch.start(handles or {})
         return fetch
 
     def _suspect(self, file: StoredFile) -> None:
         with suppress(RuntimeError):  # The loop has closed.
-            self.station.loop.call_soon_threadsafe(self._condemn, file)
+            self.context.loop.call_soon_threadsafe(self._condemn, file)
 
     def _condemn(self, file: StoredFile) -> None:
-        digest, shelf = file.entry.digest, self.station.shelf
-        if shelf.whole.get(digest) is file:
+        digest, served = file.entry.digest, self.context.served
+        if served.whole.get(digest) is file:
             self.withdraw(digest)
             self.on_damage(digest)
-        elif shelf.arriving.get(digest) is file:
+        elif served.arriving.get(digest) is file:
             for fetch in self._fetches:
                 fetch.found_damage(digest)

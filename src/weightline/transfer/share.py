@@ -1,7 +1,7 @@
 """How much of the machine's link, which nobody has stated, one stripe should reach for. Pure.
 
-A feed that reaches for too much fills the link's queues. Acknowledgements wait there too, so that slows the
-feeds of other machines. So each starts from an even share, and leans above it only while it falls short.
+A stripe that reaches for too much fills the link's queues. Acknowledgements wait there too, so that slows the
+stripes of other machines. So each starts from an even share, and goes above it only while it falls short.
 """
 
 import math
@@ -15,9 +15,9 @@ SURE_S = 0.7
 STEP = 1.07
 FORWARDING_S = 3.0
 FORWARDING = 1.3
-"""A feed that peers wait for gets this much more, since a whole subtree is as slow as it is."""
+"""A stripe that peers wait for gets this much more, since a whole subtree is as slow as it is."""
 PEER_PACE = 0.9
-"""Near 1, every feed of a full link would lean."""
+"""A stripe below this part of its share reaches for more. Nearer to 1, all stripes of a full link would."""
 READER_PACE = 1.05
 """Over 1, or a share that the origin's own delays have set too low would never rise."""
 MOST_FROM_PEER = 1.4
@@ -38,7 +38,7 @@ class LinkShare:
         """When a peer was last waiting for the chunk that came."""
         self._stripe = stripe
         self._asked_at = -math.inf
-        self._lean = 1.0
+        self._gain = 1.0
         self._due = 0.0
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
@@ -46,18 +46,18 @@ class LinkShare:
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
         even = self._even(stripes)
         late = stripes[self._stripe].bytes_per_s < PEER_PACE * even
-        self._lean = min(max(self._lean * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
-        return even * self._lean * (FORWARDING if now < self.waited_for_at + FORWARDING_S else 1)
+        self._gain = min(max(self._gain * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
+        return even * self._gain * (FORWARDING if now < self.waited_for_at + FORWARDING_S else 1)
 
     def from_origin(self, stripes: Sequence[StripeState], now: float) -> float:
         """The origin is never starved, so its reader eases off until it just keeps ahead of its peers."""
         even = self._even(stripes)
         waited_for, self._asked_at = self.waited_for_at > self._asked_at, now
         if waited_for and stripes[self._stripe].bytes_per_s < READER_PACE * even:
-            self._lean = min(max(self._lean * STEP, 1), MOST_FROM_ORIGIN)
+            self._gain = min(max(self._gain * STEP, 1), MOST_FROM_ORIGIN)
         elif even:
-            self._lean = max(self._lean / STEP, LEAST_FROM_ORIGIN)
-        return even * self._lean
+            self._gain = max(self._gain / STEP, LEAST_FROM_ORIGIN)
+        return even * self._gain
 
     def reserve(self, count: int, stripes: Sequence[StripeState], now: float) -> float:
         """When bytes from the origin may pass: at once, unless a peer has chunks that the link holds up.

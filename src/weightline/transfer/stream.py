@@ -1,18 +1,23 @@
-"""A blocking, mutually authenticated byte stream between two agents. One thread uses it at a time."""
+"""A blocking, mutually authenticated stream of frames between two agents. One thread uses it at a time."""
 
-import select
+import errno
 import socket
 import struct
 import time
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import Protocol
 
 from OpenSSL.SSL import Context
 
 from weightline.chunks import Buffer
-from weightline.protocol.channel import split_address
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.protocol.identity import Credentials, Identity, Renewing, Role
-from weightline.transfer.tls import Session, load_context
+from weightline.records.plans import Peer
+from weightline.transfer import pump, tls
+from weightline.transfer.descriptors import is_shortage
+from weightline.transfer.dialing import Dialer
+from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, FrameCipher, ProtocolError, Scratch
 
 QUEUE_S = 0.08
 """Less starves a connection whose acknowledgements wait behind data that goes the other way."""
@@ -23,47 +28,103 @@ MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
+_TLS_RECORD = 0x17
+"""The first byte of an encrypted TLS alert. No frame is of that kind."""
+
+
+class UnreachableError(ConnectionError):
+    """A peer's address leads nowhere, or to somebody else."""
+
+
+class Transport(Protocol):
+    """Moves the bytes of frames. pump.c describes both calls."""
+
+    def receive(self, into: memoryview, filled: int, run_bytes: int, wait_s: float) -> int: ...
+
+    def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None: ...
 
 
 class Stream:
-    """Every failure is an OSError; silence for longer than the timeout is a TimeoutError."""
+    """One connection. Every failure is an OSError."""
 
     peer: Identity
-    _session: Session
+    _transport: Transport
 
     def __init__(self, connection: socket.socket, gate: Gate, timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
+        self.received_bytes = 0
+        """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
         self._socket = connection
         self._gate = gate
         self._aborted = self._limited = False
-        self._timeout_s = timeout_s
+        self._sealer: FrameCipher | None = None
+        self._opener: FrameCipher | None = None
+        self._tag_bytes = self._filled = 0
+        self._incoming, self._opened, self._outgoing = Scratch(), Scratch(), Scratch()
 
     def authenticate(self, context: Context, *, client: bool) -> None:
-        """The timeout covers the whole handshake, so a stranger cannot hold a thread by dribbling."""
         self._pass_gate(sending=True)
         self._pass_gate(sending=False)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
-        self._session = Session(context, self._socket, client=client)
-        deadline = time.monotonic() + self._timeout_s
-        readable = select.poll()
-        readable.register(self._socket, select.POLLIN)
-        while True:
-            with suppress(BlockingIOError):
-                self.peer = self._session.shake_hands()
-                break
-            if not readable.poll(max(deadline - time.monotonic(), 0) * 1000):
-                raise TimeoutError("the handshake timed out")
+        session = tls.Session(context, self._socket, client=client)
+        self.peer = session.shake_hands(self.timeout_s)
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
-        self.set_timeout(self._timeout_s)
+        if session.protocol == tls.SEALED:
+            self._sealer, self._opener = session.ciphers()
+            self._tag_bytes = TAG_BYTES
+        self._transport = pump.Pump(self._socket, self._tag_bytes) if session.protocol else session
 
-    def stop_encrypting(self) -> None:
-        """Both ends call it at the same point of the conversation."""
-        self._session.stop_encrypting()
+    def receive(self, max_body_bytes: int, wait_s: float, run_bytes: int = 0) -> list[Frame]:
+        """The next frame, or none after `wait_s`. The bodies are valid until the next call.
 
-    def set_timeout(self, timeout_s: float) -> None:
-        self._timeout_s = timeout_s
-        self._session.set_timeout(timeout_s)
+        Frames that have arrived behind it come too, as long as all fit in `run_bytes`.
+        """
+        self._check_open()
+        if not self._gate.can_receive:
+            time.sleep(min(wait_s, POLL_S))
+            return []
+        overhead = HEADER.size + self._tag_bytes
+        capacity = max(max_body_bytes + overhead, run_bytes, self._filled)
+        incoming = self._incoming.take(capacity, self._filled)
+        filled = self._transport.receive(incoming, self._filled, run_bytes, wait_s)
+        self.received_bytes += filled - self._filled
+        self._filled = filled
+        if filled < HEADER.size:
+            return []
+        kind, size, _ = HEADER.unpack_from(incoming)
+        if kind == _TLS_RECORD:
+            raise PermissionError("it refused this machine's certificate")
+        if size > max_body_bytes:
+            raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
+        if filled < size + overhead or not self._gate.can_receive:
+            return []
+        self._filled = 0
+        return self._split(incoming[:filled])
+
+    def receive_one(self, max_body_bytes: int) -> Frame:
+        """Raises TimeoutError unless a whole frame comes within the timeout."""
+        deadline = time.monotonic() + self.timeout_s
+        while (left_s := deadline - time.monotonic()) > 0:
+            if frames := self.receive(max_body_bytes, left_s):
+                return frames[0]
+        raise TimeoutError("timed out")
+
+    def send(self, frames: Sequence[Frame]) -> None:
+        self._pass_gate(sending=True)
+        if self._sealer is None:
+            for kind, body, starved_s in frames:
+                self._transport.send(HEADER.pack(kind, len(body), starved_s), body, self.timeout_s)
+            return
+        outgoing, at = self._outgoing.take(sum(HEADER.size + len(f.body) + TAG_BYTES for f in frames)), 0
+        for kind, body, starved_s in frames:
+            start = at + HEADER.size
+            outgoing[at:start] = header = HEADER.pack(kind, len(body), starved_s)
+            at = start + len(body) + TAG_BYTES
+            self._sealer.seal(header, body, outgoing[start:at])
+        self._transport.send(b"", outgoing, self.timeout_s)
 
     def limit_in_flight(self, bytes_per_s: float) -> None:
         """Lets the peer fill the path at twice that rate, but put only QUEUE_S of it into queues.
@@ -79,27 +140,6 @@ class Stream:
             clamp = window if self._limited else _NO_CLAMP
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp)
 
-    def read_into(self, view: memoryview) -> None:
-        """Fills the whole view."""
-        self._check_open()
-        self._session.read_into(view)
-        self._pass_gate(sending=False)
-
-    def read_frame(self, head: memoryview, expected: bytes, body: memoryview) -> None:
-        """Fills `head`, and then `body` only if `head` begins with `expected`."""
-        self._check_open()
-        self._session.read_frame(head, expected, body)
-        self._pass_gate(sending=False)
-
-    def write(self, data: Buffer) -> None:
-        self._pass_gate(sending=True)
-        self._session.write(bytes(data))
-
-    def write_file(self, head: bytes, descriptor: int, offset: int, count: int) -> None:
-        """Writes `head` and then that part of the file, with no memory for the whole of it."""
-        self._pass_gate(sending=True)
-        self._session.write_file(head, descriptor, offset, count)
-
     def abort(self) -> None:
         """From any thread: makes the call in progress, and all later ones, fail."""
         self._aborted = True
@@ -110,6 +150,20 @@ class Stream:
         self._aborted = True
         self._socket.close()
 
+    def _split(self, rest: memoryview) -> list[Frame]:
+        frames = []
+        opened = self._opened.take(len(rest) if self._opener else 0)
+        while rest:
+            kind, size, starved_s = HEADER.unpack_from(rest)
+            end = HEADER.size + size + self._tag_bytes
+            body = rest[HEADER.size : end]
+            if self._opener:
+                self._opener.open(rest[: HEADER.size], body, opened[:size])
+                body, opened = opened[:size], opened[size:]
+            frames.append(Frame(kind, body, starved_s))
+            rest = rest[end:]
+        return frames
+
     def _check_open(self) -> None:
         if self._aborted:
             raise ConnectionAbortedError("the connection was given up")
@@ -118,7 +172,7 @@ class Stream:
         waited_s = 0.0
         while self._aborted or not (self._gate.can_send if sending else self._gate.can_receive):
             self._check_open()
-            if waited_s > self._timeout_s:
+            if waited_s > self.timeout_s:
                 raise TimeoutError("timed out")
             time.sleep(POLL_S)
             waited_s += POLL_S
@@ -127,12 +181,32 @@ class Stream:
 class Streams:
     """Makes this agent's streams."""
 
-    def __init__(self, credentials: Credentials, gate: Gate) -> None:
-        self._context = Renewing(credentials, lambda: load_context(credentials))
+    def __init__(self, credentials: Credentials, gate: Gate, encrypt: bool = True) -> None:
+        pump.library()  # If it is missing, the agent says so at its start.
+        self.dialer = Dialer()
+        self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._gate = gate
 
-    def connect(self, address: str, timeout_s: float) -> Stream:
-        return self._open(socket.create_connection(split_address(address), timeout_s), timeout_s, client=True)
+    def connect(self, peer: Peer, timeout_s: float, cancelled: Callable[[], bool] = lambda: False) -> Stream:
+        """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
+        try:
+            connection = self.dialer.dial(peer.address, timeout_s, cancelled)
+        except OSError as error:
+            if cancelled() or is_shortage(error):
+                raise
+            raise UnreachableError(error.strerror or str(error)) from None
+        try:
+            stream = self._open(connection, timeout_s, client=True)
+        except OSError as error:
+            if isinstance(error, PermissionError) or error.errno == errno.EPROTO:
+                raise UnreachableError(
+                    f"no agent of this cluster answers: {error.strerror or error}"
+                ) from None
+            raise
+        if stream.peer.name != peer.name:
+            stream.close()
+            raise UnreachableError(f"{stream.peer.name} answers there instead")
+        return stream
 
     def accept(self, connection: socket.socket, timeout_s: float) -> Stream:
         return self._open(connection, timeout_s, client=False)

@@ -3,21 +3,19 @@
 import threading
 from bisect import bisect_right
 from collections.abc import Mapping
-from itertools import accumulate
+from itertools import accumulate, compress
 from typing import NamedTuple
 
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import stripe_count
 from weightline.transfer.files import ArrivingFile
 
 
-def cut(manifest: Manifest) -> dict[str, list[int]]:
+def cut(manifest: Manifest, count: int) -> dict[str, list[int]]:
     """For each file, the first chunk of each stripe and then the end. Every machine cuts alike.
 
     A stripe has one contiguous share of every file: the origin is read in long ranges, and the stripes stay
     even on a machine that has some of the files already.
     """
-    count = stripe_count(manifest.bytes)
     loads = [0] * count
     bounds = {}
     for digest, file in manifest.distinct_files().items():
@@ -31,11 +29,11 @@ def cut(manifest: Manifest) -> dict[str, list[int]]:
     return bounds
 
 
-def file_order(manifest: Manifest, stripe: int) -> list[str]:
+def file_order(manifest: Manifest, stripe: int, count: int) -> list[str]:
     """Each stripe begins in a different file, since a file takes only one write at a time."""
     files = manifest.distinct_files()
     ends = [0, *accumulate(file.bytes for file in files.values())]
-    first = bisect_right(ends, ends[-1] * stripe // stripe_count(manifest.bytes)) - 1
+    first = bisect_right(ends, ends[-1] * stripe // count) - 1
     return [*files][first:] + [*files][:first]
 
 
@@ -66,20 +64,25 @@ class _Stripe:
 
 
 class Stripes:
-    """Hands each lacking chunk to one feed at a time, in the order in which every machine takes them."""
+    """Hands each lacking chunk to one fetcher at a time, in the order in which every machine takes them."""
 
-    def __init__(self, manifest: Manifest, files: Mapping[str, ArrivingFile]) -> None:
-        self.count = stripe_count(manifest.bytes)
-        self._bounds = {files[digest]: edges for digest, edges in cut(manifest).items() if digest in files}
+    def __init__(self, manifest: Manifest, files: Mapping[str, ArrivingFile], count: int) -> None:
+        self.count = count
+        self._bounds = {
+            files[digest]: edges for digest, edges in cut(manifest, count).items() if digest in files
+        }
         self._stripes = []
         for number in range(self.count):
-            ordered = (files[digest] for digest in file_order(manifest, number) if digest in files)
-            self._stripes.append(_Stripe(number, {f: self._bounds[f] for f in ordered}, self.count - 1))
+            ordered = (files[digest] for digest in file_order(manifest, number, count) if digest in files)
+            self._stripes.append(_Stripe(number, {f: self._bounds[f] for f in ordered}, max(count - 1, 1)))
         self._lock = threading.Lock()
         self.lacking_bytes = [
             sum(_share_bytes(file.entry, edges, stripe) for file, edges in self._bounds.items())
             for stripe in range(self.count)
         ]
+        for file in self._bounds:
+            for chunk in compress(range(file.chunk_count), file.held):
+                self.lacking_bytes[self.stripe_of(file, chunk)] -= file.piece_bytes(chunk)
 
     def stripe_of(self, file: ArrivingFile, chunk: int) -> int:
         return bisect_right(self._bounds[file], max(chunk, 0)) - 1
@@ -96,10 +99,10 @@ class Stripes:
             return None
 
     def claim_last(self, number: int, helper: int, margin_bytes: float) -> Piece | None:
-        """For the feed of a stripe that is done: the last chunk of its lane in a stripe that is not.
+        """For the fetcher of a stripe that is done: the last chunk of its lane in a stripe that is not.
 
         Every machine shares a late stripe out alike, so these chunks flow down the helper's tree just as its
-        own did. What lies within `margin_bytes` of the front is left to the stripe's own feed. That always
+        own did. What lies within `margin_bytes` of the front is left to the stripe's fetcher. That always
         includes a chunk that was given back, or a helper whose source lacks it could claim it for ever.
         """
         stripe, lanes = self._stripes[number], self.count - 1
@@ -129,11 +132,14 @@ class Stripes:
             self.give_back(piece)
         return piece is not None
 
-    def hold(self, file: ArrivingFile, chunk: int) -> None:
+    def hold(self, file: ArrivingFile, chunk: int) -> bool:
+        """Returns whether the chunk was lacking."""
         with self._lock:
-            if not file.held[chunk]:
-                file.held[chunk] = True
-                self.lacking_bytes[self.stripe_of(file, chunk)] -= file.piece_bytes(chunk)
+            if file.held[chunk]:
+                return False
+            file.held[chunk] = True
+            self.lacking_bytes[self.stripe_of(file, chunk)] -= file.piece_bytes(chunk)
+            return True
 
 
 def _share_bytes(file: FileEntry, edges: list[int], stripe: int) -> int:

@@ -1,37 +1,45 @@
-"""TLS 1.3 between agents: pyOpenSSL shakes hands, and pump.c then moves whole frames.
+"""The mutual TLS 1.3 handshake between agents, which also settles how frames travel afterwards.
 
-The `ssl` module returns to Python for every 16 KiB record, so its threads spend their time queueing for the
-GIL. It also uses the system's OpenSSL, which may be years older and a third as fast.
+Current agents then leave TLS and seal whole frames with keys exported from it, since TLS costs a call for
+every 16 KiB record. An agent of 0.3.0 names no protocol in the handshake, and gets its frames in TLS records.
 """
 
-import ctypes
 import errno
-import math
 import os
+import select
 import socket
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import TypeVar
 
-from cryptography.hazmat.bindings._rust import _openssl
 from cryptography.x509 import NameOID
 from OpenSSL import SSL
 
+from weightline.chunks import Buffer
 from weightline.protocol.identity import Credentials, Identity, Role
-from weightline.transfer import pump
+from weightline.transfer.frames import HEADER, KEY_BYTES, FrameCipher
 
+SEALED = b"weightline-sealed/1"
+PLAIN = b"weightline-plain/1"
+"""Protocol names for ALPN. The handshake covers the choice, so nobody between the agents can change it."""
 CIPHER = b"TLS_AES_128_GCM_SHA256"
+RECORD_BYTES = 16 * 1024
+_EXPORTER_LABEL = b"EXPORTER-weightline-frames"
 _SSL_MODE_NO_AUTO_CHAIN = 8
 _SUBJECT = (NameOID.ORGANIZATION_NAME, NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME)
 
+T = TypeVar("T")
 
-def load_context(credentials: Credentials) -> SSL.Context:
+
+def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
     """A node's credentials as they are on disk now, for both ends of a connection. Raises OSError."""
-    pump.library()  # If it is missing, the agent says so at its start.
+    protocols = [SEALED] if encrypt else [PLAIN, SEALED]
     with _as_os_errors():
         context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
         context.set_tls13_ciphersuites(CIPHER)
-        # No tickets: nothing resumes a session, and a plain stream would take them for data.
+        # No tickets: nothing resumes a session, and they would be taken for frames.
         context.set_options(SSL.OP_NO_TICKET)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
         context.use_certificate_chain_file(credentials.certificate)
@@ -39,27 +47,35 @@ def load_context(credentials: Credentials) -> SSL.Context:
         context.check_privatekey()
         context.load_verify_locations(credentials.authority)
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
-        # The other end has the authority's certificate already, and parsing it again is dear.
+        # The other end has the authority's certificate already, and parsing it again is costly.
         context.set_mode(_SSL_MODE_NO_AUTO_CHAIN)
+        context.set_alpn_protos(protocols)
+        context.set_alpn_select_callback(
+            lambda _, offered: next(
+                (each for each in protocols if each in offered), SSL.NO_OVERLAPPING_PROTOCOLS
+            )
+        )
     return context
 
 
 class Session:
-    """TLS on a socket that does not block, and that the caller owns. Raises OSError."""
+    """TLS on a socket that does not block, and that the caller owns. Raises OSError.
+
+    Its `receive` and `send` are the transport for an agent of 0.3.0.
+    """
 
     def __init__(self, context: SSL.Context, connection: socket.socket, *, client: bool) -> None:
-        self._native = pump.library()
-        self._tls = tls = SSL.Connection(context, connection)
-        tls.set_connect_state() if client else tls.set_accept_state()
-        ffi = _openssl.ffi
-        # None of these has a public name, which is why the versions of pyOpenSSL are capped.
-        pointers = ffi.addressof(_openssl.lib, "SSL_read"), ffi.addressof(_openssl.lib, "SSL_write"), tls._ssl
-        self._pump = pump.Pump(*(int(ffi.cast("uintptr_t", each)) for each in pointers), connection.fileno())
+        self._socket = connection
+        self._client = client
+        self._tls = SSL.Connection(context, connection)
+        self._tls.set_connect_state() if client else self._tls.set_accept_state()
 
-    def shake_hands(self) -> Identity:
-        """Returns whom the cluster's authority vouches for. Call it again after a BlockingIOError."""
-        with _as_os_errors():
-            self._tls.do_handshake()
+    def shake_hands(self, timeout_s: float) -> Identity:
+        """Returns whom the cluster's authority vouches for. The timeout covers the whole handshake."""
+        try:
+            self._retry(self._tls.do_handshake, time.monotonic() + timeout_s)
+        except TimeoutError:
+            raise TimeoutError("the handshake timed out") from None
         if certificate := self._tls.get_peer_certificate(as_cryptography=True):
             subject = {part.oid: str(part.value) for part in certificate.subject}
             role, name, credential = (subject.get(oid, "") for oid in _SUBJECT)
@@ -67,53 +83,56 @@ class Session:
                 return Identity(Role(role), name, credential)
         raise PermissionError("its certificate is not a node's")
 
-    def stop_encrypting(self) -> None:
-        self._pump.tls = None
+    @property
+    def protocol(self) -> bytes:
+        return self._tls.get_alpn_proto_negotiated()
 
-    def set_timeout(self, timeout_s: float) -> None:
-        self._pump.timeout_ms = math.ceil(timeout_s * 1000)
+    def ciphers(self) -> tuple[FrameCipher, FrameCipher]:
+        """For what this end sends, and for what it receives. Call it once."""
+        keys = self._tls.export_keying_material(_EXPORTER_LABEL, 2 * KEY_BYTES)
+        clients, servers = FrameCipher(keys[:KEY_BYTES]), FrameCipher(keys[KEY_BYTES:])
+        return (clients, servers) if self._client else (servers, clients)
 
-    def read_into(self, view: memoryview) -> None:
-        self._run(self._native.pump_read, _address(view), view.nbytes)
+    def receive(self, into: memoryview, filled: int, run_bytes: int, wait_s: float) -> int:
+        deadline = time.monotonic() + wait_s
+        while True:
+            end = HEADER.size + (HEADER.unpack_from(into)[1] if filled >= HEADER.size else 0)
+            if filled == end or end > len(into):
+                return filled
+            try:
+                filled += self._retry(self._tls.recv_into, deadline, into[filled:end][:RECORD_BYTES])
+            except TimeoutError:
+                return filled
 
-    def read_frame(self, head: memoryview, expected: bytes, body: memoryview) -> None:
-        heads = _address(head), head.nbytes, expected, len(expected)
-        self._run(self._native.pump_read_frame, *heads, _address(body), body.nbytes)
+    def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None:
+        rest = memoryview(b"".join((head, body)))
+        while rest:
+            rest = rest[self._retry(self._tls.send, time.monotonic() + timeout_s, rest) :]
 
-    def write(self, data: bytes) -> None:
-        self._run(self._native.pump_write, data, len(data))
-
-    def write_file(self, head: bytes, descriptor: int, offset: int, count: int) -> None:
-        self._run(self._native.pump_write_file, head, len(head), descriptor, offset, count)
-
-    def _run(self, function: Callable[..., int], *arguments: object) -> None:
-        if number := function(self._pump, *arguments):
-            reasons = map(_openssl.lib.ERR_reason_error_string, iter(_openssl.lib.ERR_get_error, 0))
-            raise _failure(number, [_openssl.ffi.string(reason).decode() for reason in reasons if reason])
-
-
-def _address(view: memoryview) -> object:
-    return ctypes.byref(ctypes.c_char.from_buffer(view)) if view else None
-
-
-def _failure(number: int, tls_reasons: Sequence[str] = ()) -> OSError:
-    if tls_reasons:
-        return ConnectionError(errno.EPROTO, ", ".join(tls_reasons))
-    if number == errno.ETIMEDOUT:
-        return TimeoutError("timed out")
-    if number > 0:
-        return OSError(number, os.strerror(number))
-    return ConnectionResetError("the connection was closed")
+    def _retry(self, call: Callable[..., T], deadline: float, *arguments: object) -> T:
+        while True:
+            with _as_os_errors():
+                try:
+                    return call(*arguments)
+                except SSL.WantReadError:
+                    event = select.POLLIN
+                except SSL.WantWriteError:
+                    event = select.POLLOUT
+            ready = select.poll()
+            ready.register(self._socket, event)
+            if (left_s := deadline - time.monotonic()) < 0 or not ready.poll(left_s * 1000):
+                raise TimeoutError("timed out")
 
 
 @contextmanager
 def _as_os_errors() -> Iterator[None]:
     try:
         yield
-    except (SSL.WantReadError, SSL.WantWriteError):
-        raise BlockingIOError from None
-    except SSL.SysCallError as error:
-        raise _failure(error.args[0]) from None
     except SSL.Error as error:
-        reasons = [reason for *_, reason in error.args[0] if reason] if error.args else []
-        raise _failure(0, reasons) from None
+        details = error.args[0] if error.args else None
+        if isinstance(details, int) and details > 0:
+            raise OSError(details, os.strerror(details)) from None
+        reasons = [reason for *_, reason in details if reason] if isinstance(details, list) else []
+        if reasons and "unexpected eof" not in reasons[0]:
+            raise ConnectionError(errno.EPROTO, ", ".join(reasons)) from None
+        raise ConnectionResetError("the connection was closed") from None

@@ -15,7 +15,7 @@ from weightline.policy.fanout.pace import Pace
 from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.weave import weave
 from weightline.records.manifests import Manifest
-from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
+from weightline.records.plans import FetchPlan, Peer, Route
 
 REVIEW_EVERY_S = 0.2
 REWEAVE_EVERY_S = 1.0
@@ -38,11 +38,17 @@ USUAL_UPLINK_LINKS = 4.0
 
 
 class Burst:
+    """The trees of one version. `observe` takes the reports, `arrange` repairs, and `route` makes plans."""
+
     def __init__(
-        self, manifest: Manifest, uplink_links: float | None, load_elsewhere: Callable[[str], int]
+        self,
+        manifest: Manifest,
+        stripes: int,
+        uplink_links: float | None,
+        load_elsewhere: Callable[[str], int],
     ) -> None:
         """`load_elsewhere` gives the slots that other versions take of a machine."""
-        self.stripes = stripe_count(manifest.bytes)
+        self.stripes = stripes
         self.members: dict[str, Member] = {}
         self.pace = Pace(self.stripes)
         files = manifest.distinct_files().values()
@@ -142,7 +148,9 @@ class Burst:
         changed = [m for m in self._receivers if m in self._unsent or awaited != self._awaited]
         self._awaited = awaited
         self._unsent.clear()
-        return {member.peer.name: FetchPlan(self._routes[member], awaited) for member in changed}
+        return {
+            member.peer.name: FetchPlan(self._routes[member], awaited, self.stripes) for member in changed
+        }
 
     def _add(self, peer: Peer) -> Member:
         member = Member(peer, [self._bytes / self.stripes] * self.stripes, [None] * self.stripes)

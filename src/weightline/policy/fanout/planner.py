@@ -1,11 +1,12 @@
 """All the fan-outs under way."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
+from statistics import mode
 
 from weightline.policy.fanout.burst import Burst
 from weightline.policy.fanout.members import Receiver
-from weightline.records.plans import FetchPlan, Peer
+from weightline.records.plans import FetchPlan, Peer, stripe_count
 from weightline.records.versions import Version
 
 FEEDS_A_STEP = 2_000
@@ -13,8 +14,18 @@ FEEDS_A_STEP = 2_000
 
 
 class Fanout:
-    def __init__(self, link_bytes_per_s: float | None = None, rack_bytes_per_s: float | None = None) -> None:
-        """The rates are hints."""
+    """Plans who feeds whom, with one `Burst` for each version that is being fetched."""
+
+    def __init__(
+        self,
+        link_bytes_per_s: float | None = None,
+        rack_bytes_per_s: float | None = None,
+        stripes_for: Callable[[int], int] = stripe_count,
+    ) -> None:
+        """The rates are hints. `stripes_for` chooses by a version's bytes: more stripes use more cores, but
+        fill the pipeline more slowly.
+        """
+        self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._uplink_links = (
             rack_bytes_per_s / link_bytes_per_s if rack_bytes_per_s and link_bytes_per_s else None
@@ -34,9 +45,12 @@ class Fanout:
     ) -> Iterator[dict[str, FetchPlan] | None]:
         """Ends with what `plan` gives. A large fan-out first yields None after each part of the work."""
         burst = self._bursts.get(version.name)
-        if burst is None:
+        stripes = self._stripes_of(version, burst, receivers)
+        if burst is None or burst.stripes != stripes:
             load_elsewhere = partial(self._load_apart_from, version.name)
-            burst = self._bursts[version.name] = Burst(version.manifest, self._uplink_links, load_elsewhere)
+            burst = self._bursts[version.name] = Burst(
+                version.manifest, stripes, self._uplink_links, load_elsewhere
+            )
         self._urgent[version.name] = urgent = {name for name, each in receivers.items() if each.urgent}
         spares = receivers.keys() - urgent
         paused = {name for others in self._urgent.values() for name in spares & others}
@@ -60,6 +74,16 @@ class Fanout:
         """The receivers that are slow themselves, not merely fed slowly."""
         burst = self._bursts.get(version_name)
         return set(burst.pace.receivers.guilty) if burst else set()
+
+    def _stripes_of(self, version: Version, burst: Burst | None, receivers: Mapping[str, Receiver]) -> int:
+        """It stays fixed for a burst, also across leaders, unless an agent of 0.3.0 joins."""
+        if not all(each.reads_stripes for each in receivers.values()):
+            return stripe_count(version.manifest.bytes)
+        if burst:
+            return burst.stripes
+        reported = (each.work.detail.stripes for each in receivers.values() if each.work and each.work.detail)
+        in_use = [len(stripes) for stripes in reported if any(stripe.measured_s for stripe in stripes)]
+        return mode(in_use) if in_use else self._stripes_for(version.manifest.bytes)
 
     def _load_apart_from(self, version_name: str, machine: str) -> int:
         members = (burst.members.get(machine) for name, burst in self._bursts.items() if name != version_name)

@@ -143,7 +143,10 @@ class Guide:
         swarm.replan_at = ledger.now + REPLAN_S
         receivers = {
             name: Receiver(
-                self._peer(name), self._is_awaited(name, version), work_on(ledger.reports.get(name), version)
+                self._peer(name),
+                self._is_awaited(name, version),
+                work_on(ledger.reports.get(name), version),
+                ledger.state.machines[name].spec.level > 1,
             )
             for name in swarm.receivers
         }

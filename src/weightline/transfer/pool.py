@@ -8,12 +8,12 @@ from itertools import count
 from weightline.protocol.threads import in_thread
 
 MAX_THREADS = 32
-"""Four of the largest versions at once. Each thread holds one chunk."""
+"""Four of the largest versions at once. Each thread holds one run of chunks."""
 POLL_S = 0.02
 
 
-class Turns:
-    """First come, first served."""
+class FetchPool:
+    """Lends threads to stripes, first come, first served."""
 
     def __init__(self) -> None:
         self._line: list[int] = []
@@ -24,7 +24,7 @@ class Turns:
         """Whether some work is waiting for a thread. From any thread."""
         return len(self._line) > MAX_THREADS
 
-    async def take(self, work: Callable[[], None], stop: threading.Event) -> None:
+    async def run(self, work: Callable[[], None], stop: threading.Event) -> None:
         """Runs `work` in a thread, unless `stop` is set before its turn has come."""
         self._line.append(ticket := next(self._tickets))
         try:

@@ -1,0 +1,37 @@
+"""What all of one agent's transfers share."""
+
+import asyncio
+
+from weightline.origin.store import Origin
+from weightline.protocol.config import AgentConfig
+from weightline.protocol.gate import Gate
+from weightline.protocol.identity import Credentials
+from weightline.transfer.link import Direction, Inbound
+from weightline.transfer.packing import Codec
+from weightline.transfer.pool import FetchPool
+from weightline.transfer.probing import Prober
+from weightline.transfer.read_ahead import ReadAhead
+from weightline.transfer.served import ServedFiles
+from weightline.transfer.stream import Streams
+
+WRITE_BACK_THREADS = 4
+
+
+class TransferContext:
+    """The agent's connections, caps, budgets of threads and memory, and the files that it serves."""
+
+    loop: asyncio.AbstractEventLoop
+
+    def __init__(self, config: AgentConfig, gate: Gate, codec: Codec | None = None) -> None:
+        self.config = config
+        self.codec = codec
+        self.streams = Streams(Credentials(config.credentials), gate, config.encrypt_transfers)
+        self.prober = Prober(self.streams)
+        self.origin = Origin(config.origin, gate)
+        self.read_ahead = ReadAhead()
+        self.pool = FetchPool()
+        self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
+        self.inbound = Inbound(config)
+        self.outbound = Direction(config, inbound=False)
+        self.served = ServedFiles()
+        self.revoked: frozenset[str] = frozenset()

@@ -1,0 +1,139 @@
+"""What a `StripeMachine` is told, and what it answers."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from weightline.records.plans import Peer, Route, StripeState
+from weightline.records.reasons import Reason
+from weightline.transfer.routing import Choice, Fault, SourceId
+from weightline.transfer.stripes import Piece
+from weightline.transfer.wire import Keepalive
+
+
+@dataclass(slots=True)
+class Steered:
+    route: Route
+
+
+@dataclass(slots=True)
+class Observed:
+    """How things stand around this stripe, about ten times a second."""
+
+    stripes: Sequence[StripeState] = ()
+    choices: Sequence[Choice] = ()
+    """Both are by stripe of this fetch."""
+    share_bytes_per_s: float = 0.0
+    """An even share of the most that this machine's link is known to carry."""
+    capped: bool = False
+    """The agent holds itself to a configured rate."""
+    outranked: bool = False
+    """A more pressing fetch is using the link."""
+
+
+@dataclass(slots=True)
+class Opened:
+    pass
+
+
+@dataclass(slots=True)
+class Received:
+    """The outcome of a `Read`."""
+
+    kept: Sequence[bool] = ()
+    """For the oldest pieces asked for: whether each is now stored, or was not available."""
+    wrong: bool = False
+    """The piece after those failed its hash."""
+    wire_bytes: int = 0
+    """What the kept pieces took on the link."""
+    arrived_bytes: int = 0
+    waited_s: float = 0.0
+    """The time spent waiting for the source, and not on this machine's own work."""
+    starved_s: float = 0.0
+    disk_s: float = 0.0
+    forwarded: bool = False
+    """A peer was waiting for one of the pieces."""
+    keepalive: Keepalive | None = None
+
+
+@dataclass(slots=True)
+class PeerFailed:
+    fault: Fault
+    problem: str
+
+
+@dataclass(slots=True)
+class OriginFailed:
+    reason: Reason
+
+
+@dataclass(slots=True)
+class Interrupted:
+    """The source was given up through no fault of its own."""
+
+    shortage: str | None = None
+    """What this machine ran out of, if that was why."""
+
+
+@dataclass(slots=True)
+class Probed:
+    peer: Peer
+    failure: PeerFailed | None
+
+
+Event = Steered | Observed | Opened | Received | PeerFailed | OriginFailed | Interrupted | Probed
+
+
+@dataclass(slots=True)
+class Wait:
+    seconds: float
+
+
+@dataclass(slots=True)
+class Open:
+    source: SourceId
+    timeout_s: float
+
+
+@dataclass(slots=True)
+class Read:
+    """Asks for `new`, and then receives and stores the oldest of `asked`, which ends with those."""
+
+    new: Sequence[Piece]
+    asked: Sequence[Piece]
+    window_bytes: float
+    run_bytes: int
+
+
+@dataclass(slots=True)
+class Pace:
+    """Holds the source to this share of the link."""
+
+    bytes_per_s: float
+
+
+@dataclass(slots=True)
+class Close:
+    problem: str | None = None
+
+
+@dataclass(slots=True)
+class Probe:
+    """Finds out in the background whether a peer answers."""
+
+    peer: Peer
+    timeout_s: float
+
+
+@dataclass(slots=True)
+class Complain:
+    peer: Peer
+    piece: Piece
+    timeout_s: float
+
+
+@dataclass(slots=True)
+class Fail:
+    reason: Reason
+
+
+Action = Wait | Open | Read | Pace | Close | Probe | Complain | Fail
