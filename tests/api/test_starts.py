@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.api import Http
 from tests.support.clusters import eventually, publish, run_replicas, sha256_of_files
-from weightline.controller.api.starts import stop_start
+from weightline.controller.api.stops import stop_start
 from weightline.records.commands import Outcome
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State

@@ -63,10 +63,9 @@ def test_a_second_machine_cannot_take_a_name(real):
 
 
 def test_renewal_needs_the_enrolled_key(real, tmp_path):
-    stranger = Credentials(
-        shutil.copytree(real.root / "first/credentials", tmp_path / "copy"),
-        ignore=shutil.ignore_patterns(".*"),
-    )
+    # The agent may be renewing, and so have temporary files there.
+    drafts = shutil.ignore_patterns(".*")
+    stranger = Credentials(shutil.copytree(real.root / "first/credentials", tmp_path / "copy", ignore=drafts))
     create_key(stranger.key)
     with pytest.raises(WeightlineError, match="not enrolled as first"):
         joining.renew("first", stranger, f"https://{real.host('c1')}:7401")
@@ -157,6 +156,7 @@ def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
     real.await_ready("leaver")
     real.run("forget", "leaver")
     assert real.failure("leaver")
+    assert real.processes["leaver"].returncode == os.EX_NOPERM
     with pytest.raises(WeightlineError, match="not enrolled"):
         joining.renew(
             "leaver", Credentials(real.root / "leaver/credentials"), f"https://{real.host('c2')}:7401"

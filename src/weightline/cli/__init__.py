@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from cyclopts import App, CycloptsError, Group, Parameter
 
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 _COMMANDS = {
     "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
@@ -65,7 +65,9 @@ def main() -> None:
         status = app(words, exit_on_error=False, print_error=False)
         sys.stdout.flush()
     except WeightlineError as error:
-        _fail(f"{error} [{error.reason.code}]", 1)
+        # By this status, systemd knows not to restart an agent whose key or join token is refused.
+        refused = words[:1] == ["agent"] and error.reason.code is Code.UNAUTHORIZED
+        _fail(f"{error} [{error.reason.code}]", os.EX_NOPERM if refused else 1)
     except CycloptsError as error:
         _fail(str(error), 2)
     except KeyboardInterrupt:

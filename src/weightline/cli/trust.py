@@ -7,13 +7,19 @@ from cyclopts import Parameter, validators
 
 from weightline.cli.options import ClusterOption, JsonOption
 from weightline.cli.output import print_json
-from weightline.client import Client
+from weightline.client import Client, ClusterFile
 from weightline.records.joining import DAY_S
 
 _THEN = {
     "trust": "Give clients the new {dir}/ca.pem, let every agent renew, and take the step `sign`.",
     "sign": "Make new join tokens, let every agent renew, and take the step `drop`.",
     "drop": "Give clients the new {dir}/ca.pem. The agents drop the old authority as they renew.",
+}
+_AFTER_EXPIRY = {
+    "trust": "The authorities have expired, so copy nothing yet. Take the step `sign` now.",
+    "sign": "Stop every controller and the own origin, copy {dir}/update/NAME over each one's folder, and "
+    "start them.\nCopy {dir}/ca.pem to the clients and into each agent's credentials folder, and restart the "
+    "agents.\nThen take the step `drop`.",
 }
 
 
@@ -57,14 +63,21 @@ def authorities(
     """
     from weightline.client.catalog import CatalogClient
     from weightline.install.replacement import members_of
-    from weightline.install.rotation import prepare_step
+    from weightline.install.rotation import has_expired, prepare_step, recorded_members
 
     dir = dir.expanduser()
-    with CatalogClient.from_file(cluster or dir) as client:
-        update = prepare_step(dir, step, members_of(client.catalog().replicas))
+    if expired := has_expired(dir):
+        members = recorded_members(dir, ClusterFile.load(cluster or dir).api)
+    else:
+        with CatalogClient.from_file(cluster or dir) as client:
+            members = members_of(client.catalog().replicas)
+    update = prepare_step(dir, step, members)
     folders = sorted(map(str, update.iterdir()))
     if json:
         return print_json({"folders": folders})
+    if expired and step != "drop":
+        print(_AFTER_EXPIRY[step].format(dir=dir))
+        return None
     print("One node at a time: stop it, copy these over its own folder, start it, and wait until it votes.")
     print(*folders, "They hold keys, so delete them afterwards.", _THEN[step].format(dir=dir), sep="\n")
     return None

@@ -278,7 +278,8 @@ class Hub:
         catalog = self._catalog
         machine = catalog.state.machines.get(session.name)
         if machine is None:
-            self._reject(session, Reason(Code.UNAUTHORIZED, f"machine {session.name} was forgotten"))
+            # It registers again, and is refused for good only if its key was revoked.
+            self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, f"machine {session.name} was removed"))
         elif machine.incarnation != session.incarnation:
             self._reject(
                 session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")

@@ -7,7 +7,7 @@ from weightline.controller.clock import Clock
 from weightline.controller.core import Core
 from weightline.protocol import processor
 from weightline.protocol.config import ControllerConfig
-from weightline.protocol.node import run_until_stopped
+from weightline.protocol.node import announce_ready, run_until_stopped
 
 
 def run(config: ControllerConfig) -> None:
@@ -20,4 +20,5 @@ def run(config: ControllerConfig) -> None:
 async def _serve(config: ControllerConfig) -> None:
     core = Core(config, Clock(processor.denied_s))
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
+        announce_ready()
         await core.run()

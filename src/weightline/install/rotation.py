@@ -1,10 +1,13 @@
 """Replacing a running cluster's authorities, in steps between which every node trusts every other."""
 
 import shutil
+import time
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, get_args
+
+import msgspec
 
 from weightline.install.cluster import certify_controller, certify_origin
 from weightline.install.replacement import NEXT_AUTHORITIES, template_in
@@ -45,13 +48,33 @@ def prepare_step(folder: Path, step: Step, members: Sequence[MemberConfig]) -> P
     return update
 
 
+def has_expired(folder: Path) -> bool:
+    """Whether the authorities that are to be replaced have expired, which leaves no controller to ask."""
+    return min(Authority(template_in(folder).parent / kind).expires_at for kind in _KINDS) < time.time()
+
+
+def recorded_members(folder: Path, urls: Sequence[str]) -> list[MemberConfig]:
+    """The controllers as `init` recorded them. They must still be the ones at the cluster file's `urls`."""
+    template = template_in(folder)
+    members = msgspec.convert(tomllib.loads(template.read_text("utf-8-sig"))["members"], list[MemberConfig])
+    if {member.api for member in members} != set(urls):
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            "the authorities have expired, so the controllers cannot be asked who they are, and they have "
+            f"changed since `init`; copy `members` from the newest one's config.toml into {template}",
+        )
+    return members
+
+
 def _write_update(folder: Path, members: Sequence[MemberConfig], nodes: Authority, etcd: Authority) -> Path:
     update = folder / "update"
     shutil.rmtree(update, ignore_errors=True)
     update.mkdir(mode=0o700)
     for member in members:
         certify_controller(update / member.name, member, nodes, etcd)
-    if (origin := tomllib.loads(template_in(folder).read_text())["origin"]["url"]).startswith("https:"):
+    if (origin := tomllib.loads(template_in(folder).read_text("utf-8-sig"))["origin"]["url"]).startswith(
+        "https:"
+    ):
         certify_origin(update / "origin", origin, nodes)
     write_secret(folder / "ca.pem", nodes.trusted)
     return update

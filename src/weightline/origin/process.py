@@ -13,7 +13,7 @@ from weightline.origin.server import BLOCK_BYTES, StandIn
 from weightline.protocol.config import OriginConfig
 from weightline.protocol.identity import Credentials
 from weightline.protocol.listening import BACKLOG, listening_sockets
-from weightline.protocol.node import run_until_stopped
+from weightline.protocol.node import announce_ready, run_until_stopped
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)
@@ -30,6 +30,7 @@ async def _run(config: OriginConfig) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREADS))
     async with serve(config) as url:
         log.info("serving", extra={"url": url})
+        announce_ready()
         await asyncio.Event().wait()
 
 

@@ -47,6 +47,10 @@ class Authority:
     def trusted(self) -> bytes:
         return self.pem + self.also_trusted
 
+    @property
+    def expires_at(self) -> float:
+        return self._certificate.not_valid_after_utc.timestamp()
+
     @classmethod
     def create(cls, folder: Path) -> "Authority":
         key = create_key(folder / "ca-key.pem")

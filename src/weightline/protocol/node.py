@@ -1,8 +1,10 @@
 """What every node's process does at its start and its end."""
 
 import asyncio
+import os
 import resource
 import signal
+import socket
 import sys
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
@@ -14,6 +16,17 @@ from weightline.protocol import config, logs
 from weightline.records.reasons import WeightlineError
 
 Settings = TypeVar("Settings")
+
+# Taken out of the environment, so that neither servers nor etcd can speak for the unit.
+_SYSTEMD_SOCKET = os.environ.pop("NOTIFY_SOCKET", None)
+
+
+def announce_ready() -> None:
+    """Tells systemd, if it runs this node, that the configuration is accepted and the node listens."""
+    if _SYSTEMD_SOCKET:
+        address = "\0" + _SYSTEMD_SOCKET[1:] if _SYSTEMD_SOCKET.startswith("@") else _SYSTEMD_SOCKET
+        with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+            systemd.sendto(b"READY=1", address)
 
 
 def run_from_command_line(kind: type[Settings], run: Callable[[Settings], None]) -> None:

@@ -22,6 +22,7 @@ from weightline.controller.api import (
     metrics,
     snapshot,
     starts,
+    stops,
     versions,
 )
 from weightline.controller.api.admission import Caller, Places, Turnstile
@@ -56,7 +57,7 @@ _RANK: dict[Role, int] = {"metrics": 0, "read": 1, "start": 2, "admin": 3}
 
 ROUTES = Routes(
     route
-    for part in (starts, versions, deployments, fleet, events, metrics, snapshot, catalog, joining)
+    for part in (starts, stops, versions, deployments, fleet, events, metrics, snapshot, catalog, joining)
     for route in part.routes
 )
 

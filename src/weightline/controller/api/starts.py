@@ -1,4 +1,4 @@
-"""Calls that make, read and stop starts."""
+"""Calls that make and read starts."""
 
 import secrets
 from collections import defaultdict
@@ -16,7 +16,7 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
-from weightline.records.commands import CreateStarts, StopStarts
+from weightline.records.commands import CreateStarts
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Start, State
@@ -28,7 +28,6 @@ EXPLAINED_REASONS = 50
 EXPLAINED_MACHINES = 20
 
 _STATE_NAMES = {**{state.value: (state,) for state in State}, "live": LIVE_STATES, "ended": (*ENDED_STATES,)}
-_STOPPED_OR_STOPPING = {State.STOPPING, *ENDED_STATES}
 
 routes = Routes()
 
@@ -55,7 +54,7 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     check_could_exist(body.version)
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
     outcome = await api.core.submit(command, key, backlog)
-    return await _rendered(api, outcome.starts)
+    return await page_of(api, outcome.starts)
 
 
 @routes("GET /v1/starts", "read", Lane.LIST)
@@ -66,7 +65,7 @@ async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
     terms = [(name, value) for name, value in fields.items() if value is not None]
     await api.catch_up()
     ids = await api.find_starts(states, terms, after, query.limit + 1, query.newest_first)
-    page = await _rendered(api, await api.read_starts(ids[: query.limit]))
+    page = await page_of(api, await api.read_starts(ids[: query.limit]))
     cursor = cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None
     return with_notice(api, Page(page.items, cursor), **fields)
 
@@ -74,7 +73,7 @@ async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
 @routes("GET /v1/starts/{id}", "read", Lane.READ)
 async def get_start(api: Api, id: str) -> StartView:
     """Read a start."""
-    [start] = await _known(api, [id])
+    [start] = await known_starts(api, [id])
     return api.render.start(start)
 
 
@@ -82,39 +81,13 @@ async def get_start(api: Api, id: str) -> StartView:
 async def look_up_starts(api: Api, body: views.LookupBody) -> Page[StartView]:
     """Read many starts at once. Unknown ids are left out."""
     await api.catch_up()
-    return await _rendered(api, await api.read_starts(body.ids))
-
-
-@routes("DELETE /v1/starts/{id}", "start", Lane.WRITE)
-async def stop_start(api: Api, id: str) -> StartView:
-    """Stop or cancel a start. One that has ended stays as it is."""
-    return (await stop_starts(api, views.StopBody((id,)), None)).items[0]
-
-
-@routes("POST /v1/stops", "start", Lane.WRITE)
-async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[StartView]:
-    """Stop or cancel many starts at once. If one is unknown, none is stopped."""
-    if body.version is not None:
-        await api.catch_up()
-        api.version(body.version)
-    listed = await _known(api, body.ids)
-    live = tuple(start.name for start in listed if start.state not in ENDED_STATES)
-    if not live and body.version is None:
-        return await _rendered(api, listed)
-    # Stopping by id can undo nothing, however late it is repeated.
-    outcome = await api.core.submit(StopStarts(live, body.version), key if body.version else None)
-    latest = {start.name: start for start in outcome.starts}
-    latest.update((s.name, s) for s in await api.read_starts([id for id in live if id not in latest]))
-    # The leader passes over a start that a restored catalog lacks, although its server may be running.
-    if any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in live):
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
-    return await _rendered(api, ({start.name: start for start in listed} | latest).values())
+    return await page_of(api, await api.read_starts(body.ids))
 
 
 @routes("GET /v1/starts/{id}/explanation", "read", Lane.LIST)
 async def explain_start(api: Api, id: str) -> views.Explanation:
     """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
-    [start] = await _known(api, [id])
+    [start] = await known_starts(api, [id])
     fleet = [name for name in api.state.machines if name != start.machine]
     machines: defaultdict[str, list[str]] = defaultdict(list)
     for first in range(0, len(fleet), EXPLAIN_BATCH):
@@ -133,7 +106,7 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
 @routes("GET /v1/starts/{id}/logs", "read", Lane.READ)
 async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
     """Read the end of a server's output, from its machine."""
-    [start] = await _known(api, [id])
+    [start] = await known_starts(api, [id])
     if start.machine is None or start.placed_at is None:
         raise WeightlineError(Code.CONFLICT, f"{id} has no logs: it is {start.state} and was never launched")
     answer = await api.core.ask(start.machine, ReadLogs(id, query.max_bytes))
@@ -142,7 +115,7 @@ async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
     return views.Logs(id, start.machine, answer.text)
 
 
-async def _known(api: Api, ids: Sequence[str]) -> list[Start]:
+async def known_starts(api: Api, ids: Sequence[str]) -> list[Start]:
     await api.catch_up()
     starts = await api.read_starts(ids)
     if unknown := set(ids).difference(start.name for start in starts):
@@ -151,7 +124,7 @@ async def _known(api: Api, ids: Sequence[str]) -> list[Start]:
     return starts
 
 
-async def _rendered(api: Api, starts: Iterable[Start]) -> Page[StartView]:
+async def page_of(api: Api, starts: Iterable[Start]) -> Page[StartView]:
     return Page(await api.pacer.collect(map(api.render.start, starts)))
 
 

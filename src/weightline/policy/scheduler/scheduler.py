@@ -32,6 +32,8 @@ from weightline.records.starts import Start
 
 SWEEP_S = 0.5
 SAVE_DEMAND_S = 60.0
+STOP_SLICE = 500
+"""The most starts of a version that one command stops. The caller stops the rest by their ids."""
 
 
 @dataclass(frozen=True)
@@ -215,7 +217,11 @@ class Scheduler:
         live = self.state.starts
         chosen = {name: live[name] for name in command.ids if name in live}
         if command.version is not None:
-            chosen |= {name: start for name, start in live.items() if start.spec.version == command.version}
+            names = sorted(name for name, start in live.items() if start.spec.version == command.version)
+            # A controller of level 1 would not come back for the older ones.
+            chosen |= {
+                name: live[name] for name in (names[-STOP_SLICE:] if self._ledger.format >= 2 else names)
+            }
             if not chosen:
                 self._ledger.version(command.version)
         return [self._starts.stop(start) for start in chosen.values()]

@@ -1,0 +1,90 @@
+"""Calls that stop starts. The leader gets a slice at a time, so that no stop holds it up."""
+
+import asyncio
+from collections.abc import Sequence
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.render import LIVE_STATES
+from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.starts import known_starts, page_of
+from weightline.policy.scheduler.scheduler import STOP_SLICE
+from weightline.records import views
+from weightline.records.commands import StopStarts
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.views import Page, StartView
+
+_STOPPED_OR_STOPPING = {State.STOPPING, *ENDED_STATES}
+_unfinished: set[asyncio.Task[dict[str, Start]]] = set()
+
+routes = Routes()
+
+
+@routes("DELETE /v1/starts/{id}", "start", Lane.WRITE)
+async def stop_start(api: Api, id: str) -> StartView:
+    """Stop or cancel a start. One that has ended stays as it is."""
+    return (await stop_starts(api, views.StopBody((id,)), None)).items[0]
+
+
+@routes("POST /v1/stops", "start", Lane.WRITE)
+async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[StartView]:
+    """Stop or cancel many starts. If one is unknown, none is stopped.
+
+    Tens of thousands may take longer than a call may last. The stop then goes on after its 503.
+    """
+    starts = {start.name: start for start in await known_starts(api, body.ids)}
+    live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
+    if body.version is not None:
+        api.version(body.version)
+        newest, older = await _stop_newest(api, body.version, key)
+        live = [name for name in dict.fromkeys((*live, *older)) if name not in newest]
+        starts |= newest
+    if live:
+        task = asyncio.create_task(_stop_in_slices(api, live, begun=body.version is not None))
+        _unfinished.add(task)
+        task.add_done_callback(_forget)
+        starts |= await asyncio.shield(task)
+    return await page_of(api, starts.values())
+
+
+async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[str, Start], list[str]]:
+    """Stops a slice of the version's starts, and also returns the ids of those that are older.
+
+    The key's record keeps that slice, so a late copy of the call stops nothing that was started since.
+    """
+    outcome = await api.core.submit(StopStarts(version=version), key)
+    newest = {start.name: start for start in outcome.starts}
+    if len(newest) < STOP_SLICE:
+        return newest, []
+    await api.live_indexed.wait()
+    terms = [("version", version)]
+    older = api.starts.find(LIVE_STATES, terms, min(newest), len(api.state.starts), reverse=True)
+    return newest, older[::-1]
+
+
+async def _stop_in_slices(api: Api, ids: Sequence[str], begun: bool) -> dict[str, Start]:
+    """Needs no key: stopping by id can undo nothing, however late it is repeated."""
+    stopped: dict[str, Start] = {}
+    for first in range(0, len(ids), STOP_SLICE):
+        part = tuple(ids[first : first + STOP_SLICE])
+        try:
+            latest = {start.name: start for start in (await api.core.submit(StopStarts(part))).starts}
+        except WeightlineError as error:
+            if first or begun:
+                raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"only some were stopped: {error}") from None
+            raise
+        latest.update((s.name, s) for s in await api.read_starts([id for id in part if id not in latest]))
+        # The leader passes over a start that a restored catalog lacks, although its server may be running.
+        if any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in part):
+            raise WeightlineError(
+                Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry"
+            )
+        stopped |= latest
+    return stopped
+
+
+def _forget(task: asyncio.Task[dict[str, Start]]) -> None:
+    _unfinished.discard(task)
+    if not task.cancelled():
+        # If the caller has gone, it knows already that the outcome is unknown.
+        task.exception()
