@@ -197,3 +197,27 @@ async def test_nothing_is_written_after_close(rig: Rig, model: Model) -> None:
     assert {digest: machine.path(digest).read_bytes() for digest in model.content} == before
     with pytest.raises(WeightlineError, match="cancelled"):
         await fetch.wait()
+
+
+async def test_an_offered_file_can_be_renamed_while_peers_read(rig: Rig) -> None:
+    model = await rig.publish({"w": (content := noise(2_000_000))})
+    holder, machine = await rig.machine(link_bytes_per_s=2_000_000), await rig.machine()
+    [file], staged, listed = model.manifest.files, holder.path("staged"), holder.path("listed")
+    staged.write_bytes(content)
+    holder.transfers.offer(file, [str(staged), str(listed)], lambda: hash_chunks(content, file.chunk_bytes))
+    fetch = machine.fetch(model, via(holder))
+    await until(lambda: machine.transfers.fetched_bytes > 65536)
+    staged.rename(listed)
+    await machine.finish(fetch, model)
+    assert not holder.damaged
+
+
+@pytest.mark.parametrize("closed", [0, 1])
+async def test_of_two_fetches_of_one_file_either_serves_it(rig: Rig, closed: int) -> None:
+    model = await rig.publish({"w": noise(200_000)})
+    relay, machine = await rig.machine(), await rig.machine()
+    targets = [{model.digest("w"): relay.path(name)} for name in "ab"]
+    fetches = [relay.transfers.fetch(model.manifest, each, ORIGIN, True) for each in targets]
+    await asyncio.gather(*(fetch.wait() for fetch in fetches))
+    await fetches[closed].close()
+    await machine.get(model, via(relay))

@@ -17,7 +17,7 @@ from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import RETRY_S, is_shortage
-from weightline.transfer.files import Handle
+from weightline.transfer.files import Handle, StoredFile
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.stripe_events import Observed
 from weightline.transfer.stripe_fetcher import StripeFetcher
@@ -61,7 +61,8 @@ class Fetch:
         for digest, handle in handles.items():
             self._copy.files[digest].handle = handle
         self._others.add(self)
-        self._context.served.arriving.update(self._copy.files)
+        for file in self._copy.files.values():
+            self._context.served.add_arriving(file)
         self._make_fetchers()
         self._working = asyncio.create_task(self._work())
 
@@ -106,7 +107,10 @@ class Fetch:
         )
 
     async def wait(self) -> dict[str, bytes]:
-        """Each target's chunk list, once every byte is hashed and written back. The caller still syncs."""
+        """Each target's chunk list, once every byte is hashed and written back. The caller still syncs.
+
+        Raises WeightlineError, whose `__cause__` is the OSError if this machine's disk failed.
+        """
         await self._ended.wait()
         if self._failure:
             raise self._failure
@@ -115,17 +119,15 @@ class Fetch:
     async def close(self) -> None:
         """Stops fetching and serving the targets. Nothing writes to them once it has returned."""
         self._end(WeightlineError(Code.STALLED, f"the fetch of {self._version} was cancelled"))
-        arriving = self._context.served.arriving
-        for digest, file in self._copy.files.items():
-            if arriving.get(digest) is file:
-                del arriving[digest]
+        for file in self._copy.files.values():
+            self._context.served.remove_arriving(file)
         await asyncio.shield(self._working)
         for file in self._copy.files.values():
             file.handle = None
         self._others.discard(self)
 
-    def found_damage(self, digest: str) -> None:
-        if file := self._copy.files.get(digest):
+    def found_damage(self, file: StoredFile) -> None:
+        if self._copy.files.get(file.entry.digest) is file:
             message = f"{file.entry.path} did not read back as it was written; check this machine's disk"
             self._end(WeightlineError(Code.DISK_ERROR, message))
 
@@ -178,7 +180,9 @@ class Fetch:
             self._end(error)
         except OSError as error:
             code = Code.NO_DISK_SPACE if error.errno in (errno.ENOSPC, errno.EDQUOT) else Code.DISK_ERROR
-            self._end(WeightlineError(code, f"cannot write {self._version} to this machine's disk: {error}"))
+            failure = WeightlineError(code, f"cannot write {self._version} to this machine's disk: {error}")
+            failure.__cause__ = error
+            self._end(failure)
         except Exception as error:
             log.exception("the fetch of %s broke", self._version)
             self._end(WeightlineError(Code.STALLED, f"the fetch of {self._version} broke: {error}"))

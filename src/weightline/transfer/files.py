@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
@@ -32,12 +33,13 @@ class Handle(Protocol):
 class StoredFile:
     """A whole, verified file. It is opened for each read, so nothing holds its space once it is deleted."""
 
-    def __init__(self, entry: FileEntry, path: Path, load_chunk_list: Callable[[], bytes]) -> None:
+    def __init__(self, entry: FileEntry, paths: Sequence[str], load_chunk_list: Callable[[], bytes]) -> None:
+        """It is at the first of `paths` that exists, so it can be renamed to a later one while peers read."""
         self.entry = entry
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
         self.handle: Handle | None = None
         """While set, the path is never opened: that would break the store's lease on the file."""
-        self._path = os.fspath(path)
+        self._paths = paths
         self._load_chunk_list = load_chunk_list
 
     def holds(self, index: int) -> bool:
@@ -62,7 +64,7 @@ class StoredFile:
         else:
             count = self._with_descriptor(os.O_RDONLY, os.preadv, (into,), index * self.entry.chunk_bytes)
         if count != len(into):
-            raise OSError(errno.EIO, "it has the wrong size", self._path)
+            raise OSError(errno.EIO, "it has the wrong size", self._paths[-1])
 
     def matches(self, index: int, data: Buffer) -> bool:
         if index == CHUNK_LIST:
@@ -74,13 +76,19 @@ class StoredFile:
             return use(handle.fileno(), *arguments)
 
         def open_and_use() -> T:
-            descriptor = os.open(self._path, flags, 0o644)
+            descriptor = self._open(flags)
             try:
                 return use(descriptor, *arguments)
             finally:
                 os.close(descriptor)
 
         return SPARE.run(open_and_use)
+
+    def _open(self, flags: int) -> int:
+        for path in self._paths[:-1]:
+            with suppress(FileNotFoundError):
+                return os.open(path, flags)
+        return os.open(self._paths[-1], flags, 0o644)
 
 
 class ArrivingFile(StoredFile):
@@ -89,7 +97,7 @@ class ArrivingFile(StoredFile):
     def __init__(
         self, entry: FileEntry, path: Path, explain: Callable[["ArrivingFile", int], Keepalive]
     ) -> None:
-        super().__init__(entry, path, lambda: self.chunk_list or b"")
+        super().__init__(entry, [os.fspath(path)], lambda: self.chunk_list or b"")
         self.chunk_list: bytes | None = None if entry.bytes else b""
         self.held = bytearray(self.chunk_count)
         self.leftovers: bytearray | None = None

@@ -3,6 +3,7 @@
 import threading
 
 from weightline.transfer.files import ArrivingFile, StoredFile
+from weightline.transfer.wire import CHUNK_LIST
 
 
 class ServedFiles:
@@ -10,12 +11,30 @@ class ServedFiles:
 
     def __init__(self) -> None:
         self.whole: dict[str, StoredFile] = {}
-        self.arriving: dict[str, ArrivingFile] = {}
+        self._arriving: dict[str, tuple[ArrivingFile, ...]] = {}
+        """Two fetches may be filling the same file, each at its own path."""
         self._waiting: dict[tuple[str, int], list[threading.Lock]] = {}
         self._lock = threading.Lock()
 
-    def find(self, digest: str) -> StoredFile | None:
-        return self.whole.get(digest) or self.arriving.get(digest)
+    def add_arriving(self, file: ArrivingFile) -> None:
+        self._arriving[file.entry.digest] = (*self._arriving.get(file.entry.digest, ()), file)
+
+    def remove_arriving(self, file: ArrivingFile) -> None:
+        digest = file.entry.digest
+        if others := tuple(each for each in self._arriving.get(digest, ()) if each is not file):
+            self._arriving[digest] = others
+        else:
+            self._arriving.pop(digest, None)
+
+    def find(self, digest: str, index: int) -> StoredFile | None:
+        """If there are several, one that holds that piece."""
+        if whole := self.whole.get(digest):
+            return whole
+        arriving = self._arriving.get(digest, ())
+        for file in arriving[1:]:
+            if CHUNK_LIST <= index < file.chunk_count and file.holds(index):
+                return file
+        return arriving[0] if arriving else None
 
     def wait_for(self, digest: str, index: int, timeout_s: float) -> None:
         """Returns once the piece is held, or at the timeout."""
@@ -23,7 +42,7 @@ class ServedFiles:
         waiter = threading.Lock()
         waiter.acquire()
         with self._lock:
-            file = self.find(digest)
+            file = self.find(digest, index)
             if file and index < file.chunk_count and file.holds(index):
                 return
             waiters = self._waiting.setdefault(key, [])

@@ -1,7 +1,7 @@
 """One agent's transfers: what it offers to peers, and what it fetches."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -51,9 +51,14 @@ class Transfers:
         self.context.revoked = frozenset(credentials)
         self._uploads.drop_unwelcome()
 
-    def offer(self, file: FileEntry, path: Path, chunk_list: Callable[[], bytes]) -> None:
-        """Lets peers read a whole, verified file. `chunk_list` is called from other threads."""
-        self.context.served.whole[file.digest] = StoredFile(file, path, chunk_list)
+    def offer(self, file: FileEntry, paths: Path | Sequence[str], chunk_list: Callable[[], bytes]) -> None:
+        """Lets peers read a whole, verified file at the first of `paths` that exists.
+
+        `chunk_list` is called from other threads.
+        """
+        self.context.served.whole[file.digest] = StoredFile(
+            file, [str(paths)] if isinstance(paths, Path) else paths, chunk_list
+        )
 
     def withdraw(self, digest: str) -> None:
         self.context.served.whole.pop(digest, None)
@@ -84,6 +89,6 @@ class Transfers:
         if served.whole.get(digest) is file:
             self.withdraw(digest)
             self.on_damage(digest)
-        elif served.arriving.get(digest) is file:
+        else:
             for fetch in self._fetches:
-                fetch.found_damage(digest)
+                fetch.found_damage(file)

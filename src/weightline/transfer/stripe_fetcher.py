@@ -131,7 +131,7 @@ class StripeFetcher:
                 with suppress(OSError), closing(self._connect(peer, timeout_s)) as source:
                     source.complain(piece)
             case events.Fail(reason):
-                raise WeightlineError(reason.code, reason.message)
+                raise WeightlineError.of(reason)
         return None
 
     def _open(self, action: events.Open) -> events.Event:

@@ -205,7 +205,7 @@ class Upload:
             self._starved_s += time.monotonic() - now
 
     def _find(self, digest: str, index: int) -> StoredFile | None:
-        file = self._context.served.find(digest)
+        file = self._context.served.find(digest, index)
         if index < CHUNK_LIST or (file and index >= file.chunk_count):
             raise ProtocolError(f"there is no piece {index}")
         return file

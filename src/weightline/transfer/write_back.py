@@ -9,7 +9,7 @@ from weightline.protocol.threads import in_thread
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import ArrivingFile
 
-PAUSE_S = 0.2
+PAUSE_S = 0.5
 """How long chunks gather while the disk keeps up."""
 BATCH_S = 0.5
 """A batch is sized to take about this long, so that progress shows on any disk."""
