@@ -14,13 +14,13 @@ from weightline.records.starts import Start
 
 
 class _Machine:
-    __slots__ = ("disk", "free_gpus", "starts")
+    __slots__ = ("busy_gpus", "disk", "free_gpus", "starts")
 
     def __init__(self) -> None:
         self.disk: dict[Stock, None] = {}
         """Least recently used first."""
         self.starts: dict[str, tuple[Stock, int]] = {}
-        self.free_gpus = 0
+        self.busy_gpus = self.free_gpus = 0
 
 
 class Shadow:
@@ -44,8 +44,7 @@ class Shadow:
     def reindex(self, host: Host) -> None:
         machine, levels = self._machines[host], self._by_free_gpus
         levels[machine.free_gpus] = without(levels[machine.free_gpus], host.bit)
-        busy = sum([gpus for _, gpus in machine.starts.values()])
-        machine.free_gpus = max(0, host.spec.gpus - busy) if host.spec else 0
+        machine.free_gpus = max(0, host.spec.gpus - machine.busy_gpus) if host.spec else 0
         levels += [0] * (machine.free_gpus + 1 - len(levels))
         levels[machine.free_gpus] |= host.bit
 
@@ -71,6 +70,7 @@ class Shadow:
         machine = self._machines[host]
         self._placed[start.name] = host
         machine.starts[start.name] = stock, len(start.gpus)
+        machine.busy_gpus += len(start.gpus)
         self.reindex(host)
         new = stock not in machine.disk
         machine.disk[stock] = machine.disk.pop(stock, None)
@@ -80,7 +80,8 @@ class Shadow:
 
     def end(self, start: Start) -> None:
         if host := self._placed.pop(start.name, None):
-            del self._machines[host].starts[start.name]
+            machine = self._machines[host]
+            machine.busy_gpus -= machine.starts.pop(start.name)[1]
             self.reindex(host)
 
     def _evict(self, machine: _Machine, host: Host) -> None:
