@@ -47,14 +47,19 @@ def landlock(home: Path) -> None:
 
 
 def mount_namespace(home: Path) -> None:
-    confinement.confine(f"{home}/store", f"{home}/store/scratch/s", 10**6, [])
+    confinement.begin_pid_namespace()
+    if child := os.fork():
+        # Popen waits until every copy of its pipe is closed.
+        os.closerange(3, 1024)
+        os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+    copy = f"{home}/store/copy"
+    confinement.confine(f"{home}/store", [], [(copy, copy, False)], 10**6)
 
 
 def run(guard, script: str) -> tuple[bool, float]:
     with tempfile.TemporaryDirectory(prefix="agent-bench-") as name:
         home = Path(name)
-        (home / "store/scratch").mkdir(parents=True)
-        (home / "store/copy").mkdir()
+        (home / "store/copy").mkdir(parents=True)
         (home / "store/copy/weights").write_text("weights")
         command = ["sh", "-c", f'cd "$0" && {script}', name]
         began = time.perf_counter()

@@ -91,6 +91,30 @@ async def test_a_server_is_told_its_deployment_and_paths_that_name_no_machine(ho
         assert await agent.output(await agent.run("r", "team/m:1", deployment="chat")) == f"chat {paths}"
 
 
+async def test_a_clients_param_never_runs_as_code(home):
+    runtime = shell('echo {inside} "$0"', "{after}", params={"inside": "a b", "after": ""})
+    async with launcher(home, {"r": runtime}) as agent:
+        start = await agent.run("r", params={"inside": "dir/file-1.gguf", "after": "$(id); x"})
+        assert await agent.output(start) == "dir/file-1.gguf $(id); x\nready\n"
+        refused = await agent.next(agent.launch("r", params={"inside": "x; id"}), ServerExited)
+        assert refused.reason.cause == "unsafe_param"
+
+
+async def test_a_server_cannot_read_the_origins_key_or_a_later_servers_cache(home, monkeypatch):
+    (home / "bucket.json").write_text("secret")
+    monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(home / "bucket.json"))
+    nosy = shell(
+        f"until [ -e {home}/go ]; do sleep 0.01; done; cd {home}; grep -rs secret bucket.json caches"
+    )
+    async with launcher(home, {"nosy": nosy, "r": shell('echo secret > "$0/x"', "{cache_dir}")}) as agent:
+        start = agent.launch("nosy")
+        await until(lambda: agent.trouble(start))
+        await agent.run("r")
+        (home / "go").touch()
+        await agent.next(start, ServerReady)
+        assert await agent.output(start) == "ready\n"
+
+
 async def test_a_stop_reaches_the_server_before_its_workers(home):
     runtime = {"command": [sys.executable, "-c", DRAINER], "ready": {"stdout": "ready"}}
     async with launcher(home, {"r": runtime}) as agent:

@@ -2,7 +2,9 @@
 
 import marshal
 import os
+import re
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +24,16 @@ from weightline.records.starts import Start
 
 INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "LANG", "LC_ALL", "TZ", "TMPDIR", "LD_LIBRARY_PATH")
 """All else in the agent's environment, such as a cloud key, stays there."""
+_KEY_FILE_VARIABLES = (
+    "AWS_SHARED_CREDENTIALS_FILE",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AZURE_FEDERATED_TOKEN_FILE",
+    "GOOGLE_APPLICATION_CREDENTIALS",
+    "GOOGLE_SERVICE_ACCOUNT",
+    "GOOGLE_SERVICE_ACCOUNT_PATH",
+)
+"""The files that these name would let a server read every version from the origin."""
 _GPU_ORDER = "CUDA_DEVICE_ORDER"
 """Inherited too, since it decides which GPU a number means."""
 
@@ -82,12 +94,17 @@ class Drafter:
         self._root = root
         credentials = Path(config.credentials).resolve()
         self.caches = Path(config.cache_dir or credentials.parent / "caches").resolve()
-        if self.caches.is_relative_to(root) and config.cache_dir:
+        if not self.caches.is_relative_to(root):
+            # Made now, since a folder that appears after a launch is not hidden from that server.
+            with suppress(OSError):
+                self.caches.mkdir(mode=0o700, parents=True, exist_ok=True)
+        elif config.cache_dir:
             raise WeightlineError(Code.BAD_CONFIG, "`cache_dir` must lie outside the agent's `dir`")
         # A folder that also holds the store may hold anything else, such as the servers' programs.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         private = (config.origin.token_file, config_file, config.runtimes_file, key, self.caches)
-        self._hidden = [os.path.abspath(path) for path in (*private, *config.hide) if path]
+        cloud_keys = map(os.environ.get, _KEY_FILE_VARIABLES)
+        self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
         self._checksum = light_python("weightline.agent.checksum", "blake3")
 
     def draft(
@@ -165,6 +182,10 @@ class Drafter:
         spec = start.spec
         if unknown := spec.params.keys() - runtime.params.keys():
             raise WeightlineError(Code.UNKNOWN_PARAM, f"the runtime {name} has no param {min(unknown)!r}")
+        for param in sorted(runtime.params_in_scripts & spec.params.keys()):
+            if not re.fullmatch(r"[\w./:@,+-]*", spec.params[param]):
+                message = f"{name} puts the param {param} in a script, so it may hold only a plain word"
+                raise WeightlineError(Code.UNKNOWN_PARAM, message, "unsafe_param")
         further = {WITH + key: seen_at[version] for key, version in spec.with_versions.items()}
         if missing := {each for each in runtime.placeholders if each.startswith(WITH)} - further.keys():
             message = f"the runtime {name} needs --with {min(missing).removeprefix(WITH)}=VERSION"

@@ -6,6 +6,7 @@ import logging
 import os
 import re
 from collections.abc import Iterator, Mapping
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -41,6 +42,7 @@ _NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment"}
 _PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")
+_INTERPRETER = re.compile(r"(ba|da|a|k|z)?sh|python[\d.]*")
 _LOOK_EVERY_S = 0.5
 
 Text = Annotated[str, Meta(min_length=1)]
@@ -115,6 +117,19 @@ class Runtime(Config, kw_only=True):
     def placeholders(self) -> set[str]:
         """The names in braces that it uses, other than its params."""
         return {name for word in self._words() for name in _PLACEHOLDER.findall(word)} - self.params.keys()
+
+    @property
+    def params_in_scripts(self) -> set[str]:
+        """The params that stand in the script of a command like `sh -c`, where their text would be code."""
+        names = set()
+        for command in self._commands():
+            interpreted = False
+            for option, word in pairwise(map(str, command)):
+                interpreted |= bool(_INTERPRETER.fullmatch(os.path.basename(option)))
+                if interpreted and re.fullmatch(r"-[A-Za-z]*c", option):
+                    names.update(_PLACEHOLDER.findall(word))
+                    interpreted = False
+        return names & self.params.keys()
 
     @property
     def uses_port(self) -> bool:
