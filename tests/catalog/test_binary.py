@@ -13,10 +13,19 @@ def program(folder: Path, output: str) -> Path:
     return path
 
 
-@pytest.mark.parametrize(("output", "cause"), [("etcd Version: 3.3.25", "too old"), ("hello", "is not etcd")])
+@pytest.mark.parametrize(
+    ("output", "cause"),
+    [("etcd Version: 3.3.25", "too old"), ("etcd Version: 3.6.9", "untested"), ("hello", "is not etcd")],
+)
 def test_an_unfit_program_is_refused(tmp_path: Path, output: str, cause: str) -> None:
     with pytest.raises(WeightlineError, match=cause):
         find_etcd(str(program(tmp_path, output)))
+
+
+def test_an_untested_series_still_opens_the_disk_that_it_wrote(tmp_path: Path) -> None:
+    path = program(tmp_path, "etcd Version: 3.6.9")
+    assert find_etcd(str(path), (3, 6)) == path
+    assert "not tested" in age_notice(path)
 
 
 def test_a_missing_program_is_named(tmp_path: Path) -> None:
@@ -24,7 +33,7 @@ def test_a_missing_program_is_named(tmp_path: Path) -> None:
         find_etcd(str(tmp_path / "absent"))
 
 
-@pytest.mark.parametrize(("version", "aged"), [("3.4.23", True), ("3.5.16", False), ("3.7.0", False)])
+@pytest.mark.parametrize(("version", "aged"), [("3.4.23", True), ("3.5.16", False)])
 def test_etcd_on_the_path_is_used_and_its_age_noticed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str, aged: bool
 ) -> None:

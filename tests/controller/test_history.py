@@ -5,6 +5,8 @@ from weightline.controller.history import DAY_S, History
 from weightline.records.catalog import Change, Deletion, Expiry
 from weightline.records.starts import Request
 
+QUOTA_BYTES = 8_000_000
+
 
 class Store:
     def __init__(self) -> None:
@@ -20,7 +22,7 @@ class Store:
 
     async def new_term(self, uptime_s: float) -> History:
         self.monotonic_s = uptime_s
-        history = History(self, lambda: self.monotonic_s)
+        history = History(self, lambda: self.monotonic_s, QUOTA_BYTES)
         await history.open()
         return history
 

@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+from weightline.catalog.upkeep import Limits
 from weightline.controller.messages import Submit
 from weightline.controller.term import MAX_BATCH_COMMANDS, Term
 from weightline.records.catalog import Fence
@@ -11,7 +12,9 @@ from weightline.records.starts import StartSpec
 
 async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():
     scheduler = SimpleNamespace(liveness=SimpleNamespace(settled=True))
-    term = Term(Fence("c0", 1, 0), None, SimpleNamespace(generation=1), scheduler, lambda _: None)
+    term = Term(
+        Fence("c0", 1, 0), None, SimpleNamespace(generation=1, limits=Limits()), scheduler, lambda _: None
+    )
     flood = [f"flood-{number}" for number in range(MAX_BATCH_COMMANDS + 100)]
     for number, key in enumerate([*flood, "modest"]):
         backlog = 10_000 if key in flood else 0

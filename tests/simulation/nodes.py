@@ -15,6 +15,7 @@ from tests.support.fake_agent import FakeAgent
 from tests.support.fake_disk import FakeDisk
 from weightline.catalog.news import Membership, ReplicaNews
 from weightline.catalog.news import Phase as ReplicaPhase
+from weightline.catalog.upkeep import Limits
 from weightline.controller.core import Core
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import Budget
@@ -45,6 +46,8 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
     replica = {
         "members": MEMBERS,
         "barred": (),
+        "slow": frozenset(),
+        "limits": Limits(),
         "run": asyncio.Event().wait,
         "describe": lambda: news,
         "hear": lambda *_: None,
@@ -53,6 +56,7 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
     stand_ins = {
         "core.Replica": lambda config: SimpleNamespace(**replica),
         "core.Catalog": lambda replica: FakeCatalog(consensus, replica),
+        "core.Recovery": lambda *_: SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None),
         "core.Origin": lambda *_: None,
         "core.Gate": lambda _: PROCESS.get(),
         "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),

@@ -3,7 +3,7 @@
 The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
 """
 
-from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +12,6 @@ from msgspec import msgpack
 
 from weightline.catalog import codec
 from weightline.records.base import Data
-from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
@@ -27,6 +26,8 @@ class BackupInfo(Data):
     generation: int
     revision: int
     taken_at: float
+    cluster: str = ""
+    """Backups of release 0.3.0 name none."""
 
 
 async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
@@ -70,16 +71,11 @@ def read_backup(path: Path) -> Iterator[Pairs]:
     return (msgpack.decode(frame, type=Pairs) for frame in frames)
 
 
-def check_same_cluster(path: Path, saved: Iterable[Manifest]) -> None:
-    """Another cluster's backup could give a name other bytes. The file must have passed `check_backup`."""
-    manifests = {codec.key_of(Version, manifest.version): manifest for manifest in saved}
-    for pairs in read_backup(path):
-        for key, value in pairs:
-            if key in manifests and not codec.decode(Version, key, value).manifest.same_bytes(manifests[key]):
-                raise WeightlineError(
-                    Code.VERSION_CONFLICT,
-                    f"the backup has {manifests[key].version} with other bytes, so it is another cluster's",
-                )
+def versions_in(path: Path) -> Iterator[Version]:
+    """The file must have passed `check_backup`."""
+    prefix = codec.PREFIXES[Version]
+    pairs = (pair for pairs in read_backup(path) for pair in pairs)
+    return (codec.decode(Version, key, value) for key, value in pairs if key.startswith(prefix))
 
 
 def _frame(body: bytes) -> bytes:

@@ -15,18 +15,31 @@ from weightline.records.reasons import Code, WeightlineError
 # Earlier releases cannot found a cluster from a log that mentions a learner.
 OLDEST_USABLE = (3, 4, 14)
 OLDEST_MAINTAINED = (3, 5, 0)
+FIRST_UNTESTED = (3, 6)
+"""Founding edits etcd's log, whose format is no public interface, so each series must be tested first."""
 # From each first release to before the second, a pause can make a linearizable read stale (etcd issue 20418).
 _STALE_READERS = (((3, 4, 17), (3, 5, 28)), ((3, 6, 0), (3, 6, 9)))
 _INSTALL_TIMEOUT_S = 300
-_BY_HAND = "install a current etcd on PATH, or set `etcd_binary` in the controller's configuration"
+_BY_HAND = "put the newest etcd 3.5 on PATH, or set `etcd_binary` in the controller's configuration"
 
 
-def find_etcd(configured: str | None) -> Path:
-    """Blocks, for seconds if it has to install. Many processes may call it at once."""
+def find_etcd(configured: str | None, written_by: tuple[int, ...] = ()) -> Path:
+    """Blocks, for seconds if it has to install. Many processes may call it at once.
+
+    `written_by` is the series that wrote this controller's disk. That one is accepted even if it is untested,
+    since no other could open the disk.
+    """
     named = configured or shutil.which("etcd")
-    binary = Path(named) if named else install_once(f"etcd >={_dotted(OLDEST_USABLE)}", "etcd")
+    tested = f"etcd >={_dotted(OLDEST_USABLE)},<{_dotted(FIRST_UNTESTED)}"
+    binary = Path(named) if named else install_once(tested, "etcd")
     if (version := etcd_version(binary)) < OLDEST_USABLE:
         raise WeightlineError(Code.BAD_CONFIG, f"{binary} is etcd {_dotted(version)}, too old; {_BY_HAND}")
+    if version >= FIRST_UNTESTED and version[:2] != written_by:
+        held = f", and the catalog was written by {_dotted(written_by)}" if written_by else ""
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"{binary} is etcd {_dotted(version)}{held}; that series is untested, so {_BY_HAND}",
+        )
     return binary
 
 
@@ -34,6 +47,8 @@ def age_notice(binary: Path) -> str | None:
     version = etcd_version(binary)
     if version < OLDEST_MAINTAINED:
         return f"etcd {_dotted(version)} is past its end of life and gets no security fixes; {_BY_HAND}"
+    if version >= FIRST_UNTESTED:
+        return f"Weightline is not tested with etcd {_dotted(version)}; restore a backup onto etcd 3.5"
     return None
 
 

@@ -12,14 +12,14 @@ from msgspec import msgpack
 
 from weightline.catalog.news import Membership
 from weightline.records.base import Data
-from weightline.records.catalog import CATALOG_FORMAT, Fence, Record
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, Record
 from weightline.records.reasons import Code, WeightlineError
 
 HEADER_KEY = b"header"
 FENCE_KEY = b"fence"
 RECEIPT_KEY = b"receipt"
 """Random for each commit, so that one which was sent twice knows its own work."""
-ALL_KEYS = (b"\0", b"\0")
+ALL_KEYS = (b"\0", b"\xff")
 
 
 class Header(Data):
@@ -31,6 +31,10 @@ class Header(Data):
     era: int = 0
     serials: dict[str, str] = {}
     """Of each controller's etcd certificate, for the day that it is replaced and can no longer be asked."""
+    cluster: str = ""
+    """Random, and kept through restores. A catalog gets it when its format is raised to 2."""
+    recovering: bool = False
+    """Writes were lost, and the versions that only the origin remembers have yet to be saved again."""
 
 
 class _Format(Data):
@@ -62,6 +66,14 @@ def parse_key(key: bytes) -> tuple[type[Record] | None, str]:
 def seal(key: bytes, content: object) -> bytes:
     body = _encode(content)
     return body + int.to_bytes(extend(crc32c(key), body), 4)
+
+
+def write_of(change: Change) -> tuple[bytes, bytes | None]:
+    """Its key and the new value, which is None for a deletion."""
+    if isinstance(change, Deletion):
+        return key_of(change.kind, change.name), None
+    key = key_of(type(change), change.name)
+    return key, seal(key, change)
 
 
 def unseal(key: bytes, value: bytes) -> bytes:

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from weightline.catalog import codec, wal
 from weightline.catalog.news import EMPTY, Membership, Position
@@ -17,6 +18,8 @@ from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 
 _LOCK_WAIT_S = 5.0
+_LOG_ROOM = 2 * 64_000_000
+"""etcd allocates this much for its log when it starts."""
 log = logging.getLogger(__name__)
 
 
@@ -99,6 +102,22 @@ class ReplicaDisk:
             if (self.folder / old.copy).exists() and not kept.exists():
                 (self.folder / old.copy).rename(kept)
         self.tidy()
+
+    def replace_copy(self, copy: Path) -> None:
+        """`copy` holds the same writes as the one that counts, and takes its place."""
+        if self.label:
+            self._write("label", label := replace(self.label, copy=copy.name, series=self.series))
+            self.label = label
+            self.tidy()
+
+    def shortage(self) -> str | None:
+        """Why a new copy may not fit."""
+        try:
+            free = shutil.disk_usage(self.folder).free
+            size = sum(path.stat().st_size for path in self.folder.glob("copy-*/member/snap/db"))
+        except OSError:
+            return None
+        return f"its disk is full ({free:,} bytes free in {self.folder})" if free < size + _LOG_ROOM else None
 
     def promise(self, era: int) -> None:
         try:

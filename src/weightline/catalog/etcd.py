@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import pairwise
 from typing import Any, Self
 
 import grpc
@@ -14,14 +16,18 @@ from weightline.catalog.binary import reads_soundly
 from weightline.protocol.channel import split_address
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.identity import Credentials
+from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, WeightlineError
 
-MAX_TRANSACTION_BYTES = 256 * 1024 * 1024
+MAX_TRANSACTION_BYTES = MAX_COMMIT_BYTES * 3 // 2
+"""etcd refuses a larger request, so that not even a defect of ours can write a record that it cannot read."""
 MAX_TRANSACTION_CHANGES = 1_000_000
 SLOW_CALL_S = 10.0
 _PAGE_BYTES = 8 * 1024 * 1024
 _FIRST_PAGE_KEYS = 500
 _MAX_PAGE_KEYS = 25_000
+_PAGE_KEYS_OF_LARGE_KINDS = {b"version/": 32, b"purged/": 32, b"staged/": 32, b"inventory/": 250}
+"""etcd limits a reply only by its number of keys, and one of these records can be megabytes."""
 _SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
@@ -46,7 +52,7 @@ class Etcd:
             options=[
                 ("grpc.ssl_target_name_override", split_address(config.member.etcd_client)[0]),
                 ("grpc.max_receive_message_length", -1),
-                ("grpc.max_send_message_length", -1),
+                ("grpc.max_send_message_length", MAX_TRANSACTION_BYTES),
                 ("grpc.enable_http_proxy", 0),
                 ("grpc.use_local_subchannel_pool", 1),
                 ("grpc.initial_reconnect_backoff_ms", 100),
@@ -62,7 +68,12 @@ class Etcd:
         """A value failed its checksum, so the supervisor will fetch a new copy."""
         self.revision = 0
         """The member's revision when it was last asked."""
-        self._leader = (0, 0)
+        self.used_bytes = 0
+        """How much of the member's file was in use when it was last asked."""
+        self.being_read: Counter[int] = Counter()
+        """The revisions that are being read page by page, which should not be compacted meanwhile."""
+        self.leader = (0, 0)
+        """The Raft leader's id and term, as last seen."""
         self._reads_soundly = False
         self._elected: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -102,10 +113,10 @@ class Etcd:
 
     async def status(self) -> Any:
         status = await self.call(self.maintenance.Status, rpc.StatusRequest())
-        self.revision = status.header.revision
+        self.revision, self.used_bytes = status.header.revision, status.dbSizeInUse
         self._reads_soundly = reads_soundly(status.version)
-        if status.leader and (status.leader, status.raftTerm) != self._leader:
-            self._leader = (status.leader, status.raftTerm)
+        if status.leader and (status.leader, status.raftTerm) != self.leader:
+            self.leader = (status.leader, status.raftTerm)
             self._elected.set_result(None)
             self._elected = asyncio.get_running_loop().create_future()
         return status
@@ -139,18 +150,38 @@ class Etcd:
         return found[0].value if found else None
 
     async def pages(self, keys: tuple[bytes, bytes], revision: int) -> AsyncIterator[Sequence[Any]]:
-        """Large ones, because etcd counts all the remaining keys for each."""
-        (start, end), limit = keys, _FIRST_PAGE_KEYS
+        """The keys and values of a range, in order. No page spans a kind of large records and another."""
+        edges = (edge for prefix in _PAGE_KEYS_OF_LARGE_KINDS for edge in codec.prefix_range(prefix))
+        cuts = sorted({*keys, *(edge for edge in edges if keys[0] < edge < keys[1])})
+        self.being_read[revision] += 1
+        try:
+            for start, end in pairwise(cuts):
+                async for page in self._pages(start, end, revision):
+                    yield page
+        finally:
+            self.being_read -= Counter([revision])
+
+    async def _pages(self, start: bytes, end: bytes, revision: int) -> AsyncIterator[Sequence[Any]]:
+        """Pages aim at `_PAGE_BYTES`. Small ones are slow, since etcd counts all remaining keys for each."""
+        most = most_keys(start)
+        limit = min(_FIRST_PAGE_KEYS, most)
         while True:
             request = rpc.RangeRequest(
                 key=start, range_end=end, limit=limit, revision=revision, serializable=True
             )
-            reply = await self.call(self.kv.Range, request, SLOW_CALL_S)
+            try:
+                reply = await self.call(self.kv.Range, request, SLOW_CALL_S)
+            except UnavailableError:
+                if limit == 1:
+                    raise
+                # These records may be much larger than those before them.
+                limit = max(1, limit // 32)
+                continue
             yield reply.kvs
             if not reply.more:
                 return
             start = reply.kvs[-1].key + b"\0"
-            limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), _MAX_PAGE_KEYS))
+            limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), most))
 
     async def checked_pairs(self, revision: int) -> AsyncIterator[list[tuple[bytes, bytes]]]:
         """Every key and value. Raises DamagedError."""
@@ -179,17 +210,22 @@ class Etcd:
         return bool((await self.call(self.kv.Txn, request, 2.0)).succeeded)
 
 
+def most_keys(key: bytes) -> int:
+    """How many records of this key's kind one reply may hold."""
+    return _PAGE_KEYS_OF_LARGE_KINDS.get(key.partition(b"/")[0] + b"/", _MAX_PAGE_KEYS)
+
+
 def add_put(transaction: Any, key: bytes, value: bytes) -> None:
     put = transaction.success.add().request_put
     put.key, put.value = key, value
 
 
-async def slices(items: Sequence[Any]) -> AsyncIterator[Sequence[Any]]:
+async def slices(items: Sequence[Any], size: int = _SLICE) -> AsyncIterator[Sequence[Any]]:
     """Gives the event loop a turn between them."""
-    for start in range(0, len(items), _SLICE):
+    for start in range(0, len(items), size):
         if start:
             await asyncio.sleep(0)
-        yield items[start : start + _SLICE]
+        yield items[start : start + size]
 
 
 def join_address(host: str, port: int) -> str:

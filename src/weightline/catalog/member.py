@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from weightline.catalog import codec, roster
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError
+from weightline.catalog.founding import new_cluster_id
 from weightline.catalog.news import Invitation, Lead, Phase, ReplicaNews
 from weightline.catalog.rejoin import Rejoin
 from weightline.catalog.roster import Seat
@@ -46,6 +47,7 @@ class Member:
         except UnavailableError:
             rejoin.update(lead=None)
             raise
+        rejoin.update(reading=min(filter(None, self.etcd.being_read), default=0))
         own_id = status.header.member_id
         if rejoin.own.member_id not in (0, own_id):
             # Two invitations crossed, and etcd took an id that another spell may have been given.
@@ -139,6 +141,7 @@ class Member:
             membership=membership,
             voters_needed=needed,
             serials=serials,
+            cluster=header.cluster or (new_cluster_id() if level > 1 else ""),
         )
         if settled == header:
             return False

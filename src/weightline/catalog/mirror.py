@@ -2,18 +2,20 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
-from itertools import groupby
+from contextlib import aclosing
+from itertools import chain, groupby
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
-from weightline.catalog import codec
-from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled, slices
+from weightline.catalog import codec, staging
+from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled, most_keys, slices
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
+_NAMES_A_READ = 1_000
 _TURN_S = 0.5
 _STUCK_TURNS = 6
 
@@ -24,6 +26,9 @@ class Mirror:
         self.revision = 0
         self.generation = 0
         self.format = CATALOG_FORMAT
+        self.cluster = ""
+        self.recovering = False
+        """Whether versions that were saved may be missing still, after a restore."""
         self.fence: Fence | None = None
         self.loaded = False
         self.loads = 0
@@ -39,7 +44,8 @@ class Mirror:
             await self._load(etcd)
             async for revision, events in watch_revisions(etcd, self.revision):
                 fence, changes = await self._decode(revision, events)
-                self._advance(revision, fence, changes)
+                if revision > self.revision:
+                    self._apply(revision, fence, changes)
         finally:
             self.loaded = False
 
@@ -59,13 +65,20 @@ class Mirror:
                 elif pair.key == codec.FENCE_KEY:
                     fence = codec.decode_fence(pair.value)
                 elif pair.key == codec.HEADER_KEY:
-                    self.format = codec.decode_header(pair.value).format
+                    self._note(codec.decode_header(pair.value))
         return fence, changes
 
+    def _note(self, header: codec.Header) -> None:
+        self.format, self.cluster, self.recovering = header.format, header.cluster, header.recovering
+
     def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
+        """Applies a commit without waiting for the watch, if it is the next."""
         if revision == self.revision + 1:
-            self.revision, self.fence = revision, fence or self.fence
-            self._announce(changes)
+            self._apply(revision, fence, changes)
+
+    def _apply(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
+        self.revision, self.fence = revision, fence or self.fence
+        self._announce(changes)
 
     def _announce(self, changes: Sequence[Change]) -> None:
         transitions = [pair for pair in map(self.state.apply, changes) if pair != (None, None)]
@@ -82,7 +95,7 @@ class Mirror:
                 waiter.set_result(None)
 
     async def _load(self, etcd: Etcd) -> None:
-        revision = await etcd.latest_revision(1.0)
+        revision = await staging.finish(etcd)
         header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
         fence = await etcd.get(codec.FENCE_KEY, revision)
         changes = await self._difference(etcd, revision)
@@ -92,7 +105,8 @@ class Mirror:
             async for part in slices(changes):
                 first += map(self.state.apply, part)
             changes = []
-        self.revision, self.generation, self.format = revision, header.generation, header.format
+        self.revision, self.generation = revision, header.generation
+        self._note(header)
         self.fence = codec.decode_fence(fence) if fence else None
         self.loads += 1
         async for transitions in slices(first):
@@ -121,7 +135,7 @@ async def read_records(
     etcd: Etcd, kind: Any, names: Iterable[str], revision: int, since: int
 ) -> dict[str, Any]:
     found = {}
-    async for part in slices(list(names)):
+    async for part in slices(list(names), min(most_keys(codec.PREFIXES[kind]), _NAMES_A_READ)):
         request = rpc.TxnRequest()
         for name in part:
             query = request.success.add().request_range
@@ -133,6 +147,22 @@ async def read_records(
 
 
 async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
+    """The revisions after `after`, with their events. A staged commit comes whole, as its last revision."""
+    held: list[Any] | None = None
+    async with aclosing(_watch(etcd, after)) as revisions:
+        async for revision, events in revisions:
+            if held is None and len(events) == 1 and events[0].kv.key == staging.MARKER_KEY:
+                held = None if events[0].type else []
+            if held is None:
+                yield revision, events
+                continue
+            held += events
+            if any(event.kv.key == codec.FENCE_KEY for event in events):
+                yield revision, held
+                held = None
+
+
+async def _watch(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
     """Every revision after `after`, in order, with its events. Raises rather than skip one.
 
     All keys are watched and every revision changes one, so any gap is etcd's mistake.
@@ -142,8 +172,10 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
     start, end = codec.ALL_KEYS
     stream = etcd.watch.Watch()
     reading: asyncio.Future[Any] | None = None
+    unfinished: list[Any] = []
     try:
-        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1)
+        # Without fragments, a watch that is behind gets 1,000 revisions in one reply, however large.
+        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1, fragment=True)
         await stream.write(rpc.WatchRequest(create_request=create))
         while True:
             reading = asyncio.ensure_future(stream.read())
@@ -156,11 +188,14 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
             reply = reading.result()
             if not reply or reply.canceled:
                 raise UnavailableError(f"the watch ended at revision {after}")
-            for revision, events in groupby(reply.events, key=lambda event: event.kv.mod_revision):
+            by_revision = groupby(chain(unfinished, reply.events), key=lambda event: event.kv.mod_revision)
+            groups = [(revision, list(events)) for revision, events in by_revision]
+            unfinished = groups.pop()[1] if reply.fragment else []
+            for revision, events in groups:
                 if revision != after + 1:
                     raise UnavailableError(f"the watch went from revision {after} to {revision}")
                 after = revision
-                yield revision, list(events)
+                yield revision, events
                 await asyncio.sleep(0)
     except (grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError):
         if being_cancelled():

@@ -107,3 +107,9 @@ class ReplicaNews(Data, tag="replica"):
     serial: str = ""
     """Of its etcd certificate."""
     level: int = 1
+    lag_s: float = 0.0
+    """How long a write through it takes, while that is slow."""
+    reading: int = 0
+    """The oldest revision that it is reading page by page."""
+    problem: str = ""
+    """Why it last failed to start or stopped, until it votes again."""

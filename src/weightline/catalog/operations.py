@@ -1,36 +1,40 @@
 """What an operator can do to the catalog: back it up, restore it, accept a loss, replace a controller."""
 
 import asyncio
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from pathlib import Path
 from time import monotonic, time
 
 from msgspec.structs import replace
 
-from weightline.catalog import absence, codec
-from weightline.catalog.backup import BackupInfo, Pairs, check_backup, check_same_cluster, write_backup
+from weightline.catalog import absence, codec, staging
+from weightline.catalog.backup import BackupInfo, Pairs, check_backup, write_backup
 from weightline.catalog.etcd import Etcd, UnavailableError
+from weightline.catalog.founding import Restoration
+from weightline.catalog.lasting import Lasting
 from weightline.catalog.news import Membership, Override
 from weightline.catalog.store import Catalog
 from weightline.protocol.config import MemberConfig
-from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 
+MAX_CONTROLLERS = 7
 _OPENING_S = 600.0
 
 
 async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
     """The whole catalog at one revision, no older than the call. Writes go on meanwhile."""
     etcd = catalog.connection()
-    revision = await etcd.latest_revision(2.0)
+    revision = await staging.finish(etcd)
     header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
-    info = BackupInfo(header.format, header.generation, revision, time())
+    info = BackupInfo(header.format, header.generation, revision, time(), header.cluster)
     return write_backup(info, _pages(etcd, info.revision))
 
 
 async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:
     async for pairs in etcd.checked_pairs(revision):
-        yield [(key, value) for key, value in pairs if key != codec.HEADER_KEY]
+        yield [
+            pair for pair in pairs if pair[0] != codec.HEADER_KEY and not pair[0].startswith(staging.PREFIX)
+        ]
 
 
 async def restore(
@@ -39,15 +43,14 @@ async def restore(
     discard: int | None,
     without: Collection[str],
     answered: Collection[str] | None = None,
-    saved: Collection[Manifest] = (),
+    lasting: Lasting | None = None,
 ) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
 
-    `saved` are the versions that this cluster is known to have.
+    `lasting` is what is known of the backup's cluster, and is applied on top of the backup.
     """
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
-    await asyncio.to_thread(check_same_cluster, backup, saved)
     _check_absent(catalog, without, await _knock(catalog, without), answered)
     if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
         raise WeightlineError(
@@ -55,12 +58,12 @@ async def restore(
             f"the replicas hold generation {current}, and a restore undoes all since the backup; "
             f"to go ahead, add --discard {current}",
         )
-    replica.backup = backup
+    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster))
     try:
         after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))
     finally:
-        replica.backup = None
+        replica.restoration = None
 
 
 async def accept_loss(
@@ -116,16 +119,52 @@ async def _await_opening(catalog: Catalog, override: Override) -> None:
         await asyncio.sleep(0.05)
 
 
+async def end_recovery(catalog: Catalog, generation: int) -> None:
+    """Notes that every version at the origin is in that generation of the catalog."""
+    await _change_header(
+        catalog,
+        lambda header: replace(header, recovering=False) if header.generation == generation else header,
+    )
+    await catalog.barrier()
+
+
 async def replace_controller(catalog: Catalog, old: str, new: MemberConfig) -> None:
     """`old` keeps its vote until `new` has started and caught up. Safe to repeat."""
+    await _change_header(
+        catalog, lambda h: replace(h, membership=_replaced(h.membership, old, h.serials.get(old, ""), new))
+    )
+
+
+async def add_controller(catalog: Catalog, new: MemberConfig) -> None:
+    """`new` gets a vote once it has started and caught up. Safe to repeat."""
+
+    def added(header: codec.Header) -> codec.Header:
+        before = header.membership
+        if new in before.members:
+            return header
+        _check_unused(before, new, None)
+        states = catalog.replica.states()
+        # Controllers that have never run would count towards the majority that a catalog must keep.
+        if away := [member.name for member in before.everyone if states.get(member.name) != "voting"]:
+            raise WeightlineError(Code.CONFLICT, f"{', '.join(away)} is not voting yet; start it first")
+        if len(before.members) >= MAX_CONTROLLERS:
+            raise WeightlineError(Code.CONFLICT, f"a cluster has at most {MAX_CONTROLLERS} controllers")
+        membership = replace(before, version=before.version + 1, members=(*before.members, new))
+        return replace(header, membership=membership)
+
+    await _change_header(catalog, added)
+
+
+async def _change_header(catalog: Catalog, change: Callable[[codec.Header], codec.Header]) -> None:
     etcd = catalog.connection()
     while True:
         stored = await etcd.get(codec.HEADER_KEY, await etcd.latest_revision(2.0)) or b""
         header = codec.decode_header(stored)
-        membership = _replaced(header.membership, old, header.serials.get(old, ""), new)
-        changed = codec.seal(codec.HEADER_KEY, replace(header, membership=membership))
-        if membership == header.membership or await etcd.swap(codec.HEADER_KEY, stored, changed):
-            return catalog.replica.rejoin.learn(membership)
+        changed = change(header)
+        if changed == header or await etcd.swap(
+            codec.HEADER_KEY, stored, codec.seal(codec.HEADER_KEY, changed)
+        ):
+            return catalog.replica.rejoin.learn(changed.membership)
 
 
 def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> Membership:
@@ -135,13 +174,7 @@ def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> M
             return before
         names = ", ".join(member.name for member in before.members)
         raise WeightlineError(Code.NOT_FOUND, f"no controller is called {old!r}; there are {names}")
-    if new.name in before.replaced or any(member.name == new.name for member in before.everyone):
-        raise WeightlineError(
-            Code.CONFLICT, f"the name {new.name} is or was in use; give the new controller another"
-        )
-    for member in before.everyone:
-        if member != leaver and (shared := _addresses(member) & _addresses(new)):
-            raise WeightlineError(Code.CONFLICT, f"{member.name} already uses {min(shared)}")
+    _check_unused(before, new, leaver)
     # At the same address the old one cannot run again, and its seat passes on as after a lost disk.
     leaving = before.leaving + ((leaver,) if leaver.etcd_peer != new.etcd_peer else ())
     if len(leaving) > max(1, len(before.members) // 2):
@@ -150,6 +183,16 @@ def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> M
         )
     members = tuple(new if member == leaver else member for member in before.members)
     return Membership(before.version + 1, members, leaving, before.replaced | {old: serial})
+
+
+def _check_unused(before: Membership, new: MemberConfig, leaver: MemberConfig | None) -> None:
+    if new.name in before.replaced or any(member.name == new.name for member in before.everyone):
+        raise WeightlineError(
+            Code.CONFLICT, f"the name {new.name} is or was in use; give the new controller another"
+        )
+    for member in before.everyone:
+        if member != leaver and (shared := _addresses(member) & _addresses(new)):
+            raise WeightlineError(Code.CONFLICT, f"{member.name} already uses {min(shared)}")
 
 
 def _addresses(member: MemberConfig) -> set[str]:

@@ -5,6 +5,7 @@ import logging
 import os
 import secrets
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -71,6 +72,7 @@ class EtcdProcess:
         copy: Path,
         invitation: Invitation | None,
         quota_bytes: int,
+        snapshot_entries: int = 2_000,
     ) -> None:
         reopening = invitation is None and copy.exists()
         _check_series(binary, disk, reopening)
@@ -101,7 +103,7 @@ class EtcdProcess:
             "max-txn-ops": MAX_TRANSACTION_CHANGES,
             "quota-backend-bytes": quota_bytes,
             # Entries stay in memory until a snapshot, and one entry can be megabytes.
-            "snapshot-count": 2_000,
+            "snapshot-count": snapshot_entries,
             "max-wals": 2,
             "enable-grpc-gateway": False,
             "logger": "zap",
@@ -149,6 +151,13 @@ class EtcdProcess:
         finally:
             self.kill()
         await self._ended()
+
+    async def pause(self, seconds: float) -> None:
+        self._child.send_signal(signal.SIGSTOP)
+        try:
+            await asyncio.sleep(seconds)
+        finally:
+            self._child.send_signal(signal.SIGCONT)
 
     def kill(self) -> None:
         self._child.kill()

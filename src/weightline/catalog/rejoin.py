@@ -115,6 +115,7 @@ class Rejoin:
         self.update(
             phase=Phase.STOPPED, spell=self._new_spell(), member_id=0, position=None, ballot=None, lead=None
         )
+        self.update(reading=0, lag_s=0.0)
         self.seats, self._backed_another = (), False
 
     def surveyed(self, position: Position) -> None:

@@ -9,15 +9,16 @@ from pathlib import Path
 from time import monotonic, time
 from typing import Literal
 
-from weightline.catalog import codec, remembered, revocation, wal
+from weightline.catalog import codec, lasting, remembered, repair, revocation, wal
 from weightline.catalog.binary import age_notice, find_etcd
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
-from weightline.catalog.founding import found
+from weightline.catalog.founding import Restoration, found
 from weightline.catalog.member import Member, WrongMemberError
 from weightline.catalog.news import EMPTY, Phase, Position, ReplicaNews
 from weightline.catalog.process import EtcdProcess, listen_urls
 from weightline.catalog.rejoin import NEWS_LASTS_S, Action, Found, Join, Promise, Rejoin, Stop, Survey
+from weightline.catalog.slowness import LagWatch, slow_minority
 from weightline.catalog.upkeep import Limits, keep_up
 from weightline.protocol.config import ControllerConfig, MemberConfig
 from weightline.protocol.files import sync, write_secret
@@ -43,10 +44,16 @@ def _bootstrap_marker(config: ControllerConfig) -> Path:
     return Path(config.etcd_credentials) / "bootstrap"
 
 
+def _tail_of(copy: Path) -> wal.Tail:
+    if (tail := wal.read_tail(copy)) is None:
+        raise FileNotFoundError(f"the log in {copy} vanished while the controller ran")
+    return tail
+
+
 class Replica:
     def __init__(self, config: ControllerConfig, limits: Limits | None = None) -> None:
         self.config = config
-        self.backup: Path | None = None
+        self.restoration: Restoration | None = None
         """What to start from, while this controller restores."""
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
@@ -63,7 +70,7 @@ class Replica:
         self._revoked: set[str] | None = None
         self._told = self.rejoin.own
         self._wake = asyncio.Event()
-        self._limits = limits or Limits()
+        self.limits = limits or Limits()
         self._failures = 0
         """Starts in a row that came to nothing."""
         self._failed_foundings = 0
@@ -103,6 +110,10 @@ class Replica:
         return self.rejoin.waiting_for if monotonic() - self._content_at > NEWS_LASTS_S else ()
 
     @property
+    def slow(self) -> frozenset[str]:
+        return slow_minority(self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members))
+
+    @property
     def is_replaced(self) -> bool:
         listed = any(member.name == self.config.name for member in self.rejoin.own.membership.members)
         return not listed and self.rejoin.own.phase == Phase.STOPPED
@@ -136,7 +147,16 @@ class Replica:
 
     def notices(self) -> list[str]:
         aged = self._binary and not self.config.local and age_notice(self._binary)
-        return [notice for notice in (self.trouble(), aged) if notice]
+        heard = self.rejoin.recent(monotonic())
+        failing = [
+            f"the replica of {n} cannot run: {news.problem}" for n, news in heard.items() if news.problem
+        ]
+        slow = [
+            f"a write through {name} takes {heard[name].lag_s:g} s, so the other controllers do its work; "
+            "check its link and its disk"
+            for name in sorted(self.slow & heard.keys())
+        ]
+        return [notice for notice in (self.trouble(), *failing, *slow, aged) if notice]
 
     async def run(self) -> None:
         rejoin = self.rejoin
@@ -148,7 +168,8 @@ class Replica:
             rejoin.promised = self.disk.promised
             rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)
-            self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary)
+            series = label.series if label else ()
+            self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary, series)
             while True:
                 match action := self._step():
                     case Survey():
@@ -195,6 +216,9 @@ class Replica:
             except (OSError, codec.DamagedError) as error:
                 why, blames_disk = str(error), True
         log.warning("the catalog replica stopped: %s", why)
+        shortage = await asyncio.to_thread(self.disk.shortage)
+        if shortage or blames_disk or self._failures > 2:
+            self.rejoin.update(problem=shortage or why)
         if blames_disk and self.rejoin.own.phase == Phase.FOUNDING:
             self._failed_foundings += 1
             if self._failed_foundings >= 2:
@@ -207,17 +231,22 @@ class Replica:
         self, binary: Path, listen: tuple[str, str], action: Join | Found
     ) -> tuple[str, bool]:
         """Returns why the member stopped, and whether its disk may be the cause."""
-        copy = await asyncio.to_thread(self._prepare_copy, action)
         self._revoked = None
         await self._revoke_barred()
+        old = self.disk.current
+        reopening = isinstance(action, Found) and action.term
+        if reopening and old and await asyncio.to_thread(wal.has_unreadable_record, old):
+            return await self._repair(binary, listen, old, reopening)
+        copy = await asyncio.to_thread(self._prepare_copy, action)
         invitation = action.invitation if isinstance(action, Join) else None
         etcd = Etcd(self.config)
         process = EtcdProcess(
-            binary, self.config, listen, self.disk, copy, invitation, self._limits.quota_bytes
+            binary, self.config, listen, self.disk, copy, invitation, self.limits.etcd_quota_bytes
         )
         member = Member(etcd, self.rejoin, self.disk, copy)
         self.process, self.member = process, member
-        upkeep = asyncio.create_task(keep_up(etcd, self._limits, self._place))
+        upkeep = asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read))
+        watch = asyncio.create_task(LagWatch(etcd, process, self.rejoin).run())
         try:
             why = await self._supervise(process, member, action if isinstance(action, Found) else None)
             return why, (process.exit_status or 0) > 0
@@ -225,21 +254,47 @@ class Replica:
             self.member = self.process = None
             self.rejoin.update(lead=None)
             upkeep.cancel()
+            watch.cancel()
             await process.stop(politely=being_cancelled())
             await etcd.close()
 
     def _prepare_copy(self, action: Join | Found) -> Path:
         if isinstance(action, Join) or action.term is None or self.disk.current is None:
             return self.disk.new_copy()
-        if (tail := wal.read_tail(self.disk.current)) is None:
-            raise FileNotFoundError(f"the log in {self.disk.current} vanished while the controller ran")
-        wal.commit_tail(tail, action.term)
+        wal.commit_tail(_tail_of(self.disk.current), action.term)
         return self.disk.current
 
+    async def _repair(self, binary: Path, listen: tuple[str, str], old: Path, term: int) -> tuple[str, bool]:
+        log.warning("the replica's log has a record that etcd cannot read, so it is being repaired")
+        copy = await asyncio.to_thread(self.disk.new_copy)
+        transactions = await asyncio.to_thread(lambda: repair.copy_readably(old, _tail_of(old), copy))
+        await asyncio.to_thread(lambda: wal.commit_tail(_tail_of(copy), term))
+        etcd = Etcd(self.config)
+        process = EtcdProcess(
+            binary, self.config, listen, self.disk, copy, None, self.limits.etcd_quota_bytes, 1
+        )
+        try:
+            while process.exit_status is None:
+                with suppress(UnavailableError):
+                    await repair.redo(etcd, copy, transactions)
+                    break
+                await asyncio.sleep(_TICK_S)
+            else:
+                return f"etcd exited with status {process.exit_status}; see {process.log}", True
+        finally:
+            await process.stop()
+            await etcd.close()
+        await asyncio.to_thread(self.disk.replace_copy, copy)
+        return "its log has been repaired", False
+
     async def _supervise(self, process: EtcdProcess, member: Member, founding: Found | None) -> str:
-        backup = self.backup if founding and founding.restore else None
-        if founding and founding.restore and backup is None:
-            return "the restore was given up"
+        backup, facts = None, lasting.Lasting()
+        if founding and founding.restore:
+            if self.restoration is None:
+                return "the restore was given up"
+            backup, facts = self.restoration.backup, self.restoration.lasting
+        elif founding and founding.after_loss:
+            facts = await asyncio.to_thread(lasting.recall, self.config)
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
         rotate_at = 0.0
@@ -247,7 +302,7 @@ class Replica:
             began, changed = monotonic(), False
             try:
                 if founding:
-                    await found(member.etcd, self.rejoin, founding, backup)
+                    await found(member.etcd, self.rejoin, founding, backup, facts)
                     founding = None
                 await member.look()
                 silent_s = 0.0
@@ -283,6 +338,7 @@ class Replica:
 
     async def _note_success(self) -> None:
         self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
+        self.rejoin.update(problem="")
         if self.rejoin.own.may_bootstrap:
             self.rejoin.update(may_bootstrap=False)
             try:
@@ -298,6 +354,9 @@ class Replica:
         if self.config.name in states and set(states.values()) == {"voting"}:
             return sorted(states).index(self.config.name), len(states)
         return None
+
+    def _being_read(self) -> list[int]:
+        return [news.reading for news in self.rejoin.recent(monotonic()).values() if news.reading]
 
     def _tell(self) -> None:
         if self.rejoin.own != self._told:

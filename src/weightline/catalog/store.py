@@ -4,22 +4,25 @@ import asyncio
 import logging
 import os
 from collections.abc import Iterable, Sequence
-from contextlib import aclosing
-from typing import Any, TypeVar
+from contextlib import aclosing, suppress
+from typing import TypeVar
 
 from aetcd import rpc
 
-from weightline.catalog import codec
-from weightline.catalog.etcd import Etcd, UnavailableError, add_put, slices
+from weightline.catalog import codec, staging
+from weightline.catalog.etcd import SLOW_CALL_S, Etcd, UnavailableError, most_keys, slices
 from weightline.catalog.mirror import Mirror, read_records, watch_revisions
 from weightline.catalog.replica import Replica
+from weightline.catalog.upkeep import Limits
 from weightline.protocol.config import MemberConfig
-from weightline.records.catalog import Change, Deletion, Fence, Record
+from weightline.records.catalog import Change, Fence, Record
 
 R = TypeVar("R", bound=Record)
 
 _POLL_S = 0.02
+_ROUND_S = 1.0
 _MAX_REPLAYED_EVENTS = 200_000
+_MAX_REPLAYED_BYTES = 256 * 1024 * 1024
 log = logging.getLogger(__name__)
 
 
@@ -30,17 +33,44 @@ class Catalog(Mirror):
         super().__init__()
         self.replica = replica
         self._etcd: Etcd | None = None
-        self._next_round: asyncio.Task[int | UnavailableError] | None = None
-        self._one_round = asyncio.Lock()
+        self._next_round: asyncio.Future[int] | None = None
+        self._round_wanted = asyncio.Event()
 
     @property
     def members(self) -> tuple[MemberConfig, ...]:
         return self.replica.members
 
+    @property
+    def limits(self) -> Limits:
+        return self.replica.limits
+
+    @property
+    def slow(self) -> frozenset[str]:
+        """The controllers whose commits are slow, while a majority's are not."""
+        return self.replica.slow
+
+    @property
+    def shortage(self) -> str | None:
+        """Why new work is refused, while the catalog is nearly full."""
+        if self._etcd is None or not self.limits.is_nearly_full(self._etcd.used_bytes):
+            return None
+        return (
+            f"the catalog is nearly full ({self._etcd.used_bytes:,} of {self.limits.quota_bytes:,} bytes), "
+            "so it takes no new starts, deployments or versions until old history has expired; "
+            "stops and clean-up still work"
+        )
+
     def notices(self) -> list[str]:
-        return self.replica.notices()
+        return [*self.replica.notices(), *filter(None, [self.shortage])]
 
     async def run(self) -> None:
+        rounds = asyncio.create_task(self._run_rounds())
+        try:
+            await self._keep_mirror()
+        finally:
+            rounds.cancel()
+
+    async def _keep_mirror(self) -> None:
         while True:
             if etcd := self.replica.etcd:
                 self._etcd = etcd
@@ -55,16 +85,14 @@ class Catalog(Mirror):
 
     async def barrier(self, timeout_s: float = 1.0) -> None:
         """Returns once the mirror has everything that was committed before the call."""
-        self.connection()
         # A round that has begun may be too early for this caller, so all who come meanwhile share the next.
-        self._next_round = self._next_round or asyncio.create_task(self._round())
+        self._next_round = self._next_round or asyncio.get_running_loop().create_future()
+        self._round_wanted.set()
         try:
             async with asyncio.timeout(timeout_s):
-                revision = await asyncio.shield(self._next_round)
-                if isinstance(revision, UnavailableError):
-                    raise UnavailableError(self.replica.trouble() or "no quorum answers")
-                await self.reach(revision, timeout_s)
+                await self.reach(await asyncio.shield(self._next_round), timeout_s)
         except TimeoutError:
+            self.connection()
             raise UnavailableError(self.replica.trouble() or "no quorum answers") from None
 
     async def reach(self, revision: int, timeout_s: float = 1.0) -> None:
@@ -85,11 +113,26 @@ class Catalog(Mirror):
         """The revision, or None if the fence is not `expected`. If it raises, the outcome is unknown."""
         etcd, loads = self.connection(), self.loads
         receipt = codec.seal(codec.RECEIPT_KEY, os.urandom(8))
-        request = await _guarded(expected, new, receipt, changes)
-        reply = await etcd.propose(etcd.kv.Txn, request, timeout_s)
+        fence = codec.seal(codec.FENCE_KEY, expected) if expected else None
+        writes = [write async for part in slices(changes) for write in map(codec.write_of, part)]
+        writes += [(codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, new)), (codec.RECEIPT_KEY, receipt)]
+        if staging.is_too_large(writes):
+            await staging.commit(etcd, fence, writes)
+            await self.barrier(SLOW_CALL_S)
+            return self.revision if self.fence == new else None
+        request = staging.guarded(fence)
+        async for part in slices(writes):
+            staging.add_writes(request, part)
+        if expected and expected.epoch != new.epoch:
+            staging.add_clearing(request)
+        for key in (codec.RECEIPT_KEY, staging.MARKER_KEY):
+            request.failure.add().request_range.key = key
+        reply = await etcd.propose(etcd.kv.Txn, request, self._allowing_for_lag(timeout_s))
         revision = int(reply.header.revision)
         if not reply.succeeded:
-            latest = reply.responses[0].response_range.kvs
+            latest, unfinished = (response.response_range.kvs for response in reply.responses)
+            if unfinished:
+                await staging.finish(etcd)
             if not latest or latest[0].value != receipt:
                 return None
             revision = latest[0].mod_revision
@@ -112,14 +155,14 @@ class Catalog(Mirror):
         prefix: str = "",
         revision: int = 0,
     ) -> list[R]:
-        """In order of name, and as fresh as `read`."""
+        """In order of name, and as fresh as `read`. Of large records it gives fewer than `limit`."""
         if limit <= 0:
             return []
         start, end = codec.prefix_range(codec.key_of(kind, prefix))
         if after is not None:
             start = max(start, codec.key_of(kind, after) + b"\0")
         request = rpc.RangeRequest(
-            key=start, range_end=end, limit=limit, revision=revision, serializable=True
+            key=start, range_end=end, limit=min(limit, most_keys(start)), revision=revision, serializable=True
         )
         with self.connection().noting_damage() as etcd:
             reply = await etcd.read(etcd.kv.Range, request, self.revision)
@@ -130,11 +173,13 @@ class Catalog(Mirror):
         replayed: list[tuple[int, list[Record]]] = []
         if after >= upto:
             return replayed
-        events_left = _MAX_REPLAYED_EVENTS
+        events_left, bytes_left = _MAX_REPLAYED_EVENTS, _MAX_REPLAYED_BYTES
         try:
             async with asyncio.timeout(5.0), aclosing(watch_revisions(self.connection(), after)) as revisions:
                 async for revision, events in revisions:
-                    if (events_left := events_left - len(events)) < 0:
+                    events_left -= len(events)
+                    bytes_left -= sum(event.ByteSize() for event in events)
+                    if min(events_left, bytes_left) < 0 or revision > upto:
                         break
                     puts = ((codec.parse_key(e.kv.key)[0], e.kv) for e in events if not e.type)
                     replayed.append(
@@ -151,31 +196,19 @@ class Catalog(Mirror):
             raise UnavailableError(self.replica.trouble() or "this controller's replica is catching up")
         return self._etcd
 
-    async def _round(self) -> int | UnavailableError:
-        async with self._one_round:
-            self._next_round = None
-            try:
-                return await self.connection().latest_revision(1.0)
-            except UnavailableError as error:
-                return error
+    async def _run_rounds(self) -> None:
+        """Finds the latest revision for the callers of `barrier`. In an outage only this loop retries."""
+        while await self._round_wanted.wait():
+            self._round_wanted.clear()
+            answer, self._next_round = self._next_round, None
+            while answer and not answer.done():
+                with suppress(UnavailableError):
+                    answer.set_result(
+                        await self.connection().latest_revision(self._allowing_for_lag(_ROUND_S))
+                    )
+                    break
+                await asyncio.sleep(_POLL_S)
 
-
-async def _guarded(expected: Fence | None, new: Fence, receipt: bytes, changes: Sequence[Change]) -> Any:
-    if expected is None:
-        guard = rpc.Compare(key=codec.FENCE_KEY, target=rpc.Compare.VERSION, version=0)
-    else:
-        guard = rpc.Compare(
-            key=codec.FENCE_KEY, target=rpc.Compare.VALUE, value=codec.seal(codec.FENCE_KEY, expected)
-        )
-    request = rpc.TxnRequest(compare=[guard])
-    request.failure.add().request_range.key = codec.RECEIPT_KEY
-    async for part in slices(changes):
-        for change in part:
-            if isinstance(change, Deletion):
-                request.success.add().request_delete_range.key = codec.key_of(change.kind, change.name)
-            else:
-                key = codec.key_of(type(change), change.name)
-                add_put(request, key, codec.seal(key, change))
-    add_put(request, codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, new))
-    add_put(request, codec.RECEIPT_KEY, receipt)
-    return request
+    def _allowing_for_lag(self, timeout_s: float) -> float:
+        """A fixed limit would stop a catalog that is slow but working."""
+        return max(timeout_s, min(3 * self.replica.describe().lag_s, SLOW_CALL_S))

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from time import monotonic, time
@@ -14,7 +14,7 @@ from prometheus_client import Gauge
 from weightline.catalog.codec import DamagedError
 from weightline.catalog.etcd import SLOW_CALL_S, Etcd, UnavailableError
 
-FILE_SHARE = Gauge("weightline_catalog_quota_used_ratio", "This replica's file size over its quota")
+FILE_SHARE = Gauge("weightline_catalog_quota_used_ratio", "Bytes that this replica uses, over its quota")
 _DEFRAGMENT_TIMEOUT_S = 600.0
 log = logging.getLogger(__name__)
 
@@ -23,16 +23,32 @@ log = logging.getLogger(__name__)
 class Limits:
     quota_bytes: int = 8 * 1024**3
     history_s: float = 120.0
-    """How long a backup, a load or a cut-off watch may take before its revision is compacted."""
+    """How long a watch may be cut off before its revision is compacted."""
     every_s: float = 10.0
     scrub_s: float = 3600.0
     """The leader's file is copied to every replica that returns, so damage must not lie unnoticed."""
     turn_s: float = 120.0
     """Members take turns to defragment, since one that does so answers nothing."""
 
+    @property
+    def etcd_quota_bytes(self) -> int:
+        """At its own quota etcd refuses every write. The reserve lets stops, clean-up and restarts work."""
+        return self.quota_bytes * 3 // 2
 
-async def keep_up(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int] | None]) -> None:
-    """`place` gives this member's rank and the number of members, while all of them vote."""
+    def is_nearly_full(self, used_bytes: int) -> bool:
+        return used_bytes > self.quota_bytes * 3 / 4
+
+
+async def keep_up(
+    etcd: Etcd,
+    limits: Limits,
+    place: Callable[[], tuple[int, int] | None],
+    being_read: Callable[[], Iterable[int]],
+) -> None:
+    """`place` gives this member's rank and the number of members, while all of them vote.
+
+    `being_read` gives the revisions that any replica is reading, for a backup or to load its mirror.
+    """
     revisions: deque[tuple[float, int]] = deque()
     scrubbed_at = monotonic()
     while True:
@@ -43,14 +59,16 @@ async def keep_up(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int
                 async for _ in etcd.checked_pairs(0):
                     pass
             status = await etcd.status()
-            FILE_SHARE.set(status.dbSize / limits.quota_bytes)
+            FILE_SHARE.set(status.dbSizeInUse / limits.quota_bytes)
             own_id, now = status.header.member_id, monotonic()
-            full = any("NOSPACE" in error for error in status.errors)
-            pressed = full or status.dbSizeInUse > limits.quota_bytes / 2
+            full = _is_full(status)
+            keep_s = limits.every_s if status.dbSizeInUse > limits.quota_bytes / 2 else limits.history_s
             revisions.append((now, status.header.revision))
             oldest = 0
-            while revisions and (pressed or now - revisions[0][0] >= limits.history_s):
+            while revisions and (full or now - revisions[0][0] >= keep_s):
                 oldest = revisions.popleft()[1]
+            if not full and status.dbSizeInUse < limits.quota_bytes:
+                oldest = min([oldest, *being_read()])
             if oldest and status.leader == own_id:
                 # Fails harmlessly if nothing was written since the last time.
                 with suppress(UnavailableError):
@@ -59,13 +77,31 @@ async def keep_up(etcd: Etcd, limits: Limits, place: Callable[[], tuple[int, int
             # Freed pages are reused, so the file needs rewriting only after a surge.
             turn = place()
             its_turn = turn is not None and int(time() / limits.turn_s) % turn[1] == turn[0]
-            urgent = status.dbSize > limits.quota_bytes * 3 / 4
+            urgent = status.dbSize > limits.quota_bytes * 5 / 4
             bloated = status.dbSize > max(2 * status.dbSizeInUse, limits.quota_bytes / 8)
-            if bloated and (its_turn or urgent):
+            if (bloated and (its_turn or urgent)) or (full and urgent):
                 log.info("defragmenting %d bytes into %d", status.dbSize, status.dbSizeInUse)
-                await etcd.call(etcd.maintenance.Defragment, rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
-            elif full and not urgent:
+                await _defragment(etcd)
+            elif full:
                 await _lift_alarms(etcd)
+
+
+async def make_room(etcd: Etcd) -> None:
+    """Lets a founder write to a copy that had reached etcd's quota."""
+    if _is_full(status := await etcd.status()):
+        with suppress(UnavailableError):
+            request = rpc.CompactionRequest(revision=status.header.revision, physical=True)
+            await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
+        await _defragment(etcd)
+        await _lift_alarms(etcd)
+
+
+def _is_full(status: rpc.StatusResponse) -> bool:
+    return any("NOSPACE" in error for error in status.errors)
+
+
+async def _defragment(etcd: Etcd) -> None:
+    await etcd.call(etcd.maintenance.Defragment, rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
 
 
 async def _lift_alarms(etcd: Etcd) -> None:

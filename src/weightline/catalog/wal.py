@@ -6,14 +6,20 @@ A segment is a run of frames: an 8-byte length, a protobuf record (type, running
 import json
 import os
 from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from google_crc32c import extend
 
+from weightline.catalog.codec import DamagedError
+
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _CONF_CHANGE, _ADD_VOTER = 1, 0
 _LENGTH_BITS = (1 << 56) - 1
+_NO_BYTES = memoryview(b"")
+UNREADABLE_BYTES = 10 * 1024 * 1024 - 1024
+"""etcd 3.4, and 3.5 before 3.5.5, write a record of 10 MiB and then refuse to read the log."""
 _FIRST_BYTES = 256
 _LAST_FRAMES = 4_096
 
@@ -33,7 +39,7 @@ class Tail:
 
 def read_tail(data_dir: Path) -> Tail | None:
     """None if there is no log. A torn or damaged record ends it."""
-    segments = sorted((data_dir / "member" / "wal").glob("*.wal"))
+    segments = _segments(data_dir)
     # A segment that was only just begun has no entry of its own.
     for first in reversed(range(len(segments))):
         tail = Tail(segments[first])
@@ -59,16 +65,53 @@ def commit_tail(tail: Tail, term: int) -> None:
         (_STATE, _encode({1: term, 2: tail.member_id, 3: index})),
     ):
         crc = extend(crc, data)
-        record = _encode({1: kind, 2: crc, 3: data})
-        padding = -len(record) % 8
-        length = len(record) | ((0x80 | padding) << 56 if padding else 0)
-        frames += length.to_bytes(8, "little") + record + bytes(padding)
+        frames += _frame(kind, crc, data)
     with open(tail.segment, "r+b") as file:
         file.truncate(tail.offset)
         file.seek(tail.offset)
         file.write(frames)
         file.flush()
         os.fsync(file.fileno())
+
+
+def has_unreadable_record(data_dir: Path) -> bool:
+    contents = (memoryview(segment.read_bytes()) for segment in _segments(data_dir))
+    return any(length >= UNREADABLE_BYTES for content in contents for _, length, _ in _frames(content))
+
+
+def copy_log(tail: Tail, folder: Path, keep: Callable[[int, memoryview], bool]) -> None:
+    """Copies a log up to `tail`. An entry is emptied unless `keep`, given its index and data, says so."""
+    old_crc = new_crc = None
+    for segment in sorted(tail.segment.parent.glob("*.wal")):
+        content = memoryview(segment.read_bytes())[: tail.offset if segment == tail.segment else None]
+        with open(folder / segment.name, "wb") as file:
+            for start, length, _ in _frames(content):
+                record, blobs = decode(content[start + 8 : start + 8 + length])
+                kind, data = record.get(1, 0), bytes(blobs.get(3, _NO_BYTES))
+                if old_crc is None or new_crc is None:
+                    old_crc = new_crc = record.get(2, 0)
+                # New checksums must not hide old damage.
+                if (old_crc := extend(old_crc, data)) != record.get(2, 0):
+                    raise DamagedError(segment.name.encode())
+                if kind == _ENTRY:
+                    entry, blobs = decode(memoryview(data))
+                    if not keep(entry[3], _NO_BYTES if entry.get(1) else blobs.get(4, _NO_BYTES)):
+                        data = _encode({2: entry[2], 3: entry[3]})
+                new_crc = extend(new_crc, data)
+                file.write(_frame(kind, new_crc, data))
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def _segments(data_dir: Path) -> list[Path]:
+    return sorted((data_dir / "member" / "wal").glob("*.wal"))
+
+
+def _frame(kind: int, crc: int, data: bytes) -> bytes:
+    record = _encode({1: kind, 2: crc, 3: data})
+    padding = -len(record) % 8
+    length = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    return length.to_bytes(8, "little") + record + bytes(padding)
 
 
 def _read_segment(segment: Path, tail: Tail) -> bool:
@@ -78,12 +121,12 @@ def _read_segment(segment: Path, tail: Tail) -> bool:
     has_entry = False
     for start, length, end in _outer_frames(content):
         try:
-            record, data = _decode(content[start + 8 : start + 8 + length])
-            kind, crc = record[1], record.get(2, 0)
+            record, blobs = decode(content[start + 8 : start + 8 + length])
+            kind, crc, data = record[1], record.get(2, 0), blobs.get(3, _NO_BYTES)
             follows = start == tail.offset and kind != _CRC
             if follows and crc != extend(tail.crc, bytes(data)):
                 break
-            fields = _decode(data)[0]
+            fields = decode(data)[0]
             if kind == _ENTRY:
                 tail.term, tail.index, has_entry = fields[2], fields[3], True
             elif kind == _SNAPSHOT:
@@ -103,36 +146,44 @@ def _outer_frames(content: memoryview) -> list[tuple[int, int, int]]:
 
     Decoding a whole segment takes seconds, and etcd checks the middle itself before it uses any of it.
     """
-    words = content[: len(content) // 8 * 8].cast("Q")
     first: list[tuple[int, int, int]] = []
-    last, start = deque(first, _LAST_FRAMES), 0
+    last = deque(first, _LAST_FRAMES)
+    for frame in _frames(content):
+        (last if frame[0] > _FIRST_BYTES else first).append(frame)
+    return [*first, *last]
+
+
+def _frames(content: memoryview) -> Iterator[tuple[int, int, int]]:
+    words, start = content[: len(content) // 8 * 8].cast("Q"), 0
     while start + 8 <= len(content) and (length := words[start >> 3] & _LENGTH_BITS):
         end = start + 8 + (length + 7 & ~7)
         if end > len(content):
             break
-        (last if start > _FIRST_BYTES else first).append((start, length, end))
+        yield start, length, end
         start = end
-    return [*first, *last]
 
 
-def _decode(message: memoryview) -> tuple[dict[int, int], memoryview]:
-    """A protobuf message's integer fields, and its last field of bytes."""
-    numbers, data, at = {}, message[:0], 0
+def decode(message: memoryview) -> tuple[dict[int, int], dict[int, memoryview]]:
+    """A protobuf message's integer fields and its fields of bytes, by number."""
+    numbers, blobs, at = {}, {}, 0
     while at < len(message):
-        tag, value, shift = message[at], 0, 0
-        while True:
-            at += 1
-            value |= (message[at] & 0x7F) << shift
-            shift += 7
-            if message[at] < 0x80:
-                break
-        at += 1
+        tag, at = _read_varint(message, at)
+        value, at = _read_varint(message, at)
         if tag & 7:
-            data = message[at : at + value]
+            blobs[tag >> 3] = message[at : at + value]
             at += value
         else:
             numbers[tag >> 3] = value
-    return numbers, data
+    return numbers, blobs
+
+
+def _read_varint(message: memoryview, at: int) -> tuple[int, int]:
+    value = shift = 0
+    while True:
+        value |= (message[at] & 0x7F) << shift
+        at, shift = at + 1, shift + 7
+        if message[at - 1] < 0x80:
+            return value, at
 
 
 def _encode(fields: dict[int, int | bytes]) -> bytes:

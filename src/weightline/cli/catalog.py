@@ -93,7 +93,7 @@ def accept_loss(
 
 @catalog.command
 def recover_versions(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Save again the versions that only the origin remembers, if it was away during a restore."""
+    """Save again the versions that only the origin remembers. After a restore this happens by itself."""
     _print_generation(_connect(cluster).recover_versions(), json)
 
 
@@ -121,6 +121,37 @@ def replace(
     name
         Default: the next free one of c0, c1, ...
     """
+    _introduce(old, host, dir, name, cluster, json)
+
+
+@catalog.command
+def add(
+    host: str,
+    /,
+    *,
+    dir: Path,
+    name: str | None = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Add a controller, as when growing from three to five. Start it before you add the next.
+
+    Parameters
+    ----------
+    host
+        HOST[:PORT] of the new one.
+    dir
+        The folder that `init` made. It gets a folder for the new controller, and an updated cluster.json.
+    name
+        Default: the next free one of c0, c1, ...
+    """
+    _introduce(None, host, dir, name, cluster, json)
+
+
+def _introduce(
+    old: str | None, host: str, dir: Path, name: str | None, cluster: str | None, json: bool
+) -> None:
+    """Makes a new controller's folder, and tells the catalog to expect it, in place of `old` if given."""
     from msgspec.structs import asdict
 
     from weightline.install.addresses import CONTROLLER_PORT, Site
@@ -137,7 +168,7 @@ def replace(
     new = member_at(name or f"c{max(numbers, default=-1) + 1}", site)
     check_name("controller", new.name)
     staying = members_of(replica for replica in replicas if not replica.leaving)
-    members = [new if member.name == old else member for member in staying]
+    members = [new if member.name == old else member for member in staying] if old else [*staying, new]
     if new not in members:
         names = ", ".join(member.name for member in staying)
         raise WeightlineError(Code.NOT_FOUND, f"no controller is called {old!r}; there are {names}")
@@ -146,7 +177,11 @@ def replace(
 
     home = add_replacement(dir, members, new.name, site)
     try:
-        client.replace_controller(old, ReplacementBody(**asdict(new)))
+        body = ReplacementBody(**asdict(new))
+        if old:
+            client.replace_controller(old, body)
+        else:
+            client.add_controller(body)
     except WeightlineError as error:
         # If the outcome is unknown, the cluster may be waiting for this folder's owner.
         if error.reason.code is not Code.CATALOG_UNAVAILABLE:
@@ -157,7 +192,8 @@ def replace(
         return print_json({"name": new.name, "host": site.host, "folder": str(home)})
     print(f"Move {home} to {site.host}, and copy {FILES_TO_COPY} into it from a running controller.")
     print("Run there: weightline controller --dir FOLDER")
-    print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
+    if old:
+        print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
     print(f"Give clients the updated {dir / 'cluster.json'}.")
     return None
 

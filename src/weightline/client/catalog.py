@@ -89,6 +89,9 @@ class CatalogClient(Client):
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
         return self.call("PUT", f"/v1/catalog/replicas/{_segment(old)}", views.CatalogView, new)
 
+    def add_controller(self, new: views.ReplacementBody) -> views.CatalogView:
+        return self.call("POST", "/v1/catalog/replicas", views.CatalogView, new)
+
     def _answering(self, names: Collection[str]) -> tuple[str, ...]:
         """A controller that is cut off cannot find this out for itself."""
 

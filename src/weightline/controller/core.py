@@ -16,6 +16,7 @@ from weightline.controller.leadership import Leadership
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
 from weightline.controller.questions import Questions
+from weightline.controller.recovery import Recovery
 from weightline.controller.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.origin.store import Origin
@@ -28,7 +29,6 @@ from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials, Role
 from weightline.protocol.messages import Answer
 from weightline.records.machines import Machine
-from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
 
@@ -59,6 +59,7 @@ class Core:
         self._relay = Relay(clock, mesh, self.telemetry)
         self._fitness = Fitness(clock, catalog, mesh)
         self._submitter = Submitter(catalog, mesh, self._fitness)
+        self.recovery = Recovery(config, catalog, self.origin, self._submitter)
         self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
         self._balancer = Balancer(clock, catalog, mesh, self._fitness, self._hub, self.telemetry)
         self._questions = Questions(mesh, self._hub, self.telemetry)
@@ -80,19 +81,11 @@ class Core:
         async with asyncio.TaskGroup() as tasks:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
+            tasks.create_task(self.recovery.run())
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
-        clock = asyncio.get_running_loop().time
-        # The last try can take a second more.
-        give_up_at = clock() + self._fitness.hold_calls_s - 0.5
-        while True:
-            try:
-                return await self.catalog.barrier()
-            except WeightlineError:
-                if clock() >= give_up_at:
-                    raise
-            await asyncio.sleep(RETRY_S)
+        await self.catalog.barrier(self._fitness.hold_calls_s)
 
     async def await_fleet(self) -> None:
         """After a restart of all controllers, lets agents report before anyone hears that they are silent."""
@@ -121,7 +114,7 @@ class Core:
         return self._leadership.scheduler.planner.explain(start.spec, machines, self.now(), start.deployment)
 
     def notices(self) -> list[str]:
-        notices = list(self.catalog.notices())
+        notices = self.catalog.notices() + self.recovery.notices()
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
                 f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"
@@ -208,6 +201,7 @@ class Core:
             elif isinstance(old, Machine):
                 self.telemetry.forget(old.name)
         self._submitter.catalog_changed()
+        self.recovery.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()
         for subscriber in self._subscribers.copy():

@@ -31,6 +31,7 @@ class Fitness:
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
+        self._slow = False
         self._revision = 0
         self._advanced_s = 0.0
         self._advanced_at = -math.inf
@@ -44,12 +45,13 @@ class Fitness:
 
     @property
     def hold_calls_s(self) -> float:
-        """A call outlasts a failover. Holding it in a longer outage would only pile calls up.
+        """A call outlasts a failover. Holding it in a longer outage would only pile calls up,
+        and the callers of a slow controller are better off with another.
 
         Callers wait by the real clock, so this does not go by `awake_s`.
         """
         in_outage = self._clock.now() - self._advanced_at >= ISOLATED_S
-        return HOLD_CALLS_IN_OUTAGE_S if in_outage else HOLD_CALLS_S
+        return HOLD_CALLS_IN_OUTAGE_S if in_outage or self._slow else HOLD_CALLS_S
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s
@@ -69,8 +71,10 @@ class Fitness:
         elif not in_minority:
             self._all_starting_s = awake_s
         self.starting = not catalog.loaded and awake_s - self._all_starting_s < STARTING_GRACE_S
+        self._slow = mesh.name in catalog.slow
         faults = {
             "it has no mirror": not catalog.loaded,
+            "its commits are slow": self._slow,
             "its mirror is behind": behind,
             "the leader does not hear it": unheard,
             "it is cut off from the majority": in_minority and self.still_s > ISOLATED_S,

@@ -1,4 +1,4 @@
-"""Keeping a scheduler warm, and taking the lead when the fence stands still."""
+"""Keeping a scheduler warm, and taking the lead when the fence stands still or its holder is slow."""
 
 import asyncio
 import logging
@@ -65,6 +65,7 @@ class Leadership:
         self._terms_began_s: deque[float] = deque(maxlen=8)
         self._ousted_s: deque[float] = deque(maxlen=3)
         self._reachable_s = 0.0
+        self._quick_s = 0.0
         self._broken = False
 
     async def run(self) -> None:
@@ -83,13 +84,13 @@ class Leadership:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog, now = self._catalog, self._clock.now()
-        if catalog.fence != self._fence:
-            if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
-                self._terms_began_s.append(self._clock.awake_s)
-                self._reachable_s = self._clock.awake_s
-                if self._mesh.is_in_touch_with(self._fence.leader):
-                    self._ousted_s.append(self._clock.awake_s)
-            self._fence, self._fence_moved_s = catalog.fence, self._clock.awake_s
+        if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
+            self._terms_began_s.append(self._clock.awake_s)
+            self._reachable_s = self._quick_s = self._clock.awake_s
+            if self._mesh.is_in_touch_with(self._fence.leader) and self._fence.leader not in catalog.slow:
+                self._ousted_s.append(self._clock.awake_s)
+        # The fence stands still while a large commit is staged, but the revision does not.
+        self._fence, self._fence_moved_s = catalog.fence, self._clock.awake_s
         with self._guard():
             for old, new in transitions if self._term is None else ():
                 if new:
@@ -122,9 +123,17 @@ class Leadership:
 
     def _is_time_to_campaign(self) -> bool:
         awake_s, fence = self._clock.awake_s, self._catalog.fence
+        slow = self._catalog.slow
+        if self._mesh.name in slow:
+            self._reachable_s = self._quick_s = awake_s
+            return False
         # A leader can go on committing although no command or report reaches it.
         if fence is None or not self._mesh.is_isolated(fence.leader):
             self._reachable_s = awake_s
+        if fence is None or fence.leader not in slow:
+            self._quick_s = awake_s
+        elif awake_s - self._quick_s >= self._stagger_s():
+            return True
         isolated = awake_s - self._reachable_s >= PATIENCE_IF_ISOLATED_S + self._stagger_s()
         return isolated or awake_s - self._fence_moved_s >= self._patience_s() + self._stagger_s()
 

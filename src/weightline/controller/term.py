@@ -19,9 +19,10 @@ from weightline.controller.clock import Clock
 from weightline.controller.history import MAX_START_KEYS, START_KEY_PREFIX, History
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
-from weightline.records.catalog import Change, Fence
-from weightline.records.commands import CreateStarts, Outcome
+from weightline.records.catalog import STILL_RECOVERING, Change, Fence
+from weightline.records.commands import Command, CreateStarts, Outcome, SaveVersion, SetDeployment
 from weightline.records.guidance import Guidance
+from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import EndedStart, Request, Start
 
@@ -34,6 +35,8 @@ COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
 BATCH_DECIDING_S = 0.04
 MAX_BATCH_COMMANDS = 500
+START_BYTES = 600
+"""About what a new start takes in a commit, apart from its spec."""
 YIELD_S_A_CALL = 0.004
 """A command lets later ones pass for this long, for each call in its caller's backlog."""
 
@@ -70,7 +73,7 @@ class Term:
         self._send_guidance = send_guidance
         self._generation = catalog.generation
         self._monotonic = asyncio.get_running_loop().time
-        self._history = History(catalog, self._monotonic)
+        self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes)
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
@@ -153,23 +156,50 @@ class Term:
         return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
-        digest = blake3(_canonical(submit.command)).hexdigest(16)
+        encoded = _canonical(submit.command)
+        digest = blake3(encoded).hexdigest(16)
         keys = _keys_of(submit)
         if earlier := next(filter(None, map(used.get, keys)), None):
             if earlier.body_digest == digest:
-                return Outcome(repeated=earlier.start_ids, refusal=earlier.refusal)
+                return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal)
             message = "this key was already used for a different request; choose a new key"
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
-        if isinstance(submit.command, CreateStarts) and not self._history.has_room_for_keys:
-            message = f"the limit of {MAX_START_KEYS:,} start requests a day is reached"
-            return Outcome(refusal=Reason(Code.OVERLOADED, message))
+        if refusal := self._refusal_for_room(submit.command, len(encoded)):
+            return Outcome(refusal=refusal)
         outcome = self._scheduler.submit(submit.command, self._clock.now())
         refusal = outcome.refusal
+        if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
+            return Outcome(refusal=STILL_RECOVERING)
         if refusal is None or refusal.code is not Code.OVERLOADED:
             key = keys[-1] if refusal else keys[0]
-            used[key] = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            request = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            used[key] = request.shortened() if self._catalog.format > 1 else request
             changes.append(used[key])
         return outcome
+
+    def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
+        if size > MAX_COMMIT_BYTES:
+            return Reason(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
+        if isinstance(command, CreateStarts):
+            if command.replicas > (most := MAX_COMMIT_BYTES // (size + START_BYTES)):
+                message = f"at most {most:,} replicas with these params and labels fit in one request"
+                return Reason(Code.TOO_LARGE, message)
+            if not self._history.has_room_for_keys:
+                return Reason(
+                    Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached"
+                )
+        if (shortage := self._catalog.shortage) and self._is_new_work(command):
+            return Reason(Code.OVERLOADED, shortage, "catalog_full")
+        return None
+
+    def _is_new_work(self, command: Command) -> bool:
+        state = self._scheduler.state
+        match command:
+            case SaveVersion():
+                return command.manifest.version not in state.versions and not self._catalog.recovering
+            case SetDeployment():
+                return command.name not in state.deployments
+        return isinstance(command, CreateStarts)
 
     async def _commit(self, changes: list[Change]) -> int:
         """Sending a batch again is safe: the fence lets it through at most once."""

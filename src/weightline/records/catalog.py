@@ -5,11 +5,17 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.reasons import Code, Reason
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.versions import Version
 
 CATALOG_FORMAT = LEVEL
 """The newest that this release reads. A catalog keeps an older one while any controller is older."""
+STILL_RECOVERING = Reason(
+    Code.CATALOG_UNAVAILABLE,
+    "the catalog was restored, and has yet to save again the versions that only the origin remembers",
+    "recovering_versions",
+)
 
 
 class Fence(Data):
@@ -28,6 +34,8 @@ class Expiry(Data, tag="expiry"):
     names: tuple[str, ...]
     total: int
     """How many names this and all earlier expiries of its series list."""
+    total_bytes: int = 0
+    """How large their records are."""
 
 
 MirroredRecord = Version | Machine | Inventory | Enrolment | Start | Deployment | Demand

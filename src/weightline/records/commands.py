@@ -28,6 +28,8 @@ class SaveVersion(Data, tag=True):
     warm: int | None = None
     purged: bool = False
     """A restored catalog lacks it, and the origin has only its manifest."""
+    retired: bool = False
+    """A restored catalog lacks it, and it had been retired."""
 
 
 class WarmVersion(Data, tag=True):

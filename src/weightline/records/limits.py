@@ -8,3 +8,5 @@ MAX_PAGE_ITEMS = 5_000
 MAX_GPUS = 1_024
 MAX_SPEC_BYTES = 2_048
 """Params and labels together. They are repeated in each replica's record."""
+MAX_COMMIT_BYTES = 6 * 1024 * 1024
+"""Of one etcd transaction. Some releases of etcd write a log record of 10 MiB and then cannot read it."""

@@ -1,6 +1,9 @@
 """One replica of a version, from request to end."""
 
+import re
+
 from msgspec import json
+from msgspec.structs import replace
 
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
@@ -21,6 +24,7 @@ class State(OpenEnum):
 PIN_RUNTIME = "pin"
 """The built-in runtime that only holds a copy, for a server that something else runs."""
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
+_START_ID = re.compile("s-[0-9a-f]{19}")
 
 
 def start_id(created_at: float, epoch: int = 0, number: int = 0) -> str:
@@ -118,3 +122,20 @@ class Request(Data, tag="request"):
     body_digest: str
     start_ids: tuple[str, ...]
     refusal: Reason | None = None
+    following: int = 0
+    """How many ids follow the last of `start_ids` in a row. From format 2 on, this keeps the record small."""
+
+    @property
+    def all_start_ids(self) -> tuple[str, ...]:
+        return self.start_ids + (_ids_after(self.start_ids[-1], self.following) if self.following else ())
+
+    def shortened(self) -> "Request":
+        first, rest = self.start_ids[:1], self.start_ids[1:]
+        if rest and _START_ID.fullmatch(first[0]) and rest == _ids_after(first[0], len(rest)):
+            return replace(self, start_ids=first, following=len(rest))
+        return self
+
+
+def _ids_after(id: str, count: int) -> tuple[str, ...]:
+    number = int(id[-5:], 16)
+    return tuple(f"{id[:-5]}{(number + step) % 0x100000:05x}" for step in range(1, count + 1))

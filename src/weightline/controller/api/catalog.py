@@ -1,7 +1,6 @@
 """Looking after the catalog's replicas. Most of these calls work without a majority."""
 
 import asyncio
-import logging
 import secrets
 from contextlib import suppress
 from pathlib import Path
@@ -11,17 +10,21 @@ from aiohttp import web
 from msgspec.structs import asdict
 
 from weightline.catalog import operations
+from weightline.catalog.backup import BackupInfo, check_backup, versions_in
+from weightline.catalog.lasting import Lasting
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.recovery import RETRY_S
 from weightline.protocol import config
 from weightline.records import replicas as views
-from weightline.records.commands import SaveVersion
 from weightline.records.manifests import Manifest
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 
+_RECOVERY_S = 300.0
+_ORIGIN_PATIENCE_S = 10.0
+
 routes = Routes()
-log = logging.getLogger(__name__)
 
 
 @routes("GET /v1/catalog", "read", Lane.READ)
@@ -44,7 +47,7 @@ async def get_catalog(api: Api) -> views.CatalogView:
             for member in replica.members
         ),
         waiting_for=replica.waiting_for,
-        notices=tuple(replica.notices()),
+        notices=(*catalog.notices(), *api.core.recovery.notices()),
     )
 
 
@@ -79,11 +82,12 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
         try:
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
-            saved = await _known_manifests(api)
-            await operations.restore(api.core.catalog, upload, query.discard, without, answered, saved)
+            info = await asyncio.to_thread(check_backup, upload)
+            in_backup, facts = await _check_same_cluster(api, upload, info)
+            await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts)
         finally:
             upload.unlink()
-        return await _recover_versions(api)
+        return await _recover_versions(api, in_backup)
 
     # Once begun, it must not end with the caller's connection.
     return await asyncio.shield(restore())
@@ -96,7 +100,7 @@ async def accept_loss(api: Api, body: views.AcceptLossBody) -> views.NewGenerati
     async def accept() -> views.NewGeneration:
         answered = body.answered if body.probed or body.answered else None
         await operations.accept_loss(api.core.catalog, body.without, answered)
-        return await _recover_versions(api)
+        return await _recover_versions(api, set(api.state.versions))
 
     return await asyncio.shield(accept())
 
@@ -104,43 +108,85 @@ async def accept_loss(api: Api, body: views.AcceptLossBody) -> views.NewGenerati
 @routes("PUT /v1/catalog/replicas/{name}", "admin", Lane.WRITE)
 async def replace_controller(api: Api, name: str, body: views.ReplacementBody) -> views.CatalogView:
     """Give a controller's place to a new one. The old one votes until the new one has caught up."""
-    check_name("controller", body.name)
-    try:
-        member = config.convert(asdict(body), config.MemberConfig, Path())
-    except WeightlineError as error:
-        raise WeightlineError(Code.BAD_REQUEST, str(error)) from None
     await api.catch_up()
-    await operations.replace_controller(api.core.catalog, name, member)
+    await operations.replace_controller(api.core.catalog, name, _member(body))
+    return await get_catalog(api)
+
+
+@routes("POST /v1/catalog/replicas", "admin", Lane.WRITE)
+async def add_controller(api: Api, body: views.ReplacementBody) -> views.CatalogView:
+    """Add a controller. It votes once it has started and caught up."""
+    await api.catch_up()
+    await operations.add_controller(api.core.catalog, _member(body))
     return await get_catalog(api)
 
 
 @routes("POST /v1/catalog/recover-versions", "admin", Lane.LONG)
 async def recover_versions(api: Api) -> views.NewGeneration:
-    """Save again the versions that only the origin remembers. A restore does this by itself."""
-    return await _recover_versions(api)
+    """Save again the versions that only the origin remembers. After a restore this happens by itself."""
+    await api.catch_up()
+    before = set(api.state.versions)
+    await api.core.recovery.recover()
+    return _new_generation(api, before)
 
 
-async def _known_manifests(api: Api) -> list[Manifest]:
-    """With every disk lost only the origin knows, and a restore must work without it too."""
-    if not api.state.versions:
-        with suppress(WeightlineError):
-            return [manifest for manifest, _ in await api.core.origin.claims_beyond(())]
-    return [version.manifest for version in api.state.versions.values()]
-
-
-async def _recover_versions(api: Api) -> views.NewGeneration:
-    recovered, notices = [], []
+def _member(body: views.ReplacementBody) -> config.MemberConfig:
+    check_name("controller", body.name)
     try:
-        await api.catch_up()
-        for manifest, gpus in await api.core.origin.claims_beyond(set(api.state.versions)):
-            await api.core.submit(SaveVersion(manifest, gpus, warm=0))
-            recovered.append(manifest.version)
-        for manifest, gpus in await api.core.origin.claims_beyond(set(api.state.versions), purged=True):
-            await api.core.submit(SaveVersion(manifest, gpus, warm=0, purged=True))
+        return config.convert(asdict(body), config.MemberConfig, Path())
     except WeightlineError as error:
-        notices.append(
-            f"versions that only the origin remembers may be missing ({error}); "
-            "run `weightline catalog recover-versions`"
-        )
-        log.warning(notices[0])
-    return views.NewGeneration(api.core.catalog.generation, tuple(recovered), tuple(notices))
+        raise WeightlineError(Code.BAD_REQUEST, str(error)) from None
+
+
+async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple[set[str], Lasting]:
+    """Refuses another cluster's backup. Returns the names of its versions, and what must outlast it."""
+    saved = {name: version.manifest for name, version in api.state.versions.items()}
+    knows_all = bool(saved)
+    if not knows_all:
+        # With every disk lost only the origin knows, and a restore must work without it too.
+        with suppress(WeightlineError):
+            for purged in (False, True):
+                saved |= {each.version: each for each, _ in await api.core.origin.claims_beyond((), purged)}
+            knows_all = True
+    names = await asyncio.to_thread(_names_unless_conflicting, backup, saved)
+    facts = await api.core.recovery.known_facts(info.cluster)
+    own = api.core.recovery.cluster
+    if not info.cluster:
+        foreign = knows_all and bool(names) and names.isdisjoint(saved)
+    else:
+        # A cluster that was set up afresh on the same origin may take over from the lost one.
+        foreign = own not in ("", info.cluster) and (facts is None or bool(api.state.versions))
+    if foreign:
+        message = "the backup is another cluster's; restore it there, or onto a new cluster with that origin"
+        raise WeightlineError(Code.CONFLICT, message, "other_cluster")
+    return names, facts or Lasting(info.cluster)
+
+
+def _names_unless_conflicting(backup: Path, saved: dict[str, Manifest]) -> set[str]:
+    names = set()
+    for version in versions_in(backup):
+        names.add(name := version.name)
+        own, other = saved.get(name), version.manifest
+        if own and own.files and other.files and not own.same_bytes(other):
+            message = f"the backup has {name} with other bytes, so it is another cluster's"
+            raise WeightlineError(Code.VERSION_CONFLICT, message)
+    return names
+
+
+async def _recover_versions(api: Api, before: set[str]) -> views.NewGeneration:
+    """Waits for as long as only the catalog is in the way. The leader goes on trying after that."""
+    give_up_at = monotonic() + _RECOVERY_S
+    while api.core.catalog.recovering and monotonic() < give_up_at:
+        try:
+            await api.core.recovery.recover()
+        except WeightlineError as error:
+            if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                give_up_at = min(give_up_at, monotonic() + _ORIGIN_PATIENCE_S)
+            await asyncio.sleep(RETRY_S)
+    return _new_generation(api, before)
+
+
+def _new_generation(api: Api, before: set[str]) -> views.NewGeneration:
+    recovered = (name for name, each in api.state.versions.items() if name not in before and not each.purged)
+    notices = tuple(api.core.recovery.notices())
+    return views.NewGeneration(api.core.catalog.generation, tuple(sorted(recovered)), notices)

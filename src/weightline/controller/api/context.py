@@ -14,7 +14,7 @@ from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.tokens import TokenFile
-from weightline.records.catalog import Record
+from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -77,7 +77,13 @@ class Api:
         if version := self.state.versions.get(name):
             return version
         check_could_exist(name)
+        self.require_all_versions()
         raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+
+    def require_all_versions(self) -> None:
+        """Just after a restore, a version that the mirror lacks may be saved all the same."""
+        if self.core.catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
 
     def machine(self, name: str) -> Machine:
         if machine := self.state.machines.get(name):

@@ -47,6 +47,7 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
     """List versions by name. A page with very many files has fewer items than `limit`."""
     after = query.after
     await api.catch_up()
+    api.require_all_versions()
     names = api.names.after(Version, after)
 
     def within_budget() -> Iterator[VersionView]:
@@ -105,7 +106,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
             Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}"
         )
     await api.catch_up()
-    saved = api.state.versions.get(version)
+    if not (saved := api.state.versions.get(version)):
+        api.require_all_versions()
     if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
         raise name_taken(version)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):

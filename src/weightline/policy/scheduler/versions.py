@@ -14,7 +14,7 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
     saved = ledger.state.versions.get(manifest.version)
     if saved is None:
         version = Version(manifest.version, manifest, command.gpus, ledger.now, command.warm, ledger.now)
-        ledger.write(replace(version, retired=command.purged, purged=command.purged))
+        ledger.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
     elif not saved.manifest.same_bytes(manifest):
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"

@@ -1,0 +1,129 @@
+"""What makes a restore whole: keeping the facts that must outlast it, and saving lost versions again."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+import msgspec
+
+from weightline.catalog import lasting, operations
+from weightline.catalog.lasting import Lasting
+from weightline.catalog.store import Catalog
+from weightline.controller.submitter import Submitter
+from weightline.origin import layout
+from weightline.origin.bucket import Gone
+from weightline.origin.store import Origin
+from weightline.policy.state import Transition
+from weightline.protocol.config import ControllerConfig
+from weightline.records.commands import SaveVersion
+from weightline.records.reasons import Code, WeightlineError
+
+RETRY_S = 0.5
+_ORIGIN_RETRY_S = 5.0
+_FOLDER = f"{layout.FORMAT}/catalogs"
+log = logging.getLogger(__name__)
+
+
+class Recovery:
+    """After a restore or an accepted loss, the header says `recovering` until some leader has finished."""
+
+    def __init__(
+        self, config: ControllerConfig, catalog: Catalog, origin: Origin, submitter: Submitter
+    ) -> None:
+        self._config = config
+        self._catalog = catalog
+        self._origin = origin
+        self._submitter = submitter
+        self._lasting = Lasting()
+        self._unsaved: list[Lasting] = []
+        self._to_save = asyncio.Event()
+        self._to_upload = asyncio.Event()
+        self._problem = ""
+
+    async def run(self) -> None:
+        self._lasting = await asyncio.to_thread(lasting.recall, self._config)
+        await asyncio.gather(self._keep_on_disk(), self._keep_at_origin(), self._recover_while_leading())
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
+        if facts.retired or facts.revoked or facts.cluster != self._lasting.cluster:
+            self._unsaved.append(facts)
+            self._to_save.set()
+
+    def notices(self) -> list[str]:
+        if not self._catalog.recovering:
+            return []
+        cause = f" ({self._problem})" if self._problem else ""
+        return [f"the versions that only the origin remembers are still to be saved again{cause}"]
+
+    async def known_facts(self, cluster: str) -> Lasting | None:
+        """What this controller and the origin know of that cluster, or None if neither has heard of it.
+
+        An empty id stands for this cluster. An origin that cannot be reached adds nothing.
+        """
+        own = self._lasting
+        known = own if cluster in ("", own.cluster) else None
+        if cluster := cluster or own.cluster:
+            with suppress(WeightlineError, Gone):
+                for key in await self._origin.bucket.sizes(f"{_FOLDER}/{cluster}"):
+                    with suppress(msgspec.DecodeError):
+                        found = msgspec.json.decode(await self._origin.bucket.get(key), type=Lasting)
+                        known = (known or Lasting()).merged(found)
+        return known
+
+    @property
+    def cluster(self) -> str:
+        """The id that this controller last saw, even if the catalog is closed."""
+        return self._lasting.cluster
+
+    async def recover(self) -> None:
+        """One try, which is safe to repeat and to overlap with another controller's."""
+        catalog = self._catalog
+        try:
+            await catalog.barrier()
+            generation = catalog.generation
+            retired = (await self.known_facts(catalog.cluster) or Lasting()).retired
+            for purged in (False, True):
+                for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
+                    command = SaveVersion(manifest, gpus, 0, purged, retired=manifest.version in retired)
+                    await self._submitter.submit(command)
+            await operations.end_recovery(catalog, generation)
+        except WeightlineError as error:
+            self._problem = str(error)
+            raise
+        self._problem = ""
+
+    async def _recover_while_leading(self) -> None:
+        catalog = self._catalog
+        while True:
+            await asyncio.sleep(RETRY_S)
+            if catalog.recovering and catalog.fence and catalog.fence.leader == self._config.name:
+                try:
+                    await self.recover()
+                except WeightlineError as error:
+                    log.warning("cannot save the origin's versions again yet: %s", error)
+                    if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                        await asyncio.sleep(_ORIGIN_RETRY_S)
+
+    async def _keep_on_disk(self) -> None:
+        # The origin may have missed the last change before a restart.
+        self._to_upload.set()
+        while await self._to_save.wait():
+            self._to_save.clear()
+            before = self._lasting
+            while self._unsaved:
+                self._lasting = self._lasting.merged(self._unsaved.pop(0))
+            if self._lasting != before:
+                self._to_upload.set()
+                await asyncio.to_thread(lasting.remember, self._config, self._lasting)
+
+    async def _keep_at_origin(self) -> None:
+        while await self._to_upload.wait():
+            self._to_upload.clear()
+            if cluster := self._lasting.cluster:
+                try:
+                    key = f"{_FOLDER}/{cluster}/{self._config.name}.json"
+                    await self._origin.bucket.put(key, msgspec.json.encode(self._lasting))
+                except (WeightlineError, Gone):
+                    self._to_upload.set()
+                    await asyncio.sleep(_ORIGIN_RETRY_S)
