@@ -46,7 +46,7 @@ The keeper is a subreaper, so it outlives every descendant, however they detach;
 pin and the GPUs. The record cannot be stale, since it ends with the process. A launch is one step: the agent writes the record and
 closes a pipe, and the keeper runs the server only if the record is whole, so a crash at any point leaves either no server or one
 that can be adopted. If a keeper is killed, the agent finds the start's processes by their environment and kills them first; a
-descendant that has cleared its environment is then missed.
+descendant that has cleared its environment is then missed. That is why servers [now have a PID namespace](server-namespaces.md) as well.
 
 A keeper takes 19 ms of CPU to start, so it is started while the copy is being fetched or re-read.
 
