@@ -8,11 +8,12 @@ import gc
 from concurrent.futures import ProcessPoolExecutor
 from statistics import fmean
 
+from weightline.lab.baseline import Baseline
 from weightline.lab.simulator import simulate
 from weightline.lab.workloads.named import generate
 from weightline.policy.planner import Lever, PlannerSettings
 
-POLICIES = {"weightline": PlannerSettings(), "kubernetes": PlannerSettings("kubernetes")}
+POLICIES = {"weightline": PlannerSettings(), "kubernetes": Baseline()}
 LEVERS = {f"without {lever}": PlannerSettings(without=frozenset({lever})) for lever in Lever} | {
     "only seconds": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS}),
     "only seconds, value": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS, Lever.VALUE}),

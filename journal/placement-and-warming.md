@@ -109,3 +109,8 @@ Alibaba's ServeGen, with an autoscaler period of 600 s, the same offers failed e
 
 The retries were not all waste: now and then one met a machine that had just become idle, which made more copies and a shorter wait.
 The first row also lacks other changes to placement that the next two have.
+
+## The real scheduler in the simulator
+The simulator once drove the planner itself, with its own copy of a start's life, so it knew no deadline and no declared death.
+It now runs `Scheduler`, and leaves out only the planning of fan-out trees, which its network model does not use. On the ServeGen week
+the mean wait stayed at 1.11 s, and the run time rose from 20 to 28 s. On `mixed-65`, seed 1, the mean wait went from 0.0860 to 0.0865 s.

@@ -85,8 +85,8 @@ def test_a_burst_takes_no_more_work_after_thousands_of_releases_that_share_its_f
 
 
 def test_offers_that_fail_are_not_tried_again_until_something_changes():
-    bench = Bench(4, disk=10 * GB)
-    bench.publish("kept:1", keep=4)
+    bench = Bench(100, disk=10 * GB)
+    bench.publish("kept:1", keep=100)
     for name in bench.state.machines:
         bench.hold(name, "kept:1")
     bench.step()

@@ -9,6 +9,7 @@ from random import Random
 import msgspec
 import pytest
 
+from weightline.lab.baseline import Baseline
 from weightline.lab.simulator import simulate
 from weightline.lab.workloads.model import FaultEvent, Fleet, PublishEvent, StartEvent, Workload, load
 from weightline.lab.workloads.named import RECIPES, generate
@@ -17,7 +18,7 @@ from weightline.policy.planner import PlannerSettings
 from weightline.records.reasons import WeightlineError
 
 MB = 10**6
-OURS, BASELINE = PlannerSettings(), PlannerSettings("kubernetes")
+OURS, BASELINE = PlannerSettings(), Baseline()
 
 
 def small(*events, machines=2, **fleet):
@@ -206,3 +207,10 @@ def test_a_workload_may_be_empty_and_may_write_sizes_with_units(tmp_path):
     path.write_text(json.dumps({"name": "empty", "fleet": fleet, "models": [], "events": []}))
     assert load(path).fleet.link_bytes_per_s == 125 * MB
     assert simulate(load(path), OURS).summary.starts == 0
+
+
+def test_the_schedulers_deadline_fails_a_start_that_waits_for_a_dead_origin():
+    outage = FaultEvent(at_s=0, kind="cut", for_s=1000, target="origin")
+    starts = (StartEvent(at_s=at_s, version="a:1", replicas=1, hold_s=1) for at_s in (1, 900))
+    summary = simulate(small(outage, *starts), OURS).summary
+    assert (summary.starts, summary.failed) == (2, 1)

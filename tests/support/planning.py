@@ -4,7 +4,8 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.policy.planner import Planner, PlannerSettings, Spot
+from weightline.lab.baseline import chooser_for, settings_of
+from weightline.policy.planner import Planner, Spot
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.guidance import Wants
@@ -21,12 +22,13 @@ LINK = GB
 
 
 class Bench:
-    def __init__(self, machines=0, racks=1, disk=100 * GB, lead=True, **settings) -> None:
+    def __init__(
+        self, machines=0, racks=1, disk=100 * GB, lead=True, policy="weightline", **settings
+    ) -> None:
         self.now = 1_000_000.0
         self.state = CatalogState()
-        self.planner = Planner(
-            self.state, PlannerSettings(**{"link_bytes_per_s": LINK} | settings), Random(1)
-        )
+        chosen = replace(settings_of(policy), **{"link_bytes_per_s": LINK} | settings)
+        self.planner = Planner(self.state, chosen, Random(1), chooser_for(chosen))
         self.wants: dict[str, Wants] = {}
         self._serial = 0
         for index in range(machines):

@@ -96,8 +96,9 @@ def simulate(
     from msgspec.structs import asdict, replace
 
     from weightline.lab import simulator
+    from weightline.lab.baseline import settings_of
     from weightline.lab.workloads.model import load
-    from weightline.policy.planner import Lever, PlannerSettings
+    from weightline.policy.planner import Lever
 
     if plot and (plot.suffix.lower() not in _PLOT_SUFFIXES or not plot.parent.is_dir()):
         raise WeightlineError(
@@ -107,17 +108,18 @@ def simulate(
     loaded = load(workload)
     if disk is not None:
         loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=parse_disk(disk)))
-    settings = PlannerSettings(policy, without=frozenset(map(Lever, without or ())))
+    runs = [settings_of(name) for name in (("weightline", "kubernetes") if compare else (policy,))]
+    runs = [replace(each, without=each.without.union(map(Lever, without or ()))) for each in runs]
     if warming_writes is not None:
-        settings = replace(settings, warming_writes_per_day=warming_writes)
+        runs = [replace(each, warming_writes_per_day=warming_writes) for each in runs]
     # A large fleet is millions of objects that live to the end. Collecting would only walk them.
     gc.disable()
     run = partial(simulator.simulate, loaded, seed=seed)
     if compare:
         with ProcessPoolExecutor(2) as pool:
-            results = list(pool.map(run, [replace(settings, policy=p) for p in ("weightline", "kubernetes")]))
+            results = list(pool.map(run, runs))
     else:
-        results = [run(settings)]
+        results = list(map(run, runs))
     if json:
         for result in results:
             extras = {

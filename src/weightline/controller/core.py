@@ -21,6 +21,7 @@ from weightline.controller.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
+from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import FAILOVER_S, Telemetry
 from weightline.protocol.channel import Channel
@@ -38,7 +39,9 @@ log = logging.getLogger(__name__)
 
 
 class Core:
-    def __init__(self, config: ControllerConfig, clock: Clock | None = None) -> None:
+    def __init__(
+        self, config: ControllerConfig, clock: Clock | None = None, amend: Amendment | None = None
+    ) -> None:
         self.config = config
         self._clock = clock = clock or Clock()
         self._gate = Gate(config.gate_file)
@@ -55,7 +58,7 @@ class Core:
         self.origin = Origin(config.origin, self._gate)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, self._credentials, self._gate, clock, self.replica, catalog)
-        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry)
+        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._fitness = Fitness(clock, catalog, mesh)
         self._submitter = Submitter(catalog, mesh, self._fitness)

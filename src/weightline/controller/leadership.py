@@ -14,6 +14,7 @@ from weightline.controller.messages import Decided, Guide, Submit
 from weightline.controller.term import DeposedError, Term
 from weightline.policy.planner import PlannerSettings
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
+from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.config import ControllerConfig
@@ -42,10 +43,15 @@ log = logging.getLogger(__name__)
 
 class Leadership:
     def __init__(
-        self, config: ControllerConfig, clock: Clock, catalog: Catalog, mesh: Mesh, telemetry: Telemetry
+        self,
+        config: ControllerConfig,
+        clock: Clock,
+        catalog: Catalog,
+        mesh: Mesh,
+        telemetry: Telemetry,
+        amend: Amendment | None = None,
     ) -> None:
         planner = PlannerSettings(
-            policy=config.policy,
             link_bytes_per_s=config.link_bytes_per_s,
             origin_bytes_per_s=config.origin_bytes_per_s,
             warming_writes_per_day=config.warming_writes_per_day,
@@ -54,6 +60,8 @@ class Leadership:
         self._settings = SchedulerSettings(
             config.dead_after_s, config.stall_timeout_s, config.rack_bytes_per_s, planner
         )
+        if amend:
+            self._settings = amend(self._settings)
         self.scheduler = Scheduler(self._settings, Random())
         self._clock = clock
         self._catalog = catalog

@@ -5,20 +5,21 @@ import gc
 from weightline.controller import api, console, enrolment
 from weightline.controller.clock import Clock
 from weightline.controller.core import Core
+from weightline.policy.scheduler.settings import Amendment
 from weightline.protocol import processor
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.node import announce_ready, run_until_stopped
 
 
-def run(config: ControllerConfig) -> None:
+def run(config: ControllerConfig, amend: Amendment | None = None) -> None:
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    run_until_stopped(config.name, lambda: _serve(config))
+    run_until_stopped(config.name, lambda: _serve(config, amend))
 
 
-async def _serve(config: ControllerConfig) -> None:
-    core = Core(config, Clock(processor.denied_s))
+async def _serve(config: ControllerConfig, amend: Amendment | None) -> None:
+    core = Core(config, Clock(processor.denied_s), amend)
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
         announce_ready()
         await core.run()

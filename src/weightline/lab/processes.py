@@ -56,6 +56,7 @@ class Process(NamedTuple):
 class NodeProcesses:
     def __init__(self, layout: Layout, blueprint: Blueprint) -> None:
         self._layout = layout
+        self._baseline = blueprint.options.policy == "kubernetes"
         self._gpus = blueprint.options.gpus
         cluster = int.from_bytes(hashlib.blake2b(os.fsencode(layout.root), digest_size=5).digest())
         self._marks = {node.name: 1 << 60 | cluster << 20 | i for i, node in enumerate(blueprint.nodes)}
@@ -70,6 +71,8 @@ class NodeProcesses:
 
         if node.role is Kind.SWITCH:
             command = ["weightline.lab.switch", str(layout.root)]
+        elif node.role is Kind.CONTROLLER and self._baseline:
+            command = ["weightline.lab.baseline_controller", str(layout.config(node.name))]
         else:
             command = [f"weightline.{node.role}", str(layout.config(node.name))]
         with open(layout.log(node.name), "ab") as log:

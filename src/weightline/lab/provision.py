@@ -46,6 +46,7 @@ def amend(layout: Layout, blueprint: Blueprint) -> None:
     for node in blueprint.of(Kind.ORIGIN, Kind.CONTROLLER, Kind.AGENT):
         path = layout.config(node.name)
         table = msgspec.toml.decode(path.read_text("utf-8-sig")) | _settings(layout, blueprint, node)
+        table.pop("policy", None)
         write_secret(path, msgspec.toml.encode({k: v for k, v in table.items() if v is not None}))
     described = json.loads(layout.cluster_file.read_bytes())
     _write_json(layout.cluster_file, described | {"nodes": _describe_nodes(layout, blueprint)})
@@ -61,7 +62,6 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         return common | {
             "listen_etcd_peer": addresses["etcd_peer"],
             "dead_after_s": options.dead_after_s,
-            "policy": options.policy,
             "link_bytes_per_s": options.link_bytes_per_s,
             "rack_bytes_per_s": options.rack_bytes_per_s,
             "origin_bytes_per_s": options.origin_bytes_per_s,

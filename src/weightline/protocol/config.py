@@ -75,7 +75,8 @@ class ControllerConfig(Config, kw_only=True):
     etcd_binary: FilePath | None = None
     dead_after_s: Seconds = 300.0
     stall_timeout_s: Seconds = 300.0
-    policy: Literal["weightline", "kubernetes"] = "weightline"
+    policy: Literal["weightline"] = "weightline"
+    """Has no effect. Release 0.3.0 wrote it into every local cluster's configuration."""
     link_bytes_per_s: Size | None = None
     """The fleet's nominal link. Without it the rate is learnt from reports."""
     rack_bytes_per_s: Size | None = None

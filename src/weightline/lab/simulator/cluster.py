@@ -1,27 +1,31 @@
-"""The scheduler's part in a simulation: it carries out the planner's decisions and times each replica."""
+"""Joins the real scheduler to simulated machines, carries out what it commits and times each replica."""
 
-from collections import Counter
-from dataclasses import dataclass, field
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import count
 from random import Random
 
 from msgspec.structs import replace
 
 from weightline.chunks import chunk_bytes_for
+from weightline.lab.baseline import Baseline, chooser_for
 from weightline.lab.simulator.clock import Clock
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network
 from weightline.lab.workloads.model import Model, StartEvent, Workload
 from weightline.lab.workloads.summary import Sample
 from weightline.policy.agent.layout import Budget
-from weightline.policy.planner import Planner, PlannerSettings, Spot
-from weightline.policy.state import CatalogState
-from weightline.records.catalog import Change, Deletion
+from weightline.policy.planner import Planner, PlannerSettings
+from weightline.policy.scheduler import Scheduler, SchedulerSettings
+from weightline.policy.scheduler.scheduler import SWEEP_S
+from weightline.records import commands
+from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Report
-from weightline.records.starts import Start, StartSpec, State
-from weightline.records.versions import Version
+from weightline.records.reports import Holding, Phase, Presence, Report
+from weightline.records.starts import EndedStart, Start, StartSpec, State
 
 LAUNCH_S = 0.04
 """Commits, messages and the start of the server's process, as `bench` measures them."""
@@ -32,13 +36,37 @@ _RUNTIME = "checksum"
 
 @dataclass(slots=True, eq=False)
 class Replica:
+    """One start, as its machine's agent would see it."""
+
     event: StartEvent
     start: Start
     machine: SimulatedMachine | None = None
+    phase: Phase = Phase.WAITING
+    reason: Reason | None = None
     fetch_wait_s: float = 0.0
-    fetched: bool = False
+    loaded_at: float = 0.0
     ready: bool = False
-    rejected_by: list[str] = field(default_factory=list)
+
+
+class _WantsOnly:
+    """Takes the place of the scheduler's guide, since the simulated network needs no fan-out plan."""
+
+    unfinished = False
+
+    def __init__(self, planner: Planner, clock: Clock) -> None:
+        self._planner = planner
+        self._clock = clock
+
+    def resend(self, machine: str) -> None:
+        """Simulated guidance is never lost."""
+
+    def review(self, name: str) -> None:
+        """There is no plan to keep up."""
+
+    def step(self) -> dict[str, Guidance]:
+        return {
+            name: Guidance(0, 0, wants, {}) for name, wants in self._planner.wants(self._clock.now).items()
+        }
 
 
 def _manifest(model: Model) -> Manifest:
@@ -50,12 +78,14 @@ def _manifest(model: Model) -> Manifest:
 
 
 class SimulatedCluster:
+    """Plays the catalog, whose commits take no time, and each agent's part in the life of a start."""
+
     def __init__(self, workload: Workload, settings: PlannerSettings, clock: Clock, rng: Random) -> None:
         fleet = self._fleet = workload.fleet
         self._clock = clock
-        self._verify = settings.policy != "kubernetes"
-        self.state = CatalogState()
-        self.planner = Planner(self.state, settings, rng)
+        self._verify = not isinstance(settings, Baseline)
+        self._scheduler = Scheduler(SchedulerSettings(planner=settings, chooser=chooser_for(settings)), rng)
+        self.state, self.planner = self._scheduler.state, self._scheduler.planner
         self.network = Network(fleet, clock, self._has_source)
         self.manifests = {model.version: _manifest(model) for model in workload.models}
         sizes = {model.version: sum(model.distinct_files().values()) for model in workload.models}
@@ -63,153 +93,194 @@ class SimulatedCluster:
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
         self._replicas: dict[str, Replica] = {}
+        self._replicas_on: defaultdict[str, dict[str, Replica]] = defaultdict(dict)
         self._unadvanced: dict[SimulatedMachine, None] = {}
-        self._serial = 0
+        self._reports: dict[str, Report] = {}
+        self._unreported: dict[str, None] = {}
+        self._inventories: dict[str, tuple[str, ...]] = {}
+        self._sequence = count(1)
+        self._revision = 0
+        self._undecided = False
+        """The scheduler has news that no step has seen."""
         self.offline: set[str] = set()
         self.samples: list[Sample] = []
         self.unready = 0
         self.violations = 0
         self.used_copies: set[tuple[str, str]] = set()
-        weights_bytes = Budget.of_cap(fleet.disk_bytes).weights_bytes
+        store_bytes = Budget.of_cap(fleet.disk_bytes).store_bytes
         for machine in self.machines:
             rack = f"r{machine.index % fleet.racks}"
-            spec = MachineSpec(
-                rack, fleet.gpus, weights_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME
-            )
-            self._apply(Machine(machine.name, spec, 1, ""))
-            self.planner.set_usable(machine.name, True)
-        self.planner.lead(clock.now)
-
-    def _apply(self, change: Change) -> None:
-        self.planner.changed(*self.state.apply(change), self._clock.now)
+            spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
+            self._scheduler.observe(Machine(machine.name, spec, 1, ""), clock.now)
+            self._scheduler.set_presence(machine.name, Presence.HEARD, clock.now)
+            machine.report()
+        self._scheduler.lead(1, clock.now, _WantsOnly(self.planner, clock))
 
     def publish(self, model: Model) -> None:
-        now = self._clock.now
-        self._apply(Version(model.version, self.manifests[model.version], model.gpus, now, model.warm, now))
+        self._submit(commands.SaveVersion(self.manifests[model.version], model.gpus, model.warm))
 
     def retire(self, version: str) -> None:
-        self._apply(replace(self.state.versions[version], retired=True))
+        self._submit(commands.RetireVersion(version))
 
     def request(self, event: StartEvent) -> None:
-        version = self.state.versions[event.version]
-        spec = StartSpec(event.version, version.gpus)
-        self.planner.requested(spec, event.replicas, self._clock.now)
-        for _ in range(event.replicas):
-            self._serial += 1
-            replica = Replica(event, Start(str(self._serial), spec, State.QUEUED, self._clock.now))
-            spot = None if version.retired else self.planner.place(spec, self._clock.now)
-            if isinstance(spot, Spot):
-                self._replicas[replica.start.name] = replica
-                self.unready += 1
-                self._attempt(replica, spot)
-            else:
-                self.samples.append(Sample(event.version, event.at_s, None, refused=True))
+        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), event.replicas)).starts
+        queued = [start for start in starts if start.state is State.QUEUED]
+        self._replicas |= {start.name: Replica(event, start) for start in queued}
+        self.unready += len(queued)
+        self.samples += [Sample(event.version, event.at_s, None, refused=True)] * (
+            event.replicas - len(queued)
+        )
+
+    def _submit(self, command: commands.Command) -> commands.Outcome:
+        self._undecided = True
+        return self._scheduler.submit(command, self._clock.now)
+
+    def next_step_at(self) -> float:
+        """If nothing else happens. The scheduler's deadlines run only while it takes steps."""
+        timed = self.unready or self.offline
+        sweep_at = self._clock.now + SWEEP_S if timed else math.inf
+        return (
+            -math.inf if self._undecided or self._unreported else min(self.planner.next_call_at(), sweep_at)
+        )
 
     def step(self) -> None:
-        """What the scheduler does after each batch."""
+        """Commits batches until the machines have nothing more to say at this instant."""
         now = self._clock.now
-        for start, spot in self.planner.moves(now):
-            self._attempt(self._replicas[start.name], spot)
-        for name, wants in self.planner.wants(now).items():
-            self._by_name[name].guide(wants)
-        while self._unadvanced:
-            next(iter(self._unadvanced)).advance()
+        while True:
+            for name in list(self._unreported):
+                self._hear(self._reports[name])
+            self._unreported.clear()
+            self._undecided = False
+            step = self._scheduler.step(now)
+            self._revision += 1
+            self._scheduler.committed(0, self._revision, now)
+            for change in step.changes:
+                if isinstance(change, Start):
+                    self._obey(self._replicas[change.name], change)
+                elif isinstance(change, EndedStart) and change.name in self._replicas:
+                    self._ended(self._replicas.pop(change.name))
+                elif isinstance(change, Inventory):
+                    for version in [v for v in change.versions[-4:] if v in self.network.of_version]:
+                        self.network.review_source(version)
+            for name, guidance in step.guidance.items():
+                self._by_name[name].guide(guidance.wants)
+            while self._unadvanced:
+                next(iter(self._unadvanced)).advance()
+            if not (self._undecided or self._unreported):
+                return
 
-    def _attempt(self, replica: Replica, spot: Spot) -> None:
-        self._leave(replica)
-        start = replica.start
-        machine = replica.machine = self._by_name[spot.machine]
-        taken = {gpu for other in self.state.starts_on[spot.machine].values() for gpu in other.gpus}
-        self.violations += len(spot.gpus) != start.spec.gpus or not taken.isdisjoint(spot.gpus)
-        replica.start = replace(start, machine=spot.machine, gpus=spot.gpus, attempt=start.attempt + 1)
-        self._apply(replica.start)
-        machine.awaited[start.spec.version] += 1
-        if machine.store.listed(start.spec.version) and machine.name not in self.offline:
-            self._launch(replica, machine)
+    def _obey(self, replica: Replica, start: Start) -> None:
+        before, replica.start = replica.start, start
+        if replica.machine is None or (before.machine, before.attempt) != (start.machine, start.attempt):
+            self._leave(replica)
+            if start.machine:
+                self._arrive(replica, self._by_name[start.machine])
+        elif start.state is State.PLACED and replica.phase is Phase.PINNED:
+            replica.phase = Phase.STARTING
+            self._clock.at(max(self._clock.now, replica.loaded_at) + LAUNCH_S, self._ready, replica)
+        elif start.state is State.STOPPING:
+            self._release(replica, Phase.EXITED)
+
+    def _arrive(self, replica: Replica, machine: SimulatedMachine) -> None:
+        start, version = replica.start, replica.event.version
+        others = (other for other in self.state.starts_on[machine.name].values() if other.name != start.name)
+        taken = {gpu for other in others for gpu in other.gpus}
+        self.violations += len(start.gpus) != start.spec.gpus or not taken.isdisjoint(start.gpus)
+        replica.machine, replica.phase, replica.reason = machine, Phase.WAITING, None
+        self._replicas_on[machine.name][start.name] = replica
+        machine.awaited[version] += 1
+        if machine.store.listed(version) and machine.name not in self.offline:
+            self._pin(replica, machine)
         else:
-            replica.fetched |= spot.fetch
             self._unadvanced[machine] = None
             if self.network.links[machine.index] < _SLOW_SHARE * self._fleet.link_bytes_per_s:
-                self._clock.after(_SLOW_NOTICED_S, self._notice_slow, start.spec.version)
+                self._clock.after(_SLOW_NOTICED_S, self._notice_slow, version)
 
-    def _leave(self, replica: Replica) -> None:
-        machine, version = replica.machine, replica.start.spec.version
-        if machine and replica.start.state is State.QUEUED:
-            machine.awaited -= Counter((version,))
-            self._unadvanced[machine] = None
-        elif machine:
-            machine.unpin(version)
-
-    def _launch(self, replica: Replica, machine: SimulatedMachine) -> None:
-        event = replica.event
-        machine.awaited -= Counter((event.version,))
-        replica.fetch_wait_s = self._clock.now - replica.start.created_at if replica.fetched else 0.0
-        replica.start = replace(replica.start, state=State.RUNNING)
-        self._apply(replica.start)
-        self.used_copies.add((machine.name, event.version))
-        self._clock.at(machine.pin(event.version, self._verify) + LAUNCH_S, self._ready, replica)
+    def _pin(self, replica: Replica, machine: SimulatedMachine) -> None:
+        start, version = replica.start, replica.event.version
+        machine.awaited -= Counter((version,))
+        replica.fetch_wait_s = self._clock.now - start.created_at if start.fetched else 0.0
+        replica.phase = Phase.PINNED
+        self._unreported[machine.name] = None
+        self.used_copies.add((machine.name, version))
+        replica.loaded_at = machine.pin(version, self._verify)
 
     def _ready(self, replica: Replica) -> None:
-        event = replica.event
-        if replica.start.name in self._replicas:
-            replica.ready = True
+        event, start = replica.event, replica.start
+        if replica.machine and replica.phase is Phase.STARTING:
+            replica.phase, replica.ready = Phase.READY, True
+            self._unreported[replica.machine.name] = None
             self.unready -= 1
-            wait_s, moved = self._clock.now - event.at_s, replica.start.attempt > 1
+            wait_s, moved = self._clock.now - event.at_s, start.attempt > 1
             self.samples.append(
-                Sample(event.version, event.at_s, wait_s, replica.fetch_wait_s, replica.fetched, moved=moved)
+                Sample(event.version, event.at_s, wait_s, replica.fetch_wait_s, start.fetched, moved=moved)
             )
-            self._clock.after(event.hold_s, self._end, replica)
+            self._clock.after(event.hold_s, self._stop, start.name)
 
-    def _end(self, replica: Replica) -> None:
-        if self._replicas.pop(replica.start.name, None):
-            self._leave(replica)
-            self._apply(Deletion(Start, replica.start.name))
-            if not replica.ready:
-                self.unready -= 1
-                self.samples.append(
-                    Sample(replica.event.version, replica.event.at_s, None, fetched=replica.fetched)
-                )
+    def _stop(self, name: str) -> None:
+        self._submit(commands.StopStarts((name,)))
 
-    def _replicas_on(self, machine: SimulatedMachine) -> list[Replica]:
-        return [self._replicas[name] for name in self.state.starts_on[machine.name]]
+    def _release(self, replica: Replica, phase: Phase, reason: Reason | None = None) -> None:
+        """Its machine stops waiting for the copy, or drops the pin."""
+        machine, version = replica.machine, replica.event.version
+        if machine is None or replica.phase in (Phase.EXITED, Phase.REJECTED):
+            return
+        if replica.phase is Phase.WAITING:
+            machine.awaited -= Counter((version,))
+            self._unadvanced[machine] = None
+        else:
+            machine.unpin(version)
+        replica.phase, replica.reason = phase, reason
+        self._unreported[machine.name] = None
 
-    def _place_again(self, replica: Replica, avoid: list[str]) -> bool:
-        spot = self.planner.place(replica.start.spec, self._clock.now, avoid)
-        if isinstance(spot, Spot):
-            self._attempt(replica, spot)
-        return isinstance(spot, Spot)
+    def _leave(self, replica: Replica) -> None:
+        if replica.machine:
+            self._release(replica, Phase.REJECTED)
+            del self._replicas_on[replica.machine.name][replica.start.name]
+            replica.machine = None
+
+    def _ended(self, replica: Replica) -> None:
+        self._leave(replica)
+        if not replica.ready:
+            self.unready -= 1
+            event = replica.event
+            self.samples.append(Sample(event.version, event.at_s, None, fetched=replica.start.fetched))
 
     def _copies_changed(self, machine: SimulatedMachine) -> None:
         self._unadvanced.pop(machine, None)
         if machine.name in self.offline:
             return
         versions, store = machine.versions(), machine.store
-        known = self.state.inventories.get(machine.name)
-        if known is None or known.versions != versions:
-            self._apply(Inventory(machine.name, 1, 0, versions, ""))
-            for version in [version for version in versions[-4:] if version in self.network.of_version]:
-                self.network.review_source(version)
+        if self._inventories.get(machine.name) != versions:
+            self._inventories[machine.name], self._undecided = versions, True
+            self._scheduler.hear(
+                Inventory(machine.name, 1, next(self._sequence), versions, ""), self._clock.now
+            )
         self.violations += store.ledger.used_bytes > store.ledger.capacity_bytes
         self.violations += any(not store.listed(version) for version in machine.pinned)
         failures, store.failures = store.failures, {}
-        for replica in self._replicas_on(machine) if machine.awaited else ():
-            if replica.start.state is State.QUEUED and store.listed(replica.event.version):
-                self._launch(replica, machine)
-            elif replica.start.state is State.QUEUED and replica.event.version in failures:
-                self._rejected(replica, machine, failures[replica.event.version])
-
-    def _rejected(self, replica: Replica, machine: SimulatedMachine, reason: Reason) -> None:
-        replica.rejected_by.append(machine.name)
-        version = self.state.versions[replica.event.version]
-        if reason.code is Code.ORIGIN_CHANGED:
-            self._apply(replace(version, origin_broken=True))
-            self._end(replica)
-        elif not self._place_again(replica, replica.rejected_by):
-            self._end(replica)
+        for replica in self._replicas_on[machine.name].values() if machine.awaited else ():
+            if replica.phase is Phase.WAITING and store.listed(replica.event.version):
+                self._pin(replica, machine)
+            elif replica.phase is Phase.WAITING and replica.event.version in failures:
+                self._release(replica, Phase.REJECTED, failures[replica.event.version])
 
     def _hear(self, report: Report) -> None:
-        if report.machine not in self.offline:
-            self.planner.heard(report, self._clock.now)
+        """Adds the machine's starts to what it says of its disk."""
+        name = report.machine
+        self._reports[name] = report
+        if name in self.offline:
+            return
+        if name in self._unreported:
+            del self._unreported[name]
+            self._undecided = True
+        holdings = [
+            Holding(id, each.start.attempt, each.start.spec, each.start.gpus, each.phase, reason=each.reason)
+            for id, each in self._replicas_on[name].items()
+        ]
+        self._scheduler.hear(
+            replace(report, revision=self._revision, holdings=tuple(holdings)), self._clock.now
+        )
 
     def _has_source(self, version: str) -> bool:
         return any(name not in self.offline for name in self.state.holders[version])
@@ -226,19 +297,16 @@ class SimulatedCluster:
         (self.offline.discard if online else self.offline.add)(machine.name)
         self.network.set_online(machine.index, online)
         if online:
-            self.planner.set_usable(machine.name, True)
+            self._scheduler.set_presence(machine.name, Presence.HEARD, self._clock.now)
             self._unadvanced[machine] = None
 
     def notice_silence(self, machines: list[SimulatedMachine]) -> None:
-        silent = [machine for machine in machines if machine.name in self.offline]
-        for machine in silent:
-            self.planner.set_usable(machine.name, False)
-        for replica in [replica for machine in silent for replica in self._replicas_on(machine)]:
-            if replica.start.state is State.QUEUED:
-                self._place_again(replica, [])
+        for machine in machines:
+            if machine.name in self.offline:
+                self._scheduler.set_presence(machine.name, Presence.SILENT, self._clock.now)
 
     def crash(self, machine: SimulatedMachine, wipe: bool) -> None:
-        for replica in self._replicas_on(machine):
-            if replica.start.state is not State.QUEUED:
-                self._end(replica)
+        for replica in self._replicas_on[machine.name].values():
+            if replica.phase is not Phase.WAITING:
+                self._release(replica, Phase.EXITED, Reason(Code.MACHINE_RESTARTED, "its machine restarted"))
         machine.reboot(wipe)

@@ -7,6 +7,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from weightline.lab.baseline import policy_of
 from weightline.lab.simulator.clock import Clock
 from weightline.lab.simulator.cluster import SimulatedCluster
 from weightline.lab.simulator.faults import Faults
@@ -48,7 +49,7 @@ def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Re
 class _Player:
     def __init__(self, workload: Workload, settings: PlannerSettings, seed: int) -> None:
         self._workload = workload
-        self._policy = settings.policy
+        self._policy = policy_of(settings)
         self._clock = Clock()
         self._cluster = SimulatedCluster(workload, settings, self._clock, Random(seed))
         self._faults = Faults(self._cluster, workload.fleet.racks, self._clock)
@@ -70,6 +71,7 @@ class _Player:
                 machine.preload(cluster.manifests[model.version], -_DAY_S * rng.random())
         for machine in cluster.machines:
             machine.advance()
+        cluster.step()
 
     def play(self) -> Result:
         workload, clock, cluster = self._workload, self._clock, self._cluster
@@ -81,7 +83,7 @@ class _Player:
         for event in workload.schedule():
             clock.at(event.at_s, self._happen, event)
         while self._pending or cluster.unready or not self._copies_before:
-            step_at = max(cluster.planner.next_call_at(), clock.now + _STEP_S, self._faults.catalog_back_at)
+            step_at = max(cluster.next_step_at(), clock.now + _STEP_S, self._faults.catalog_back_at)
             if math.isinf(next_at := min(clock.next_at(), step_at)):
                 raise RuntimeError(f"{cluster.unready} starts would wait for ever")
             clock.advance_to(next_at)

@@ -1,9 +1,9 @@
 """Chooses the machine for a start: soonest ready, out of the reserve's way, best fit, the emptiest rack."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import islice
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from weightline.policy.planner.entities import Host, Stock
 from weightline.policy.planner.ledger import Ledger
@@ -30,7 +30,18 @@ class Choice(NamedTuple):
     why: str
 
 
+class Chooser(Protocol):
+    """Picks one of the machines that pass every rule."""
+
+    def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice: ...
+
+
+ChooserFactory = Callable[[Ledger, Reserve, Random], Chooser]
+
+
 class SoonestReady:
+    """Chooses the machine on which the start is estimated to be ready first."""
+
     def __init__(self, ledger: Ledger, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet

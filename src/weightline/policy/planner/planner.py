@@ -9,7 +9,6 @@ from random import Random
 
 from weightline.policy.planner import filters
 from weightline.policy.planner.advice import Advisor
-from weightline.policy.planner.baseline import KubernetesScores
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.effort import REVIEW
 from weightline.policy.planner.entities import Host, Purpose, Stock
@@ -19,7 +18,7 @@ from weightline.policy.planner.gpus import free_gpus, pick
 from weightline.policy.planner.holding_back import HoldingBack
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, members, shun, without
-from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, SoonestReady, Spot
+from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, ChooserFactory, SoonestReady, Spot
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rates import Rates
 from weightline.policy.planner.requests import Requests
@@ -62,7 +61,13 @@ class Planner:
     It is pure: time comes in as `now` and chance as `rng`. On a standby it only keeps track.
     """
 
-    def __init__(self, state: CatalogState, settings: PlannerSettings, rng: Random) -> None:
+    def __init__(
+        self,
+        state: CatalogState,
+        settings: PlannerSettings,
+        rng: Random,
+        chooser: ChooserFactory = SoonestReady,
+    ) -> None:
         self._levers = levers = settings.levers()
         self._fleet = fleet = Fleet()
         self._popularity = popularity = Popularity()
@@ -72,9 +77,7 @@ class Planner:
         reserve = Reserve(fleet, ledger.effort)
         values = Values(ledger, popularity, reserve)
         self._warmer = warmer = Warmer(ledger, values, reserve, rng)
-        self._chooser = (
-            SoonestReady(ledger, reserve, rng) if Lever.SECONDS in levers else KubernetesScores(ledger, rng)
-        )
+        self._chooser = chooser(ledger, reserve, rng)
         self._surges = Surges(ledger, popularity, values, reserve, warmer, budget, levers, rng)
         standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
         self._sweeps = Sweeps(ledger, popularity, values, reserve, standing, self._surges, levers)

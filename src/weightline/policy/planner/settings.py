@@ -10,7 +10,7 @@ class Lever(StrEnum):
     """A part of the policy that can be turned off to measure its effect."""
 
     SECONDS = "seconds"
-    """Place by seconds to ready, and move queued starts. Off: Kubernetes' scores."""
+    """Move queued starts to where they would be ready sooner, and avoid slow links."""
     VALUE = "value"
     """Evict by value to the cluster. Off: each machine's least recently used copy."""
     RESERVE = "reserve"
@@ -23,8 +23,6 @@ class Lever(StrEnum):
 
 
 class PlannerSettings(Data):
-    policy: str = "weightline"
-    """Or "kubernetes", the baseline, which has every lever off."""
     link_bytes_per_s: float | None = None
     origin_bytes_per_s: float | None = None
     warming_writes_per_day: float = WARMING_WRITES_PER_DAY
@@ -34,4 +32,4 @@ class PlannerSettings(Data):
     without: frozenset[Lever] = frozenset()
 
     def levers(self) -> frozenset[Lever]:
-        return frozenset() if self.policy == "kubernetes" else frozenset(Lever) - self.without
+        return frozenset(Lever) - self.without

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from random import Random
-from typing import assert_never
+from typing import Protocol, assert_never
 
 from msgspec.structs import replace
 
@@ -46,6 +46,19 @@ class Step:
     """The next step has work even without news."""
 
 
+class Guiding(Protocol):
+    """Turns the planner's wishes into guidance. `Guide` does, and adds the fan-out's plans."""
+
+    @property
+    def unfinished(self) -> bool: ...
+
+    def resend(self, machine: str) -> None: ...
+
+    def review(self, name: str) -> None: ...
+
+    def step(self) -> dict[str, Guidance]: ...
+
+
 class Scheduler:
     """On a standby it only observes. A leader's decisions take effect here before they are committed,
     so after a commit that fails, the caller must `follow` the committed state again.
@@ -56,7 +69,7 @@ class Scheduler:
         self._rng = rng
         ledger = self._ledger = Ledger()
         self.state = ledger.state
-        self.planner = Planner(ledger.state, settings.planner, rng)
+        self.planner = Planner(ledger.state, settings.planner, rng, settings.chooser)
         ledger.listeners += [lambda old, new: self.planner.changed(old, new, ledger.now), self._changed]
         self.liveness = Liveness(ledger, self.planner, settings.dead_after_s)
         self._registrations = Registrations(ledger)
@@ -65,7 +78,7 @@ class Scheduler:
         self._waiting = Waiting(ledger, self._starts, self.liveness, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(ledger, self._starts, self._waiting, self._faulty)
         self._deployments = Deployments(ledger, self.planner, self._starts, self.liveness)
-        self._guide: Guide | None = None
+        self._guide: Guiding | None = None
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
         self._due: dict[str, None] = {}
@@ -90,11 +103,11 @@ class Scheduler:
             for name in self.state.machines:
                 self.liveness.review(name)
 
-    def lead(self, epoch: int, now: float) -> None:
+    def lead(self, epoch: int, now: float, guide: Guiding | None = None) -> None:
         ledger, settings = self._ledger, self._settings
         ledger.now, ledger.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
-        self._guide = Guide(ledger, self.planner, self.liveness, fanout, self._rng)
+        self._guide = guide or Guide(ledger, self.planner, self.liveness, fanout, self._rng)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_at = now + SAVE_DEMAND_S
         self.planner.lead(now)

@@ -2,10 +2,12 @@
 
 from random import Random
 
+from weightline.policy.planner import Lever, PlannerSettings
 from weightline.policy.planner.entities import Stock
 from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, any_member, without
-from weightline.policy.planner.placement import Choice
+from weightline.policy.planner.placement import Choice, ChooserFactory, SoonestReady
+from weightline.policy.planner.reserve import Reserve
 
 # Kubernetes' thresholds are 23 and 1000 MiB. They are scaled from a 3.8 TB disk to the fleet's own,
 # because otherwise a scaled-down fleet would get no locality at all and be too easy to beat.
@@ -13,8 +15,28 @@ _LEAST_SHARE_OF_DISK = 23 * 2**20 / 3.8e12
 _MOST_SHARE_OF_DISK = 1000 * 2**20 / 3.8e12
 
 
+class Baseline(PlannerSettings):
+    """Every lever is off, so nothing is warmed and agents evict what they used least recently."""
+
+    without: frozenset[Lever] = frozenset(Lever)
+
+
+def settings_of(policy: str) -> PlannerSettings:
+    return Baseline() if policy == "kubernetes" else PlannerSettings()
+
+
+def policy_of(settings: PlannerSettings) -> str:
+    return "kubernetes" if isinstance(settings, Baseline) else "weightline"
+
+
+def chooser_for(settings: PlannerSettings) -> ChooserFactory:
+    return KubernetesScores if Lever.SECONDS in settings.without else SoonestReady
+
+
 class KubernetesScores:
-    def __init__(self, ledger: Ledger, rng: Random) -> None:
+    """Chooses the machine that kube-scheduler would score highest."""
+
+    def __init__(self, ledger: Ledger, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._rng = rng
 
