@@ -94,7 +94,9 @@ class Lifecycle:
         now = self._ledger.now
         if holding.phase is Phase.PINNED and machine.duty is not Duty.DRAINING:
             # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
-            if any(held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours):
+            if start.gpus and any(
+                held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours
+            ):
                 return
             self._ledger.write(
                 replace(
