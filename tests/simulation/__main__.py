@@ -7,17 +7,20 @@ import sys
 import traceback
 import warnings
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 from multiprocessing import Pool
 
+from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.world import simulate
 
 
-def attempt(seed: int) -> Counter[str]:
+def attempt(play: Callable[[int], Counter[str]], seed: int) -> Counter[str]:
     # Killed processes leave coroutines behind, whose finalisers complain.
     sys.unraisablehook = lambda _: None
     warnings.simplefilter("ignore")
     try:
-        return simulate(seed) + Counter(seeds=1)
+        return play(seed) + Counter(seeds=1)
     except Exception as error:
         traceback.print_exception(error, limit=-4)
         return Counter(seeds=1, failures=1)
@@ -28,10 +31,12 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--rollouts", action="store_true", help="simulate one deployment, with no network")
     options = parser.parse_args()
+    play = partial(attempt, simulate_rollouts if options.rollouts else simulate)
     with Pool(options.jobs, maxtasksperchild=20) as pool:
         totals = sum(
-            pool.imap_unordered(attempt, range(options.first, options.first + options.seeds)), Counter()
+            pool.imap_unordered(play, range(options.first, options.first + options.seeds)), Counter()
         )
     print(json.dumps(totals, sort_keys=True))
     sys.exit(bool(totals["failures"]))

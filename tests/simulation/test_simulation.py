@@ -26,6 +26,14 @@ Term._apply_once = lambda self, submit, used, changes: apply_once(self, submit, 
 """,
 }
 
+ROLLOUT_BREAKAGES = {
+    "silence": "Census._examine = lambda self, start: Condition.PROVEN",
+    "a stop made no room": "Rollout._victims = lambda self, machine, leaving, old: (old[:1], 1)",
+    "count": "Rollout._start_stand_ins = lambda self, count: None",
+    "a long drain": "Drains._length_s = lambda self, start: start.stop_at - self._ledger.now",
+}
+"""By the invariant that each breaks."""
+
 
 def run(*options: object, before: str = "", hash_seed: int = 0) -> tuple[dict[str, int], str]:
     """In processes of their own, since killed nodes leave suspended coroutines behind."""
@@ -44,6 +52,19 @@ def test_no_invariant_breaks_and_every_run_converges():
     assert counts["seeds"] == SEEDS
     # The runs reach the rare paths that they are meant for.
     assert min(counts["lost"], counts["failed"], counts["terms"] - SEEDS) > SEEDS / 2
+
+
+def test_deployments_keep_their_invariants():
+    counts, failures = run("--rollouts", "--seeds", SEEDS)
+    assert "failures" not in counts, failures
+    assert min(counts[rare] for rare in ("dips", "halts", "stand-ins", "purges")) > SEEDS / 10
+
+
+@pytest.mark.parametrize("invariant", ROLLOUT_BREAKAGES)
+def test_the_simulation_of_deployments_notices(invariant):
+    imports = "from weightline.policy.scheduler.deployments.rollout import Census, Condition, Drains, Rollout"
+    _, failures = run("--rollouts", "--seeds", 80, before=f"{imports}\n{ROLLOUT_BREAKAGES[invariant]}")
+    assert f"AssertionError: {invariant}" in failures
 
 
 def test_a_seed_repeats_exactly():

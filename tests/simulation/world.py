@@ -122,7 +122,7 @@ class World:
                 await core.barrier()
                 assert core.catalog.revision >= committed, f"{controller.name} answered from a stale mirror"
                 for start in core.catalog.state.starts.values():
-                    self.referee.shown(process, start, *core.telemetry.progress(start, 1, core.now()))
+                    self.referee.shown(process, start, *core.telemetry.progress(start, 1, core.monotonic()))
 
         process.spawn(read()).add_done_callback(asyncio.Task.result)
 

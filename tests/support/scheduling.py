@@ -6,6 +6,8 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
+from msgspec.structs import replace
+
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.state import CatalogState
 from weightline.records import commands
@@ -26,9 +28,14 @@ def manifest(version: str, content: str | None = None, size: int = 1_000_000) ->
 
 
 class Fleet:
-    """Agents obey at the next tick, unless they are in `stuck` or `silent`, or `breaks` fails the server."""
+    """Agents obey at the next tick, unless they are in `stuck` or `silent`, or `breaks` fails the server.
 
-    def __init__(self, machines: int, gpus: int = 1, **settings: Any) -> None:
+    A placed server stays starting while `loads` says so, and one in `unhealthy` fails its probe.
+    """
+
+    def __init__(
+        self, machines: int, gpus: int = 1, *, racks: int = 1, disk_bytes: int = 10**9, **settings: Any
+    ) -> None:
         self.settings = SchedulerSettings(**settings)
         self.scheduler = Scheduler(self.settings, Random(1))
         self.catalog = CatalogState()
@@ -39,12 +46,21 @@ class Fleet:
         self.stuck: set[str] = set()
         self.silent: set[str] = set()
         self.breaks: Callable[[Start], bool] = lambda _: False
-        self.spec = MachineSpec("r0", gpus, 10**9, 10**9, "127.0.0.1:1", {"checksum": ()}, "checksum")
+        self.loads: Callable[[Start], bool] = lambda _: False
+        self.unhealthy: set[str] = set()
+        self.elapsed_s = 0.0
+        """True time, which a test leaves alone when it sets `now`."""
+        self.launched_s: dict[str, float] = {}
+        self.spec = MachineSpec(
+            "r0", gpus, disk_bytes, disk_bytes, "127.0.0.1:1", {"checksum": ()}, "checksum"
+        )
+        self._launched_under: dict[str, str | None] = {}
         self._sequence = itertools.count(1)
         self._copies: dict[str, dict[str, None]] = {}
         self.scheduler.committed(1, self.revision, self.now)
         self.scheduler.lead(self.epoch, self.now)
         for index in range(machines):
+            self.spec = replace(self.spec, rack=f"r{index % racks}")
             self.join(f"m{index}")
 
     def join(self, name: str, process_id: str = "first") -> None:
@@ -68,9 +84,26 @@ class Fleet:
     def start(self, version: str, replicas: int = 1) -> tuple[Start, ...]:
         return self.submit(commands.CreateStarts("key", StartSpec(version), replicas)).starts
 
-    def scale(self, version: str, replicas: int, **limits: Any) -> None:
-        command = commands.SetDeployment("chat", StartSpec(version), replicas, RollLimits(**limits))
-        assert self.submit(command).refusal is None
+    def scale(self, release: str | StartSpec, replicas: int, **limits: Any) -> None:
+        spec = StartSpec(release) if isinstance(release, str) else release
+        assert (
+            self.submit(commands.SetDeployment("chat", spec, replicas, RollLimits(**limits))).refusal is None
+        )
+
+    def fail_over(self) -> None:
+        """A scheduler that knows only the catalog and the agents' next reports takes the lead."""
+        self.epoch += 1
+        self.scheduler = Scheduler(self.settings, Random(self.epoch))
+        self.scheduler.committed(1, self.revision, self.now)
+        self.scheduler.follow(self.catalog, self.now)
+        for name in self.catalog.machines:
+            self.scheduler.set_presence(
+                name, Presence.SILENT if name in self.silent else Presence.HEARD, self.now
+            )
+        self.scheduler.lead(self.epoch, self.now)
+
+    def age_s(self, start: Start) -> float:
+        return self.elapsed_s - self.launched_s.get(start.name, self.elapsed_s)
 
     def latest(self, start: Start) -> Start:
         return self.catalog.starts.get(start.name) or self.ended[start.name]
@@ -109,6 +142,7 @@ class Fleet:
     def run(self, seconds: float, each_tick: Callable[[], None] = lambda: None) -> None:
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
+            self.elapsed_s += TICK_S
             for name in self.catalog.machines:
                 if name not in self.silent:
                     self._obey(name)
@@ -120,6 +154,10 @@ class Fleet:
         copies = self._copies.setdefault(name, {})
         if new := [held.spec.version for held in holdings if held.phase is Phase.PINNED]:
             copies |= dict.fromkeys(new)
+            pinned = {held.spec.version for held in holdings}
+            for idle in [version for version in copies if version not in pinned]:
+                if sum(self.catalog.versions[each].manifest.bytes for each in copies) > self.spec.disk_bytes:
+                    del copies[idle]
             incarnation = self.catalog.machines[name].incarnation
             self.scheduler.hear(
                 Inventory(name, incarnation, next(self._sequence), tuple(copies), "/"), self.now
@@ -129,10 +167,19 @@ class Fleet:
     def _holding(self, start: Start) -> Holding:
         if start.state is State.QUEUED:
             return holding(start, Phase.WAITING if start.machine in self.stuck else Phase.PINNED)
+        self.launched_s.setdefault(start.name, self.elapsed_s)
         if self.breaks(start):
             return holding(start, Phase.EXITED, Reason(Code.SERVER_EXITED, "exit status 1"))
-        stops = start.state is State.STOPPING and start.stop_at is None
-        return holding(start, Phase.EXITED if stops else Phase.READY)
+        if start.state is State.STOPPING and start.stop_at is None:
+            return holding(start, Phase.EXITED)
+        if start.state is State.PLACED and self.loads(start):
+            return holding(start, Phase.STARTING)
+        probe = (
+            Reason(Code.NOT_READY, "its probe got 503", "unhealthy") if start.name in self.unhealthy else None
+        )
+        digests = self.catalog.machines[start.machine].spec.runtime_digests
+        digest = self._launched_under.setdefault(start.name, digests.get("checksum"))
+        return replace(holding(start, Phase.READY, probe), runtime_digest=digest)
 
 
 def holding(start: Start, phase: Phase, reason: Reason | None = None) -> Holding:

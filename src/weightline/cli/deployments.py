@@ -1,6 +1,7 @@
 """Commands about deployments."""
 
-from collections.abc import Iterable
+import sys
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from weightline.cli.options import (
@@ -15,7 +16,7 @@ from weightline.cli.options import (
 from weightline.cli.output import format_counts, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, Page
 
 
@@ -33,6 +34,7 @@ def scale(
     max_unavailable: int | None = None,
     drain_seconds: float | None = None,
     delete: Flag = False,
+    wait: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -51,10 +53,15 @@ def scale(
         max_unavailable: Replicas below the count during a roll. Default: 0.
         drain_seconds: How long a replica is `stopping` before it gets SIGTERM. Default: 5.
         delete: Remove the deployment and stop its replicas.
+        wait: Return once the count serves as specified and the other replicas have gone. Fail if it halts.
     """
     client = Client.from_file(cluster)
     if delete:
-        return print_starts(client.delete_deployment(name), json)
+        stopped = client.delete_deployment(name)
+        if wait:
+            with client.tracker() as tracker:
+                stopped = tracker.wait(stopped, until=ENDED_STATES)
+        return print_starts(stopped, json)
     given = {
         "version": version,
         "replicas": replicas,
@@ -65,15 +72,13 @@ def scale(
         "drain_s": drain_seconds,
     }
     changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
-    present = _present_settings(client, name, [*given, "params", "labels"], version)
-    settings = present | changes
-    # Params that come with another runtime are all that it gets.
-    fresh = param and runtime not in (None, present.get("runtime"))
-    settings["params"] = _edited("--param", {} if fresh else present.get("params", {}), param or [])
-    settings["labels"] = _edited("--label", present.get("labels", {}), split_commas(label))
-    if "version" not in settings or "replicas" not in settings:
-        raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"{name} is new, so give --version and --replicas")
-    deployment = client.scale(name, **settings)
+    if param:
+        changes["params"] = _edits("--param", param)
+    if label:
+        changes["labels"] = _edits("--label", split_commas(label))
+    deployment = client.update_deployment(name, create=True, **changes)
+    if wait:
+        deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
     return print_json(deployment) if json else _table([deployment])
 
 
@@ -89,27 +94,22 @@ def deployments(
         _table(found)
 
 
-def _edited(option: str, present: dict[str, str], words: list[str]) -> dict[str, str]:
+def _edits(option: str, words: list[str]) -> dict[str, str | None]:
     removals = [word for word in words if word.endswith("-") and "=" not in word]
-    kept = {name: value for name, value in present.items() if f"{name}-" not in removals}
-    return kept | parse_pairs(option, (word for word in words if word not in removals))
+    settings = parse_pairs(option, (word for word in words if word not in removals))
+    return {**{word[:-1]: None for word in removals}, **settings}
 
 
-def _present_settings(
-    client: Client, name: str, fields: Iterable[str], version: str | None
-) -> dict[str, Any]:
-    """Changing the count must not drop a runtime or params, and so roll every replica to the defaults."""
-    try:
-        present = client.get_deployment(name)
-    except WeightlineError as error:
-        if error.reason.code is Code.UNKNOWN_DEPLOYMENT:
-            return {}
-        raise
-    settings = {field: getattr(present, field) for field in fields}
-    if version not in (None, present.version) and present.gpus == client.get_version(present.version).gpus:
-        # It was the old version's default, so the new version's default applies.
-        settings["gpus"] = None
-    return settings
+def _say_reason() -> Callable[[DeploymentView], None]:
+    """Says why a deployment waits, once for each reason."""
+    said = set()
+
+    def say(deployment: DeploymentView) -> None:
+        if deployment.reason and not deployment.halted and deployment.reason not in said:
+            said.add(deployment.reason)
+            print(f"waiting: {deployment.reason.message}", file=sys.stderr)
+
+    return say
 
 
 def _table(found: Iterable[DeploymentView]) -> None:

@@ -66,9 +66,16 @@ def warm(
     _print_version(Client.from_file(cluster).warm(version, copies, keep=keep), json)
 
 
-def retire(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Refuse new starts of a version, for good. Running ones stay."""
-    _print_version(Client.from_file(cluster).retire(version), json)
+def retire(
+    version: str, /, *, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Refuse new starts of a version, for good. Running ones stay.
+
+    Args:
+        version: NAME:TAG.
+        force: Retire it although a deployment needs it, which can then replace no replica.
+    """
+    _print_version(Client.from_file(cluster).retire(version, force=force), json)
 
 
 def verify(

@@ -212,8 +212,10 @@ class Client:
         body = views.WarmBody(copies, keep)
         return self.call("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
 
-    def retire(self, version: str) -> views.VersionView:
-        return self.call("POST", f"/v1/versions/{_segment(version)}/retire", views.VersionView)
+    def retire(self, version: str, *, force: bool = False) -> views.VersionView:
+        """Is refused while a deployment needs the version to replace replicas, unless forced."""
+        path = f"/v1/versions/{_segment(version)}/retire" + ("?force=true" if force else "")
+        return self.call("POST", path, views.VersionView)
 
     def purge(self, version: str) -> views.Purged:
         return self._long_call(f"/v1/versions/{_segment(version)}/purge", views.Purged, None)

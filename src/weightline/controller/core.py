@@ -68,6 +68,7 @@ class Core:
         self._questions = Questions(mesh, self._hub, self.telemetry)
 
         self.now = clock.now
+        self.monotonic = clock.monotonic
         self.submit = self._submitter.submit
         self.ask = self._questions.ask
 
@@ -191,14 +192,13 @@ class Core:
         self._generation, self._loaded_s = self.catalog.generation, self._clock.awake_s
 
     def _catalog_changed(self, transitions: list[Transition]) -> None:
-        now = self.now()
         if self.catalog.generation != self._generation:
             self._begin_generation()
         self._hub.catalog_changed(transitions)
         self._leadership.catalog_changed(transitions)
         for old, new in transitions:
             if isinstance(old, Start | None) and isinstance(new, Start | None):
-                self.telemetry.start_changed(old, new, now)
+                self.telemetry.start_changed(old, new, self.monotonic())
             elif isinstance(new, Machine):
                 self.telemetry.expect(new.name, self._clock.awake_s)
             elif isinstance(old, Machine):

@@ -52,7 +52,7 @@ class Relay:
             self._mesh.send(controller, AgentNews(inventories=inventories, reports=reports))
 
     def receive(self, controller: str, news: AgentNews) -> None:
-        telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.now()
+        telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.monotonic()
         self._senders[controller] = None
         left = news.left
         if news.whole:

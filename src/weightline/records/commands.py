@@ -1,7 +1,7 @@
 """Every change that can be asked of the catalog. The scheduler applies each once for each key."""
 
 from weightline.records.base import Data
-from weightline.records.deployments import RollLimits
+from weightline.records.deployments import DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Reason
@@ -40,6 +40,8 @@ class WarmVersion(Data, tag=True):
 
 class RetireVersion(Data, tag=True):
     version: str
+    force: bool = False
+    """Even if a deployment needs it."""
 
 
 class PurgeVersion(Data, tag=True):
@@ -53,10 +55,22 @@ class SetDeployment(Data, tag=True):
     spec: StartSpec
     replicas: int
     limits: RollLimits
+    if_match: tuple[str, ...] | None = None
+    """Refuses the command unless the deployment's etag is among these, or "*" is. It needs format 2."""
+
+
+class ChangeDeployment(Data, tag=True):
+    """A partial update. It needs format 2."""
+
+    name: str
+    changes: DeploymentChanges
+    create: bool = False
+    if_match: tuple[str, ...] | None = None
 
 
 class DeleteDeployment(Data, tag=True):
     name: str
+    if_match: tuple[str, ...] | None = None
 
 
 class SetDuty(Data, tag=True):
@@ -108,6 +122,7 @@ Command = (
     | RetireVersion
     | PurgeVersion
     | SetDeployment
+    | ChangeDeployment
     | DeleteDeployment
     | SetDuty
     | DeclareDead

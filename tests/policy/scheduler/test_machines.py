@@ -26,7 +26,8 @@ def test_a_placed_start_stays_on_a_silent_machine_until_it_is_dead():
     (start,) = fleet.running()
     fleet.silence(start.machine)
     fleet.run(29)
-    assert fleet.latest(start) == start
+    assert fleet.latest(start).reason.code is Code.MACHINE_SILENT
+    assert replace(fleet.latest(start), reason=None) == start
     fleet.run(2)
     assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.LOST, Code.MACHINE_DEAD)
 

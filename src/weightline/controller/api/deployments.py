@@ -1,16 +1,24 @@
 """Calls about deployments."""
 
+from aiohttp import web
+from msgspec.structs import asdict
+
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
-from weightline.records.commands import DeleteDeployment, SetDeployment
-from weightline.records.deployments import Deployment, RollLimits
+from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
+from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.levels import require_format
 from weightline.records.names import check_name, shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.views import DeploymentBody, DeploymentView, Page, StartView
+from weightline.records.views import Body, DeploymentBody, DeploymentPatch, DeploymentView, Page, StartView
 
 routes = Routes()
+
+
+class PatchQuery(Body):
+    create: bool = False
 
 
 @routes("GET /v1/deployments", "read", Lane.LIST)
@@ -27,30 +35,80 @@ async def list_deployments(api: Api, query: PageQuery) -> Page[DeploymentView]:
 async def get_deployment(api: Api, name: str) -> DeploymentView:
     """Read a deployment's desired state, and its replicas' counts by state."""
     await api.catch_up()
-    return _rendered(api, name)
+    return api.render.deployment(_find(api, name))
+
+
+@routes("GET /v1/deployments/{name}/endpoints", "read", Lane.LIST)
+async def list_endpoints(api: Api, name: str, query: PageQuery) -> Page[StartView]:
+    """List the replicas that should get traffic now: healthy, not draining, on a machine that answers."""
+    after = query.after
+    await api.catch_up()
+    replicas = sorted(api.state.starts_of_deployment.get(_find(api, name).name, {}).items())
+    serving = (start for start_id, start in replicas if start_id > after and api.render.is_serving(start))
+    return await api.pacer.page(map(api.render.start, serving), query.limit, lambda start: start.id)
 
 
 @routes("PUT /v1/deployments/{name}", "start", Lane.WRITE)
-async def set_deployment(api: Api, name: str, body: DeploymentBody, key: str | None) -> DeploymentView:
-    """Keep a number of replicas running. Changing anything but the number begins a roll."""
+async def set_deployment(
+    api: Api, name: str, body: DeploymentBody, key: str | None, request: web.Request
+) -> DeploymentView:
+    """Keep a number of replicas running. Changing the release begins a roll.
+
+    With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
+    """
     check_name("deployment", name)
-    if body.max_surge == 0 and body.max_unavailable == 0:
-        raise WeightlineError(
-            Code.BAD_REQUEST, "with `max_surge` and `max_unavailable` both 0 no roll could begin; raise one"
-        )
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
-    await api.core.submit(SetDeployment(name, spec_of(body), body.replicas, limits), body.key or key)
-    return _rendered(api, name)
+    limits.check()
+    command = SetDeployment(name, spec_of(body), body.replicas, limits, await _if_match(api, request))
+    await api.core.submit(command, body.key or key)
+    return api.render.deployment(_find(api, name))
+
+
+@routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
+async def change_deployment(
+    api: Api, name: str, query: PatchQuery, body: DeploymentPatch, key: str | None, request: web.Request
+) -> DeploymentView:
+    """Change only the fields given. With `create`, a deployment that does not exist is made.
+
+    With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
+    """
+    if query.create:
+        check_name("deployment", name)
+    await _require_upgrade(api, "a partial update")
+    fields = asdict(body)
+    del fields["key"]
+    if isinstance(body.params, dict):
+        fields["params"] = {
+            param: None if value is None else str(value) for param, value in body.params.items()
+        }
+    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, await _if_match(api, request))
+    await api.core.submit(command, body.key or key)
+    return api.render.deployment(_find(api, name))
 
 
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
-async def delete_deployment(api: Api, name: str, key: str | None) -> Page[StartView]:
-    """Remove a deployment, and return the replicas that this stops."""
-    outcome = await api.core.submit(DeleteDeployment(name), key)
+async def delete_deployment(api: Api, name: str, key: str | None, request: web.Request) -> Page[StartView]:
+    """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
+    outcome = await api.core.submit(DeleteDeployment(name, await _if_match(api, request)), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
 
 
-def _rendered(api: Api, name: str) -> DeploymentView:
+async def _if_match(api: Api, request: web.Request) -> tuple[str, ...] | None:
+    """The header's tags, whether or not they are quoted. A proxy that compresses marks them as weak."""
+    if "If-Match" not in request.headers:
+        return None
+    await _require_upgrade(api, "If-Match")
+    tags = ",".join(request.headers.getall("If-Match")).split(",")
+    return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
+
+
+async def _require_upgrade(api: Api, feature: str) -> None:
+    if api.core.catalog.format < 2:
+        await api.catch_up()
+        require_format(api.core.catalog.format, 2, feature)
+
+
+def _find(api: Api, name: str) -> Deployment:
     if deployment := api.state.deployments.get(name):
-        return api.render.deployment(deployment)
+        return deployment
     raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {shown(name)}")

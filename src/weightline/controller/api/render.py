@@ -30,7 +30,7 @@ class Renderer:
         if start.state in _UNDER_WAY:
             version = self._state.versions.get(start.spec.version)
             total_bytes = self._size(version) if version else 0
-            seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.now())
+            seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
             if seen:
                 progress = views.ProgressView(
                     seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources

@@ -180,7 +180,7 @@ class _Survey:
             activity.running.append(start)
         elif start.state is not State.STOPPING:
             activity.waiting.append(start)
-            progress, reason = self._api.core.telemetry.progress(start, 1, self._api.core.now())
+            progress, reason = self._api.core.telemetry.progress(start, 1, self._api.core.monotonic())
             activity.reason = activity.reason or reason
             if progress and progress.phase is Phase.VERIFYING:
                 activity.progress += 1

@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, versions
-from weightline.policy.scheduler.deployments import Deployments
+from weightline.policy.scheduler.deployments import Context, Deployments
+from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.guidance import Guide
+from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
@@ -77,14 +79,18 @@ class Scheduler:
         self._starts = Starts(ledger, self.planner, self._faulty)
         self._waiting = Waiting(ledger, self._starts, self.liveness, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(ledger, self._starts, self._waiting, self._faulty)
-        self._deployments = Deployments(ledger, self.planner, self._starts, self.liveness)
+        self._drains = Drains(ledger)
+        self._health = Health(ledger, self.liveness)
+        self._deployments = Deployments(
+            Context(ledger, self.planner, self._starts, self._drains, self.liveness, self._health)
+        )
         self._guide: Guiding | None = None
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
         self._due: dict[str, None] = {}
         """Machines with news that no step has looked at."""
-        self._sweep_at = 0.0
-        self._save_demand_at = 0.0
+        self._swept_at = 0.0
+        self._save_demand_s = 0.0
 
     def observe(self, change: Change, now: float) -> None:
         """A committed change, while another scheduler leads."""
@@ -109,8 +115,9 @@ class Scheduler:
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
         self._guide = guide or Guide(ledger, self.planner, self.liveness, fanout, self._rng)
         self._due = dict.fromkeys(self.state.machines)
-        self._save_demand_at = now + SAVE_DEMAND_S
+        self._save_demand_s = ledger.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
+        self._deployments.lead()
 
     def follow(self, committed: CatalogState, now: float) -> None:
         self._ledger.now = now
@@ -162,11 +169,12 @@ class Scheduler:
         ledger.now = now
         if self._guide is None:
             raise RuntimeError("only the leader decides")
-        if now >= self._sweep_at:
+        if abs(now - self._swept_at) >= SWEEP_S:
             self._sweep()
         self._reconcile_machines()
         for start, spot in self.planner.moves(now, self._shunned_by):
             self._starts.attempt(start, spot)
+        self._health.publish()
         self._deployments.reconcile()
         guidance = self._guide.step()
         return Step(ledger.take_batch(), guidance, self._guide.unfinished)
@@ -176,7 +184,8 @@ class Scheduler:
         return self._registrations.notices() + self.planner.notices(now)
 
     def _shunned_by(self, start: Start) -> list[str]:
-        return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec)]
+        reserved = self._starts.reserved_against(start.deployment)
+        return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec), *reserved]
 
     def _apply(self, command: Command) -> list[Start] | None:
         ledger = self._ledger
@@ -190,11 +199,15 @@ class Scheduler:
             case commands.WarmVersion():
                 versions.warm(ledger, self.planner, command)
             case commands.RetireVersion():
+                if not command.force:
+                    self._deployments.refuse_if_needed(command.version)
                 versions.retire(ledger, command)
             case commands.PurgeVersion():
                 versions.purge(ledger, command)
             case commands.SetDeployment():
                 self._deployments.set(command)
+            case commands.ChangeDeployment():
+                self._deployments.change(command)
             case commands.DeleteDeployment():
                 return self._deployments.delete(command)
             case commands.SetDuty():
@@ -220,6 +233,7 @@ class Scheduler:
             raise WeightlineError(
                 Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
             )
+        self._deployments.offer_room()
         self.planner.requested(spec, command.replicas, self._ledger.now)
         starts, reason = self._starts.admit(spec, command.replicas)
         if reason:
@@ -258,22 +272,24 @@ class Scheduler:
                     self.liveness.revive_if_reconciled(known[name])
                 if name in known:
                     self._lifecycle.reconcile(known[name])
+                    self._health.review(known[name])
                 if self._guide:
                     self._guide.review(name)
 
     def _sweep(self) -> None:
         ledger = self._ledger
-        self._sweep_at = ledger.now + SWEEP_S
+        self._swept_at = ledger.now
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
         self._reconcile_machines()
         self._waiting.sweep()
+        self._drains.sweep()
         self._faulty.sweep(self.liveness.alive)
         self._registrations.sweep()
         self.liveness.remove_long_dead()
         self._deployments.sweep()
-        if ledger.now >= self._save_demand_at:
-            self._save_demand_at = ledger.now + SAVE_DEMAND_S
+        if ledger.working_s >= self._save_demand_s:
+            self._save_demand_s = ledger.working_s + SAVE_DEMAND_S
             ledger.write(self.planner.demand(ledger.now))
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:

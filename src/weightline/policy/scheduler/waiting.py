@@ -27,13 +27,14 @@ class _Wait:
 
 
 class Waiting:
+    """Watches every queued start for progress."""
+
     def __init__(self, ledger: Ledger, starts: Starts, liveness: Liveness, stall_timeout_s: float) -> None:
         self._ledger = ledger
         self._starts = starts
         self._liveness = liveness
         self._stall_timeout_s = stall_timeout_s
         self._queued: dict[str, _Wait] = {}
-        self._draining: dict[str, None] = {}
         ledger.listeners.append(self._changed)
 
     @property
@@ -50,7 +51,7 @@ class Waiting:
         version = self._ledger.state.versions[start.spec.version]
         if origin_changed and not version.origin_broken:
             self._ledger.write(replace(version, origin_broken=True))
-        spot = self._starts.find_spot(start.spec, wait.rejected_by)
+        spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
         hopeless = isinstance(spot, Spot) and origin_changed and spot.fetch
         if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
             self._ledger.end(start, State.FAILED, reason)
@@ -74,10 +75,6 @@ class Waiting:
         for name in list(self._queued):
             self.move_if_stranded(live[name])
             self._check_progress(live[name], self._queued[name])
-        for start in [live[name] for name in self._draining]:
-            # Ending the drain by a commit spares the agent from trusting its clock against ours.
-            if (start.stop_at or 0.0) <= ledger.now:
-                self._starts.stop(start)
 
     def _check_progress(self, start: Start, wait: _Wait) -> None:
         ledger = self._ledger
@@ -98,7 +95,7 @@ class Waiting:
 
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
         avoid = self._queued[start.name].rejected_by + ([start.machine] if start.machine else [])
-        spot = self._starts.find_spot(start.spec, avoid)
+        spot = self._starts.find_spot(start.spec, avoid, start.deployment)
         if isinstance(spot, Spot):
             self._starts.attempt(start, spot, cause)
         elif give_up_machine:
@@ -112,6 +109,3 @@ class Waiting:
                 wait.attempted_s = now
         elif isinstance(old, Start):
             self._queued.pop(old.name, None)
-            self._draining.pop(old.name, None)
-        if isinstance(new, Start) and new.stop_at is not None:
-            self._draining[new.name] = None

@@ -1,0 +1,180 @@
+"""Applies commands on deployments, and gives each a pass of its state machine when it needs one."""
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.deployments import desired
+from weightline.policy.scheduler.deployments.rollout import Context, Rollout
+from weightline.records.catalog import Deletion, MirroredRecord
+from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
+from weightline.records.deployments import Deployment, RollLimits
+from weightline.records.machines import Machine
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
+from weightline.records.versions import Version
+
+
+class Deployments:
+    """All deployments of the cluster, each with the Rollout towards its present target."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self._rollouts: dict[str, Rollout] = {}
+        self._due: dict[str, None] = {}
+        self._waiting: dict[str, None] = {}
+        """Those that wait for room, in the order of their turns."""
+        self._room_was_freed = False
+        self._warming: dict[str, dict[str, list[str]]] = {}
+        """For each version, the machines on which each deployment wants it ahead of its roll."""
+        context.ledger.listeners.append(self._changed)
+        context.ledger.end_listeners.append(self._ended)
+        context.health.on_change = self._touch
+
+    def lead(self) -> None:
+        """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""
+        for name in list(self._rollouts):
+            self._drop(name)
+        self._due = dict.fromkeys(self._ledger.state.deployments)
+
+    def set(self, command: SetDeployment) -> None:
+        desired.check_etag(self._ledger.state.deployments.get(command.name), command.name, command.if_match)
+        self._set(command.name, command.spec, command.replicas, command.limits)
+
+    def change(self, command: ChangeDeployment) -> None:
+        name = command.name
+        known = self._ledger.state.deployments.get(name) if command.create else self._find(name)
+        desired.check_etag(known, name, command.if_match)
+        self._set(name, *desired.merged(self._ledger, name, known, command.changes))
+
+    def delete(self, command: DeleteDeployment) -> list[Start]:
+        desired.check_etag(self._find(command.name), command.name, command.if_match)
+        replicas = list(self._ledger.state.starts_of_deployment[command.name].values())
+        stopped = [self._context.starts.stop(start) for start in replicas]
+        self._ledger.write(Deletion(Deployment, command.name))
+        self._drop(command.name)
+        return stopped
+
+    def refuse_if_needed(self, version: str) -> None:
+        desired.refuse_if_needed(self._ledger, version)
+
+    def touch_machine(self, machine: str) -> None:
+        for start in self._ledger.state.starts_on[machine].values():
+            self._touch(start)
+
+    def sweep(self) -> None:
+        now_s = self._ledger.working_s
+        self._due |= {name: None for name, rollout in self._rollouts.items() if rollout.next_look_s <= now_s}
+
+    def offer_room(self) -> None:
+        """Gives freed GPUs to the deployments that wait, before a later request can take them."""
+        if self._room_was_freed and self._waiting:
+            self.reconcile()
+
+    def reconcile(self) -> None:
+        due = (self._waiting if self._room_was_freed else {}) | self._due
+        # A deployment that has lost a replica has the first claim on that replica's GPUs.
+        for name in sorted(due, key=lambda name: name in self._waiting):
+            if known := self._ledger.state.deployments.get(name):
+                self._advance(known)
+        # What was just written needs no second look until something else changes or time passes.
+        self._due.clear()
+        self._room_was_freed = False
+
+    def _advance(self, known: Deployment) -> None:
+        name, replicas = known.name, self._ledger.state.starts_of_deployment[known.name]
+        before, deployment = len(replicas), self._without_retired_fallback(known)
+        rollout = self._rollout(deployment)
+        deployment = rollout.advance(deployment)
+        if deployment != known:
+            self._ledger.write(deployment)
+        self._warm(name, rollout.target.version, rollout.to_warm)
+        if len(replicas) > before or not rollout.waits_for_room:
+            self._waiting.pop(name, None)
+        if rollout.waits_for_room:
+            self._waiting[name] = None
+
+    def _find(self, name: str) -> Deployment:
+        if name not in self._ledger.state.deployments:
+            raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
+        return self._ledger.state.deployments[name]
+
+    def _set(self, name: str, spec: StartSpec, replicas: int, limits: RollLimits) -> None:
+        ledger, starts = self._ledger, self._context.starts
+        known = ledger.state.deployments.get(name)
+        if known is None or known.spec != spec:
+            spec = starts.resolve(spec)
+        deployment = desired.updated(ledger, name, spec, replicas, limits)
+        ledger.write(deployment)
+        if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
+            # Replicas that do not serve yet would only hold the room that the new release needs.
+            for start in list(ledger.state.starts_of_deployment[name].values()):
+                loading = start.state is State.PLACED and not self._context.liveness.is_silent(
+                    start.machine or ""
+                )
+                if start.spec != spec and (loading or start.state is State.QUEUED):
+                    starts.stop(start)
+            if rollout := self._rollouts.get(name):
+                self._begin(deployment, rollout)
+
+    def _without_retired_fallback(self, deployment: Deployment) -> Deployment:
+        """Ends a halt whose good release is retired and runs nowhere, since nothing else could serve."""
+        good = deployment.last_good
+        if not (deployment.halted and good and self._ledger.retirement(good)):
+            return deployment
+        replicas = self._ledger.state.starts_of_deployment[deployment.name].values()
+        if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
+            return deployment
+        return replace(deployment, halted=False, last_good=None, failures=0, crashes=0, reason=None)
+
+    def _rollout(self, deployment: Deployment) -> Rollout:
+        rollout = self._rollouts.get(deployment.name)
+        if rollout is None or rollout.target != deployment.target:
+            return self._begin(deployment, rollout)
+        return rollout
+
+    def _begin(self, deployment: Deployment, last: Rollout | None) -> Rollout:
+        self._drop(deployment.name)
+        rollout = Rollout(self._context, deployment, last.running_since if last else {})
+        self._rollouts[deployment.name] = rollout
+        return rollout
+
+    def _drop(self, name: str) -> None:
+        self._waiting.pop(name, None)
+        if rollout := self._rollouts.pop(name, None):
+            self._warm(name, rollout.target.version, [])
+            self._context.starts.reserve(name, ())
+            self._context.planner.hold_back(name, None)
+
+    def _warm(self, deployment: str, version: str, machines: list[str]) -> None:
+        wishes = self._warming.pop(version, {})
+        changed = wishes.pop(deployment, []) != machines
+        if machines:
+            wishes[deployment] = machines
+        if wishes:
+            self._warming[version] = wishes
+        if changed:
+            self._context.planner.warm_on(version, [name for wish in wishes.values() for name in wish])
+
+    def _ended(self, start: Start) -> None:
+        known = self._ledger.state.deployments.get(start.deployment or "")
+        if known and start.state is State.FAILED:
+            rollout = self._rollout(known)
+            deployment = rollout.failures.record(known, start, rollout.running_since)
+            if deployment != known:
+                self._ledger.write(deployment)
+
+    def _touch(self, start: Start) -> None:
+        if start.deployment in self._ledger.state.deployments:
+            self._due[start.deployment] = None
+
+    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        record = new or old
+        if isinstance(record, Start):
+            self._touch(record)
+            self._room_was_freed |= new is None
+        elif isinstance(new, Deployment):
+            self._due[new.name] = None
+        elif isinstance(record, Machine):
+            self.touch_machine(record.name)
+        elif isinstance(record, Version) and record.retired:
+            self._due |= dict.fromkeys(self._rollouts)

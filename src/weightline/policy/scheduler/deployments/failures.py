@@ -1,0 +1,128 @@
+"""Judges a release by how its replicas fail: when to pause, when to say so, and when to roll back."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start
+
+HALT_AFTER_FAILURES = 3
+MAX_PAUSE_S = 60.0
+STEADY_AFTER_S = 600.0
+"""A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
+ROUNDS_TO_SAY_SO = 4
+
+_SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
+_MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
+
+
+@dataclass
+class BackOff:
+    """A pause that doubles with each round of failures. Replicas that existed together are one round."""
+
+    rounds: int = 0
+    until_s: float = 0.0
+    _same_round: frozenset[str] = frozenset()
+
+    def failed(self, start: Start, others: Iterable[str], healthy: int, since_s: float) -> None:
+        if start.name not in self._same_round:
+            self.rounds, self._same_round = self.rounds + 1, frozenset(others)
+            # One bad machine among many healthy replicas should not slow the repair of the rest.
+            self.until_s = since_s + min(MAX_PAUSE_S, 0.5 * 2 ** min(self.rounds // (1 + healthy), 10))
+
+
+class Failures:
+    """What one deployment's failures have shown since its target last changed."""
+
+    def __init__(self, ledger: Ledger, deployment: Deployment) -> None:
+        self._ledger = ledger
+        self.of_target, self.of_stand_ins = BackOff(), BackOff()
+        self.reason = deployment.reason if deployment.failures or deployment.crashes else None
+        """The latest failure, while it still matters."""
+        self._crashed_s = ledger.working_s
+
+    def record(self, deployment: Deployment, start: Start, running_since: dict[str, float]) -> Deployment:
+        """The deployment after this replica of it has failed."""
+        ledger, reason, now_s = self._ledger, start.reason, self._ledger.working_s
+        since_s = running_since.get(start.name, now_s)
+        if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
+            return deployment
+        others = ledger.state.starts_of_deployment[deployment.name]
+        healthy = sum(
+            other.spec == start.spec and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
+            for name, other in others.items()
+        )
+        # The time that it ran counts towards the pause, which only has to prevent a busy loop.
+        back_off = self.of_target if start.spec == deployment.target else self.of_stand_ins
+        back_off.failed(start, others, healthy, since_s)
+        if back_off is self.of_stand_ins:
+            return deployment
+        if not self._shows_crash_loop:
+            self.reason = reason
+        if reason.code not in _SERVER_FAULTS:
+            return deployment
+        if now_s - since_s < PROVEN_AFTER_S:
+            deployment = replace(deployment, failures=deployment.failures + 1)
+        else:
+            deployment, self._crashed_s = replace(deployment, crashes=deployment.crashes + 1), now_s
+        return self._judge(deployment, reason, max(HALT_AFTER_FAILURES, healthy / 4))
+
+    def forgive(self, deployment: Deployment, census: Census) -> Deployment:
+        """The deployment now that its target serves at full count."""
+        quiet = self._ledger.working_s - self._crashed_s >= STEADY_AFTER_S
+        crashes = 0 if quiet else deployment.crashes
+        if not crashes:
+            self.of_target = BackOff()
+        if not (crashes and self._shows_crash_loop):
+            self.reason = None
+        previous = deployment.previous if deployment.last_good == deployment.target else deployment.last_good
+        if 2 * sum(census.age_s(start) >= STEADY_AFTER_S for start in census.current) > len(census.current):
+            previous = None
+        return replace(
+            deployment, last_good=deployment.target, previous=previous, failures=0, crashes=crashes
+        )
+
+    @property
+    def _shows_crash_loop(self) -> bool:
+        return self.reason is not None and self.reason.cause == CRASH_LOOP
+
+    def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
+        """A server that ends across a restart of its agent was most likely ended with that agent."""
+        machine = self._ledger.state.machines.get(start.machine or "")
+        restarted = machine is None or machine.incarnation != start.incarnation
+        return reason.code in _MACHINE_FAULTS or (start.placed_at is not None and restarted)
+
+    def _judge(self, deployment: Deployment, reason: Reason, limit: float) -> Deployment:
+        rolling = deployment.last_good != deployment.spec
+        total = deployment.failures + deployment.crashes
+        # One event can end every server at once. It is a loop only if their replacements end too.
+        repeats = self.of_target.rounds > 1
+        if repeats and deployment.crashes >= limit:
+            message = f"its servers keep ending soon after they are ready: {reason.message}"
+            self.reason = Reason(reason.code, message, CRASH_LOOP)
+        elif self.of_target.rounds >= ROUNDS_TO_SAY_SO and deployment.failures >= limit:
+            self.reason = Reason(reason.code, f"its servers keep failing: {reason.message}", KEEPS_FAILING)
+        bad = self._shows_crash_loop or (
+            rolling and (deployment.failures >= limit or (repeats and total >= limit))
+        )
+        fallback = deployment.last_good if rolling else deployment.previous
+        if not bad or deployment.halted or fallback is None or self._ledger.retirement(fallback):
+            return deployment
+        message = (
+            f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
+            f"{reason.message}"
+        )
+        return replace(
+            deployment,
+            halted=True,
+            last_good=fallback,
+            previous=None,
+            failures=0,
+            crashes=0,
+            reason=Reason(Code.BAD_RELEASE, message),
+        )

@@ -1,0 +1,146 @@
+"""Deployments on a real cluster, through HTTP, the Python client and the command line."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.api import Http
+from tests.support.clusters import PATIENCE_S, eventually, publish, weightline, weightline_json
+from weightline.records.reasons import Code, WeightlineError
+
+RUNTIMES = """
+[runtimes.web]
+command = ["PYTHON", "-m", "http.server", "{port}", "--bind", "{host}", "--directory", "FOLDER"]
+ready = { http = "/health" }
+
+[runtimes.edited]
+command = ["sh", "-c", "echo first ready; exec sleep 600"]
+ready = { stdout = "ready" }
+
+[runtimes.broken]
+command = ["false"]
+ready = { stdout = "ready" }
+"""
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("runtimes")
+    (folder / "health").touch()
+    (folder / "runtimes.toml").write_text(
+        RUNTIMES.replace("PYTHON", sys.executable).replace("FOLDER", str(folder))
+    )
+    return folder
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_up, folder):
+    cluster = shared_up(runtimes=str(folder / "runtimes.toml"))
+    for version in ("m:1", "m:2", "old:1"):
+        publish(cluster, version, warm=0)
+    return cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.client() as client:
+        yield client
+        client.update_deployment("d", drain_s=0)
+        client.delete_deployment("d")
+        eventually(lambda: not list(client.starts(state="live")))
+
+
+def test_changes_of_the_count_and_of_the_version_made_at_once_both_hold(client):
+    with ThreadPoolExecutor() as pool:
+        for _ in range(20):
+            client.scale("d", "m:1", 0, runtime="pin", drain_s=0)
+            list(
+                pool.map(
+                    lambda change: client.update_deployment("d", **change),
+                    [{"replicas": 1}, {"version": "m:2"}],
+                )
+            )
+            found = client.get_deployment("d")
+            assert (found.version, found.replicas, found.runtime) == ("m:2", 1, "pin")
+
+
+def test_a_conditional_change_is_refused_once_the_deployment_has_changed(cluster, client):
+    http, path = Http(cluster), "/v1/deployments/d"
+    whole = {"version": "m:1", "replicas": 0, "labels": {"a": "1", "b": "2"}, "max_surge": 3}
+    assert http("PATCH", path, whole).refusal == (404, "unknown_deployment")
+    assert http("PUT", path, whole, If_Match="*").status == 412
+    etag = http("PUT", path, whole).headers["ETag"]
+    assert http("GET", path).headers["ETag"] == etag
+    changed = http(
+        "PATCH", path, {"labels": {"a": None, "c": "3"}, "max_surge": None}, If_Match=f'"x", {etag}'
+    )
+    assert (changed.body["labels"], changed.body["max_surge"]) == ({"b": "2", "c": "3"}, None)
+    for method, body in (("PUT", whole), ("PATCH", {"replicas": 1}), ("DELETE", None)):
+        assert http(method, path, body, If_Match=etag).refusal == (412, "conflict")
+    with pytest.raises(WeightlineError, match="has changed"):
+        client.update_deployment("d", replicas=1, if_match=etag)
+    assert client.scale("d", "m:2", 0, if_match=changed.body["etag"]).version == "m:2"
+    for wrong in ({"replicas": None}, {"replica": 1}, {"max_surge": 0}, {"params": {"a": "\0"}}):
+        assert http("PATCH", path, wrong).refusal == (400, "bad_request")
+
+
+def test_endpoints_leave_out_unhealthy_silent_and_draining_replicas(cluster, client, folder):
+    def routed() -> set[str]:
+        return {start.id for start in client.endpoints("d")}
+
+    client.wait_for_deployment(client.scale("d", "m:1", 2, runtime="web", drain_s=600), PATIENCE_S)
+    first, second = client.endpoints("d")
+    assert first.endpoint
+    assert first.machine != second.machine
+
+    (folder / "health").unlink()
+    eventually(lambda: not routed())
+    assert client.get_start(first.id).reason.cause == "unhealthy"
+    (folder / "health").touch()
+    eventually(lambda: routed() == {first.id, second.id})
+
+    with client.events() as events:
+        cluster.fault("pause", first.machine)
+        said = next(start for start in events if start.id == first.id and start.reason)
+    assert (said.state, said.reason.code) == ("running", Code.MACHINE_SILENT)
+    found = client.get_deployment("d")
+    assert (routed(), found.serving, found.up_to_date) == ({second.id}, 1, 1)
+    cluster.fault("resume", first.machine)
+    eventually(lambda: first.id in routed())
+
+    client.stop(second.id)
+    assert second.id not in routed()
+    client.update_deployment("d", drain_s=0)
+    client.stop(second.id)
+
+
+def test_scale_waits_until_it_is_done_or_says_why_it_never_will_be(cluster, client):
+    words = "scale", "d", "--drain-seconds", 0, "--wait"
+    weightline_json(*words, "--version", "m:1", "--replicas", 2, cluster=cluster)
+    rolled = weightline_json(*words, "--version", "m:2", cluster=cluster)
+    assert (rolled["up_to_date"], sum(rolled["counts"].values())) == (2, 2)
+    for runtime, cause in (("typo", "runtime 'typo'"), ("broken", "rolled back")):
+        failed = weightline(*words, "--runtime", runtime, cluster=cluster)
+        assert failed.returncode == 1
+        assert cause in failed.stderr.splitlines()[-1]
+        found = client.get_deployment("d")
+        assert (found.halted, found.serving) == (True, 2)
+
+
+def test_a_version_in_use_is_retired_only_by_force(cluster, client):
+    client.scale("d", "old:1", 1, runtime="pin")
+    assert "the deployment d needs old:1" in weightline("retire", "old:1", cluster=cluster).stderr
+    assert weightline_json("retire", "old:1", "--force", cluster=cluster)["retired"]
+    assert client.get_deployment("d").reason.code is Code.VERSION_RETIRED
+
+
+def test_replicas_of_an_edited_runtime_are_not_up_to_date(client, folder):
+    assert (
+        client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="edited"), PATIENCE_S).up_to_date == 1
+    )
+    path = folder / "runtimes.toml"
+    path.write_text(path.read_text().replace("first", "second"))
+    assert eventually(lambda: client.get_deployment("d").reason).cause == "runtime_changed"
+    found = client.get_deployment("d")
+    assert (found.serving, found.up_to_date) == (1, 0)
