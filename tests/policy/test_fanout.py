@@ -390,3 +390,23 @@ def test_plans_stay_sound_under_any_churn(seed: int) -> None:
         world.step()
     world.time_for(set(world.lacking))
     assert not world.lacking
+
+
+def test_the_number_of_stripes_is_the_old_one_while_any_receiver_is_old_and_otherwise_stays() -> None:
+    version, fanout = version_of(128 * 2**20), Fanout(LINK, stripes_for=lambda _: 5)
+
+    def receivers(new: int, old: int = 0, work: CopyWork | None = None) -> dict[str, Receiver]:
+        return {
+            f"m{n}": Receiver(Peer(f"m{n}", "r", f"h:{n}"), True, work, n < new) for n in range(new + old)
+        }
+
+    def counts(plans: dict[str, FetchPlan]) -> list[tuple[int | None, int]]:
+        return [(plan.stripes, len(plan.routes)) for plan in plans.values()]
+
+    assert counts(fanout.plan(version, receivers(6), {}, 0.0)) == [(5, 5)] * 6
+    assert counts(fanout.plan(version, receivers(6, 1), {}, 0.1)) == [(2, 2)] * 7
+    assert set(counts(fanout.plan(version, receivers(8), {}, 0.2))) == {(2, 2)}
+    flowing = FetchDetail((), (StripeState(1000, None, 1000, 0.0, 1.0),) * 2)
+    work = CopyWork(version.name, Phase.FETCHING, 0, 1, detail=flowing)
+    new_leader = Fanout(LINK, stripes_for=lambda _: 5)
+    assert counts(new_leader.plan(version, receivers(6, work=work), {}, 0.3)) == [(2, 2)] * 6

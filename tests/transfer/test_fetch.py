@@ -221,3 +221,16 @@ async def test_of_two_fetches_of_one_file_either_serves_it(rig: Rig, closed: int
     await asyncio.gather(*(fetch.wait() for fetch in fetches))
     await fetches[closed].close()
     await machine.get(model, via(relay))
+
+
+@pytest.mark.parametrize("stripes", [1, 3, 16])
+async def test_the_plan_gives_the_number_of_stripes_also_midway(rig: Rig, model: Model, stripes: int) -> None:
+    holder, machine = await rig.machine(), await rig.machine(link_bytes_per_s=4_000_000)
+    holder.hold(model)
+    fetch = machine.fetch(model, via(holder))
+    await until(lambda: machine.transfers.fetched_bytes > 500_000)
+    fetch.update(FetchPlan(via(holder).routes, stripes=stripes), True)
+    await machine.finish(fetch, model)
+    assert [stripe.lacking_bytes for stripe in fetch.work().detail.stripes] == [0] * stripes
+    assert fetch.work().done_bytes == model.manifest.bytes
+    assert machine.transfers.fetched_bytes < 1.05 * model.manifest.bytes

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+from weightline.policy.fanout.reachability import Reachability
 from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
@@ -36,6 +37,7 @@ class Telemetry:
         self.on_change: Callable[[str], None] = lambda _: None
         """A machine has a new report or presence."""
         self._on_presence = on_presence
+        self._reachability = Reachability()
         self._claimed: dict[str, dict[str, None]] = {}
         self._relaying: set[str] = set()
         self._presence: dict[str, Presence] = {}
@@ -61,6 +63,7 @@ class Telemetry:
     def forget(self, machine: str) -> None:
         for table in (self.reports, self.inventories, self._presence, self._silent_at, self._advanced_at):
             table.pop(machine, None)
+        self._reachability.forget(machine)
 
     def claim(self, controller: str, machines: Iterable[str]) -> None:
         claimed = self._claimed.setdefault(controller, {})
@@ -106,6 +109,9 @@ class Telemetry:
         if not _is_newer(news, last):
             return False
         self.reports[news.machine] = news
+        if last and last.incarnation != news.incarnation:
+            self._reachability.went_away(news.machine)
+        self._reachability.hear(news, now)
         self.on_change(news.machine)
         times = self._advanced_at.pop(news.machine, {})
         if news.work:
@@ -117,6 +123,9 @@ class Telemetry:
                 for work in news.work
             }
         return True
+
+    def notices(self, now: float) -> list[str]:
+        return self._reachability.notices(now)
 
     def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         if new and new.state is State.QUEUED:
@@ -172,6 +181,8 @@ class Telemetry:
         self._silent_at.pop(machine, None)
         if self._presence.get(machine) is not presence:
             self._presence[machine] = presence
+            if presence is Presence.SILENT:
+                self._reachability.went_away(machine)
             self._on_presence(machine, presence)
             self.on_change(machine)
 

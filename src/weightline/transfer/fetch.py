@@ -17,6 +17,7 @@ from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import RETRY_S, is_shortage
+from weightline.transfer.dialing import prefetch
 from weightline.transfer.files import Handle, StoredFile
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.stripe_events import Observed
@@ -70,9 +71,9 @@ class Fetch:
         """With no plan, the last one stays."""
         if plan is not None and plan != self._plan:
             self._plan = plan
-            for route in plan.routes:
-                for peer in route.peers[:2]:
-                    self._context.streams.dialer.prefetch(peer.address)
+            # A look-up can take 5 s, which should not add to the time that a source's death costs.
+            for address in {peer.address for route in plan.routes for peer in route.peers[1:2]}:
+                prefetch(address)
             if plan.stripes_for(self._total_bytes) != len(self._fetchers):
                 self._halt_fetchers()
             for stripe, fetcher in enumerate(self._fetchers):
@@ -227,7 +228,7 @@ class Fetch:
         if (busy_since := self._write_back.busy_since) is not None:
             stuck = now > max(busy_since, self._write_back.advanced_at) + REASON_AFTER_S
             return (
-                Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived")
+                Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
                 if stuck
                 else None
             )

@@ -16,7 +16,7 @@ from weightline.protocol.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
 from weightline.transfer import pump, tls
 from weightline.transfer.descriptors import is_shortage
-from weightline.transfer.dialing import Dialer
+from weightline.transfer.dialing import dial
 from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, FrameCipher, ProtocolError, Scratch
 
 QUEUE_S = 0.08
@@ -183,14 +183,13 @@ class Streams:
 
     def __init__(self, credentials: Credentials, gate: Gate, encrypt: bool = True) -> None:
         pump.library()  # If it is missing, the agent says so at its start.
-        self.dialer = Dialer()
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._gate = gate
 
     def connect(self, peer: Peer, timeout_s: float, cancelled: Callable[[], bool] = lambda: False) -> Stream:
         """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
         try:
-            connection = self.dialer.dial(peer.address, timeout_s, cancelled)
+            connection = dial(peer.address, timeout_s, cancelled)
         except OSError as error:
             if cancelled() or is_shortage(error):
                 raise

@@ -252,7 +252,9 @@ class StripeMachine:
             self._close(problem)
         if self._hopeless_s > HOPELESS_S:
             self._actions.append(
-                events.Fail(Reason(Code.STALLED, f"every source is too slow; the last was {problem}"))
+                events.Fail(
+                    Reason(Code.STALLED, f"every source is too slow; the last was {problem}", "slow_source")
+                )
             )
 
     def _reject(self, source: SourceId, now: float) -> None:

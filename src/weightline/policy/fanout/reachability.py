@@ -1,7 +1,6 @@
 """Which machines answer the controllers but not their peers, by the reports of those who tried."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from weightline.records.plans import UnreachablePeer
@@ -28,9 +27,12 @@ class Reachability:
         self._failures: dict[str, dict[str, _Failure]] = {}
         """By the machine that could not be reached, and then by the one that tried."""
         self._away_at: dict[str, float] = {}
+        """When each was last away: infinity until it reports again."""
         self._sweep_at = 0.0
 
     def hear(self, report: Report, now: float) -> None:
+        if self._away_at.get(report.machine) == math.inf:
+            self._away_at[report.machine] = now
         for detail in filter(None, (work.detail for work in report.work)):
             if self._failures:
                 for stripe in detail.stripes:
@@ -44,15 +46,19 @@ class Reachability:
         if now >= self._sweep_at:
             self._sweep(now)
 
-    def was_away(self, machine: str, now: float) -> None:
-        """The machine has restarted, or has been silent until now."""
-        self._away_at[machine] = now
+    def went_away(self, machine: str) -> None:
+        """The machine has restarted or fallen silent."""
+        self._away_at[machine] = math.inf
 
-    def notices(self, is_heard: Callable[[str], bool], now: float) -> list[str]:
+    def forget(self, machine: str) -> None:
+        self._failures.pop(machine, None)
+        self._away_at.pop(machine, None)
+
+    def notices(self, now: float) -> list[str]:
         found = []
         for name, failures in sorted(self._failures.items()):
             current = (each for by, each in failures.items() if self._stands(each, by, now))
-            if is_heard(name) and (failure := next(current, None)):
+            if failure := next(current, None):
                 found.append(f"{name} at {failure.peer.address} ({failure.peer.problem})")
         if not found:
             return []

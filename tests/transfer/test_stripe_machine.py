@@ -1,0 +1,219 @@
+"""The decisions of one stripe's fetch, against made-up sources on a made-up clock."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import Peer, Route
+from weightline.records.reasons import Code, Reason
+from weightline.transfer import stripe_events as events
+from weightline.transfer.files import ArrivingFile
+from weightline.transfer.routing import ORIGIN, Fault, SourceId
+from weightline.transfer.stripe_machine import StripeMachine
+from weightline.transfer.stripes import Stripes
+from weightline.transfer.wire import KEEPALIVE_S, Keepalive
+
+CHUNK = 1 << 20
+LINK = 100 * CHUNK
+A, B, C = PEERS = [Peer(name, "r", f"{name}:1") for name in "abc"]
+WALLED = None
+"""The rate of a peer whose packets are dropped."""
+
+Rate = float | Callable[[float], float | None] | None
+
+
+class World:
+    """Each source sends at a rate, which may depend on the time."""
+
+    def __init__(
+        self, route: Route, rates: dict[SourceId, Rate], chunks: int = 2000, link: float = LINK
+    ) -> None:
+        entry = FileEntry("w", chunks * CHUNK, "", CHUNK, "d")
+        self.file = ArrivingFile(entry, Path("w"), lambda *_: Keepalive())
+        self.file.chunk_list = b""
+        self.stripes = Stripes(Manifest(1, "m:1", (entry,)), {"d": self.file}, 1)
+        self.machine = StripeMachine("me", self.stripes, 0, route, Random(0), 0.0)
+        self.rates, self.link = rates, link
+        self.keepalives: dict[SourceId, Keepalive] = {}
+        """A source named here is slow because it waits for chunks itself, and says so."""
+        self.disk_bytes_per_s = math.inf
+        self.now = self._partial = 0.0
+        self.sent, self.opened = Counter[SourceId](), list[tuple[float, SourceId]]()
+        self.failure: Reason | None = None
+        self._probes: list[tuple[float, events.Probed]] = []
+
+    def run(self, until_s: float = 3600.0) -> float:
+        machine = self.machine
+        while self.stripes.lacking_bytes[0] and self.now < until_s and not self.failure:
+            for probe in [each for each in self._probes if each[0] <= self.now]:
+                self._probes.remove(probe)
+                machine.handle(probe[1], self.now)
+            machine.handle(events.Observed([machine.state(self.now)], [machine.choice], self.link), self.now)
+            while isinstance(action := machine.next_action(lambda _: 0, self.now), events.Pace):
+                pass
+            if outcome := self._perform(action):
+                machine.handle(outcome, self.now)
+        return self.now
+
+    def _rate(self, source: SourceId) -> float | None:
+        rate = self.rates[source]
+        return rate(self.now) if callable(rate) else rate
+
+    def _perform(self, action: events.Action) -> events.Event | None:
+        timed_out = events.PeerFailed(Fault.UNREACHABLE, "connecting timed out")
+        match action:
+            case events.Wait(seconds):
+                self.now += seconds
+            case events.Open(source, timeout_s):
+                self.opened.append((self.now, source))
+                self._partial = 0
+                self.now += timeout_s if self._rate(source) is WALLED else 0.001
+                return timed_out if self._rate(source) is WALLED else events.Opened()
+            case events.Probe(peer, timeout_s):
+                walled = self._rate(peer) is WALLED
+                self._probes.append(
+                    (self.now + timeout_s * walled, events.Probed(peer, timed_out if walled else None))
+                )
+            case events.Read():
+                return self._read(action)
+            case events.Fail(reason):
+                self.failure = reason
+        return None
+
+    def _read(self, action: events.Read) -> events.Received:
+        source, piece = self.machine.reading, action.asked[0]
+        rate, keepalive = self._rate(source) or 0, self.keepalives.get(source)
+        if self._partial + rate * KEEPALIVE_S < CHUNK:
+            self.now += KEEPALIVE_S
+            self._partial += rate * KEEPALIVE_S
+            if keepalive:
+                return events.Received(
+                    arrived_bytes=50, waited_s=KEEPALIVE_S, starved_s=KEEPALIVE_S, keepalive=keepalive
+                )
+            return events.Received(arrived_bytes=round(rate * KEEPALIVE_S), waited_s=KEEPALIVE_S)
+        rest, self._partial = CHUNK - self._partial, 0
+        waited_s, disk_s = rest / rate, CHUNK / self.disk_bytes_per_s
+        self.now += waited_s + disk_s
+        assert self.stripes.hold(self.file, piece.chunk), "a chunk was asked for twice"
+        self.sent[source] += 1
+        arrived, starved_s = (CHUNK, waited_s) if keepalive else (round(rest), 0.0)
+        return events.Received([True], False, CHUNK, arrived, waited_s, starved_s, disk_s)
+
+
+def from_time(at_s: float, before: float | None, after: float | None) -> Rate:
+    return lambda now: before if now < at_s else after
+
+
+def test_a_source_at_a_fair_part_of_the_link_is_kept() -> None:
+    world = World(Route((A, B), 3), {A: LINK / 10, B: LINK, ORIGIN: LINK}, chunks=500)
+    world.run()
+    assert [source for _, source in world.opened] == [A]
+
+
+@pytest.mark.parametrize("at_s", [0.0, 0.3, 10.0, 19.9])
+@pytest.mark.parametrize("rate", [8, 10_000, LINK / 100])
+def test_a_slowdown_at_any_point_costs_a_few_seconds(at_s: float, rate: float) -> None:
+    world = World(Route((A, B), 3), {A: from_time(at_s, LINK, rate), B: LINK, ORIGIN: LINK})
+    assert world.run() < 20 + 6
+    assert not world.sent[ORIGIN]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_the_one_good_source_is_found_among_any_others(seed: int) -> None:
+    rng = Random(seed)
+    sources = [*PEERS, ORIGIN]
+    rates = {
+        each: from_time(rng.uniform(0, 20), LINK, rng.choice([0, 8, 50_000, LINK / 100, WALLED]))
+        for each in PEERS
+    }
+    rates |= {ORIGIN: rng.choice([8, LINK / 100]), rng.choice(sources): LINK}
+    assert World(Route(tuple(PEERS), 4), rates).run() < 20 + 6 * len(sources)
+
+
+def test_when_all_are_slow_it_settles_on_the_least_slow_and_warns_its_peers() -> None:
+    world = World(Route((A, B), 3), {A: LINK / 400, B: LINK / 50, ORIGIN: LINK / 400}, chunks=600)
+    world.run(100)
+    assert world.machine.explain(world.now).slow
+    assert world.run() < 1.25 * 300
+
+
+def test_sources_that_only_trickle_fail_the_fetch_with_a_reason() -> None:
+    world = World(Route((A,), 3), {A: 100, ORIGIN: 100})
+    assert world.run() < 200
+    assert (world.failure.code, world.failure.cause) == (Code.STALLED, "slow_source")
+    assert "0.1 kB/s" in world.failure.message
+
+
+def test_a_slow_origin_that_is_the_only_source_is_read_to_the_end() -> None:
+    world = World(Route(), {ORIGIN: 100_000}, chunks=50)
+    assert world.run() < 1.05 * 50 * CHUNK / 100_000
+    assert world.failure is None
+
+
+@pytest.mark.parametrize("admits_it", [False, True])
+def test_only_the_machine_right_below_a_slow_one_moves(admits_it: bool) -> None:
+    """Or a slow origin would send the whole tree to the origin."""
+    world = World(Route((A, B), 3), {A: LINK / 100, B: LINK, ORIGIN: LINK}, chunks=50)
+    world.keepalives[A] = Keepalive(advancing=True, slow=admits_it)
+    world.run()
+    assert (world.sent[B] > 40) == admits_it
+    assert not world.sent[ORIGIN] and not world.machine.explain(world.now).slow
+
+
+def test_a_slow_disk_is_not_blamed_on_the_source_but_is_told_to_peers() -> None:
+    world = World(Route((A, B), 3), {A: LINK, B: LINK, ORIGIN: LINK}, chunks=30)
+    world.disk_bytes_per_s = LINK / 100
+    world.run()
+    assert world.sent == {A: 30} and world.machine.explain(world.now).slow
+
+
+@pytest.mark.parametrize(("other", "switches"), [(LINK, True), (LINK / 100, False)])
+def test_with_nothing_to_compare_a_long_fetch_tries_one_other_source(other: float, switches: bool) -> None:
+    world = World(Route((A,), 3), {A: LINK / 100, ORIGIN: other}, chunks=300, link=LINK / 100)
+    world.run()
+    assert (world.sent[ORIGIN] > 250) == switches and (world.sent[A] > 270) != switches
+
+
+@pytest.mark.parametrize("origin_after_s", [0.3, 3, 10])
+def test_behind_a_firewall_the_origin_is_read_in_its_turn_and_without_pause(origin_after_s: float) -> None:
+    peers = tuple(Peer(f"p{n}", "r", f"p{n}:1") for n in range(7))
+    world = World(Route(peers, origin_after_s), {**dict.fromkeys(peers, WALLED), ORIGIN: LINK / 2})
+    world.run()
+    [began_at] = [at for at, source in world.opened if source == ORIGIN]
+    assert origin_after_s <= began_at < max(origin_after_s, 5.5) + 0.2
+    assert world.now < began_at + 40.1
+    assert {*world.machine.router.unreachable} == {*peers}
+
+
+def test_it_returns_from_the_origin_to_a_peer_that_can_be_reached_again() -> None:
+    world = World(Route((A,), 3), {A: from_time(8, WALLED, LINK), ORIGIN: LINK})
+    world.run()
+    assert [source for _, source in world.opened] == [A, ORIGIN, A]
+    assert world.sent[A] > 1000 and not world.machine.router.unreachable
+
+
+def test_a_stand_in_far_down_the_route_is_preferred_to_the_origin() -> None:
+    world = World(Route((A, B, C), 3), {A: WALLED, B: WALLED, C: LINK, ORIGIN: LINK})
+    world.run()
+    assert world.sent == {C: 2000}
+
+
+def test_a_new_plan_is_followed_once_the_piece_on_its_way_is_in() -> None:
+    world = World(Route((A,), 600), {A: 2 * CHUNK, B: LINK}, chunks=50, link=2 * CHUNK)
+    world.run(1.7)
+    world.machine.handle(events.Steered(Route((B,), 600)), world.now)
+    world.run()
+    assert world.sent == {A: 4, B: 46}
+
+
+def test_a_shortage_here_is_not_held_against_the_peer() -> None:
+    world = World(Route((A, B), 0), {A: LINK, B: LINK, ORIGIN: LINK}, chunks=50)
+    world.run(0.1)
+    world.machine.handle(events.Interrupted("Too many open files"), world.now)
+    world.run()
+    assert world.sent == {A: 50}
