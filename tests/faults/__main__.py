@@ -39,6 +39,7 @@ def run(
     upgrade_from: Path | None = None,
     busy: int = 0,
     nice: int = 0,
+    priority: bool = True,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, load it under random faults, and judge the record.
@@ -52,6 +53,7 @@ def run(
         upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
+        priority: Whether starved controllers may raise their own priority.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
     hosts = hosts or bool(upgrade_from or busy)
@@ -69,7 +71,7 @@ def run(
         local.begin_with(upgrade_from)
     if busy:
         spare_client()
-        local.run_nodes_at(nice)
+        local.run_nodes_at(nice, priority)
 
     async def faults(load: Load) -> None:
         start_busy_loops(busy)

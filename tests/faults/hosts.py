@@ -59,8 +59,8 @@ class Hosts(Local):
         self.not_upgraded = [*self.controllers, "origin", *self.machines]
         self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
 
-    def run_nodes_at(self, nice: int) -> None:
-        self._prefix = at_nice(nice)
+    def run_nodes_at(self, nice: int, may_raise: bool) -> None:
+        self._prefix = at_nice(nice) + ([] if may_raise else ["setpriv", "--bounding-set=-sys_nice"])
 
     def next_controller(self) -> tuple[str, str]:
         """Its name and address."""
