@@ -37,7 +37,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: A deployment's new version kept failing, and its roll has halted.
+          summary: A deployment's release kept failing or fits no machine, so its roll has halted.
           action: Run `weightline deployments` for the reason.
 
       - alert: WeightlineFleetFull

@@ -1,4 +1,4 @@
-"""Asks each running replica of a deployment for a completion, as a router would find them."""
+"""Asks each serving replica of a deployment for a completion, as a router would find them."""
 
 import argparse
 import json
@@ -32,7 +32,7 @@ def main() -> None:
     until = time.monotonic() + options.seconds
     with Client.from_file() as client:
         while not counts or time.monotonic() < until:
-            replicas = list(client.starts(deployment=options.deployment, state="running"))
+            replicas = client.endpoints(options.deployment)
             counts.add(len(replicas))
             if not replicas:
                 time.sleep(0.5)

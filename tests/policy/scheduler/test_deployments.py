@@ -389,6 +389,16 @@ def test_a_waiting_deployment_gets_a_freed_gpu_before_a_later_start():
     assert fleet.running("a:1")
 
 
+def test_a_large_deployment_is_started_in_slices():
+    fleet = Fleet(4, gpus=600)
+    fleet.publish("a:1")
+    fleet.scale("a:1", 2_100)
+    assert len(fleet.catalog.starts) == 1_000
+    fleet.commit()
+    fleet.commit()
+    assert len(fleet.catalog.starts) == 2_100
+
+
 def test_replicas_are_spread_and_stay_so_when_the_count_falls():
     fleet = Fleet(6, gpus=8, racks=2)
     fleet.publish("a:1")

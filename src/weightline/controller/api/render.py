@@ -95,7 +95,7 @@ class Renderer:
             starts=len(starts),
             labels=machine.spec.labels,
             runtimes=tuple(machine.spec.runtimes),
-            set_aside=machine.set_aside_until > self._core.now(),
+            set_aside=bool(machine.set_aside_until),
         )
 
     def machine_state(self, machine: Machine) -> MachineState:

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments import desired
-from weightline.policy.scheduler.deployments.rollout import Context, Rollout
+from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Context, Rollout
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
@@ -71,14 +71,18 @@ class Deployments:
             self.reconcile()
 
     def reconcile(self) -> None:
+        state = self._ledger.state
         due = (self._waiting if self._room_was_freed else {}) | self._due
+        most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         # A deployment that has lost a replica has the first claim on that replica's GPUs.
         for name in sorted(due, key=lambda name: name in self._waiting):
-            if known := self._ledger.state.deployments.get(name):
+            if len(state.starts) >= most_starts:
+                deferred.append(name)
+            elif known := state.deployments.get(name):
                 self._advance(known)
+        deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
-        self._due.clear()
-        self._room_was_freed = False
+        self._due, self._room_was_freed = dict.fromkeys(deferred), False
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._ledger.state.starts_of_deployment[known.name]

@@ -41,6 +41,8 @@ LONG_DRAIN_S = 5.0
 LEAST_DRAIN_S = 2.0
 """When the count comes back and needs their GPUs, drains with over LONG_DRAIN_S left end after this long."""
 PROBATION_LOOK_S = 10.0
+STARTS_PER_STEP = 1_000
+"""More would keep the leader from its commits for so long that a standby might take over."""
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class Rollout:
         self.to_warm: list[str] = []
         """Machines that should fetch the target while their old replicas still serve."""
         self.waits_for_room = False
+        self.unfinished = False
+        """The last pass left replicas for the next to start."""
         self.next_look_s = 0.0
         """When it needs a pass even if nothing changes."""
         self._context, self._ledger = context, context.ledger
@@ -87,10 +91,12 @@ class Rollout:
         self._clearing = {name: machine for name, machine in self._clearing.items() if name in leaving}
         self._scaled_down = {name: count for name, count in self._scaled_down.items() if name in leaving}
 
+        self.unfinished = False
         self._stop_surplus()
         self._stop_replaced()
         refusal = self._start_missing()
-        self._make_room(refusal)
+        if not self.unfinished:
+            self._make_room(refusal)
 
         self.waits_for_room = refusal is not None and refusal.cause != UNPLACEABLE
         context.starts.reserve(deployment.name, self._clearing.values())
@@ -224,7 +230,8 @@ class Rollout:
         if (count := min(count, self._headroom())) <= 0:
             spot = context.starts.find_spot(spec, deployment=name)
             return spot if isinstance(spot, Reason) else None
-        admitted, refusal = context.starts.admit(spec, count, name, avoid or ())
+        admitted, refusal = context.starts.admit(spec, min(count, STARTS_PER_STEP), name, avoid or ())
+        self.unfinished |= len(admitted) == STARTS_PER_STEP < count
         if admitted:
             context.planner.requested(spec, len(admitted), self._ledger.now)
         group += admitted
