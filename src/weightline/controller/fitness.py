@@ -50,14 +50,14 @@ class Fitness:
 
         Callers wait by the real clock, so this does not go by `awake_s`.
         """
-        in_outage = self._clock.now() - self._advanced_at >= ISOLATED_S
+        in_outage = self._clock.monotonic() - self._advanced_at >= ISOLATED_S
         return HOLD_CALLS_IN_OUTAGE_S if in_outage or self._slow else HOLD_CALLS_S
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s
         if catalog.revision != self._revision:
             self._revision, self._advanced_s = catalog.revision, awake_s
-            self._advanced_at = self._clock.now()
+            self._advanced_at = self._clock.monotonic()
         ahead = max((pulse.revision for name, pulse in mesh.pulses.items() if mesh.hears(name)), default=0)
         if catalog.revision >= self._goal or ahead < self._goal:
             self._goal, self._goal_set_s = ahead, awake_s
