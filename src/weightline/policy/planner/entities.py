@@ -154,8 +154,7 @@ class Stock:
     version: Version | None = None
     bytes: int = 0
     """To fetch."""
-    room_bytes: int = 0
-    """On a disk, as the agent counts it."""
+    _room_bytes: int = 0
     footprint: Footprint | None = None
     """Kept only while it is in use."""
     gpus: int = 1
@@ -181,6 +180,13 @@ class Stock:
     @property
     def startable(self) -> bool:
         return self.version is not None and not self.version.retired
+
+    @property
+    def room_bytes(self) -> int:
+        """On a disk, as the agent counts it. Most versions in an old catalog are never asked."""
+        if not self._room_bytes and self.version:
+            self._room_bytes = footprint(self.version.manifest).total.bytes
+        return self._room_bytes
 
     def files(self) -> dict[str, int]:
         return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}

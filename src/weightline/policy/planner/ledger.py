@@ -3,7 +3,6 @@
 import math
 from bisect import insort
 
-from weightline.policy.footprint import footprint
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.effort import FETCH, Effort
 from weightline.policy.planner.entities import Fetch, Host, Purpose, Spread, Stock
@@ -71,7 +70,6 @@ class Ledger:
         stock.version = version
         stock.value_until, stock.footprint = 0.0, None
         if version and first:
-            stock.room_bytes = footprint(version.manifest).total.bytes
             stock.bytes = sum(stock.files().values())
             stock.gpus = max(1, version.gpus)
         self.kinship.review(stock)
