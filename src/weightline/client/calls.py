@@ -32,6 +32,7 @@ MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
 
 LONG_CALL_S = 3600.0
 """For calls that read or delete whole models."""
+_LARGE_STOP = 2_000
 
 log = logging.getLogger(__name__)
 
@@ -141,12 +142,15 @@ class Client:
 
     def stop(self, ids: str | Iterable[str] = (), *, version: str | None = None) -> list[StartView]:
         """Stops or cancels these starts, and every live start of `version`."""
-        bodies = [views.StopBody(batch) for batch in _batches(ids)]
+        bodies = [views.StopBody(batch) for batch in _batches(ids, _LARGE_STOP)]
         if version is not None:
+            # Stopped by id first, any number of starts take several short calls instead of one too long.
+            live = [start.id for start in self.starts(version=version, state="queued,placed,running")]
+            if len(live) > _LARGE_STOP:
+                bodies += [views.StopBody(batch) for batch in _batches(live, _LARGE_STOP)]
             bodies.append(views.StopBody(version=version))
-        return [
-            start for body in bodies for start in self.call("POST", "/v1/stops", Page[StartView], body).items
-        ]
+        pages = (self.call("POST", "/v1/stops", Page[StartView], body) for body in bodies)
+        return list({start.id: start for page in pages for start in page.items}.values())
 
     def explain(self, start_id: str) -> views.Explanation:
         return self.call("GET", f"/v1/starts/{_segment(start_id)}/explanation", views.Explanation)
@@ -410,6 +414,6 @@ def _segment(name: str) -> str:
     return quote(name, safe=":", errors="replace")
 
 
-def _batches(names: str | Iterable[str]) -> list[tuple[str, ...]]:
+def _batches(names: str | Iterable[str], size: int = MAX_PAGE_ITEMS) -> list[tuple[str, ...]]:
     listed = (names,) if isinstance(names, str) else tuple(names)
-    return [listed[first : first + MAX_PAGE_ITEMS] for first in range(0, len(listed), MAX_PAGE_ITEMS)]
+    return [listed[first : first + size] for first in range(0, len(listed), size)]

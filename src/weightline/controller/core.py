@@ -11,6 +11,7 @@ from weightline.controller import hub as agents
 from weightline.controller import porters
 from weightline.controller.balancer import Balancer
 from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
+from weightline.controller.expiry import Expiry
 from weightline.controller.fitness import Fitness
 from weightline.controller.leadership import Leadership
 from weightline.controller.mesh import Mesh
@@ -48,6 +49,7 @@ class Core:
         self._credentials = Credentials(config.credentials)
         # Unusable credentials should stop the controller, not each of its porters in turn.
         self._credentials.server_context()
+        self._expiry = Expiry(config)
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._newly_silent: list[str] = []
@@ -119,6 +121,7 @@ class Core:
 
     def notices(self) -> list[str]:
         notices = self.catalog.notices() + self.recovery.notices()
+        notices += self._expiry.notices(self.now())
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
                 f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"

@@ -16,7 +16,7 @@ class CreateStarts(Data, tag=True):
 
 
 class StopStarts(Data, tag=True):
-    """Stops the listed starts, and every live start of `version`. Ids that are not live are passed over."""
+    """Stops the listed starts, and the newest of `version`, up to a slice. It passes over ended ones."""
 
     ids: tuple[str, ...] = ()
     version: str | None = None

@@ -34,7 +34,7 @@ from weightline.records.starts import Start
 
 SWEEP_S = 0.5
 SAVE_DEMAND_S = 60.0
-STOP_SLICE = 500
+STOP_SLICE = 2_000
 """The most starts of a version that one command stops. The caller stops the rest by their ids."""
 
 

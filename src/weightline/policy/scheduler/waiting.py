@@ -1,6 +1,7 @@
 """Starts that wait: moving them off machines that will not deliver, and failing them in the end."""
 
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -16,6 +17,8 @@ from weightline.records.starts import Start, State
 
 MOVE_STALLED_AFTER_S = 20.0
 MAX_REJECTIONS = 8
+SWEEP_STARTS = 5_000
+"""The most queued starts that one sweep looks at, so that a full queue does not hold the leader up."""
 
 
 @dataclass(slots=True)
@@ -72,7 +75,9 @@ class Waiting:
     def sweep(self) -> None:
         ledger = self._ledger
         live = ledger.state.starts
-        for name in list(self._queued):
+        for name in list(islice(self._queued, SWEEP_STARTS)):
+            # To the back of the queue, so that the next sweep goes on with the others.
+            self._queued[name] = self._queued.pop(name)
             self.move_if_stranded(live[name])
             self._check_progress(live[name], self._queued[name])
 
