@@ -179,7 +179,7 @@ async def test_a_log_on_a_hung_disk_holds_up_no_signal_and_no_report(home):
 
 
 async def test_an_exit_with_no_agent_and_no_disk_is_told_to_the_next_agent(home):
-    defined = {"r": shell("true")}
+    defined = {"r": web(home)}
     async with launcher(home, defined) as agent:
         server = agent.server(start := await agent.run("r"))
     parent = server.parent()

@@ -106,8 +106,8 @@ def _layer_shared_memory() -> None:
                 continue
             (os.mkdir if entry.is_dir() else os.mknod)(path)
             _mount(f"/proc/self/fd/{below}/{entry.name}", path, None, _MS_BIND | _MS_REC)
-        except FileNotFoundError:
-            continue  # Its owner has just deleted it.
+        except (FileNotFoundError, PermissionError):
+            continue  # Its owner has just deleted it, or the server could not have used it either.
     os.close(below)
 
 

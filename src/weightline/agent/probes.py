@@ -47,14 +47,15 @@ class Probe:
                 failure = await self._ask(address)
         except TimeoutError:
             return Failure(f"{where} gave no answer in {PROBE_TIMEOUT_S:g} s")
-        except ConnectionRefusedError:
-            if self._refusal is None or time.monotonic() - self._refusal[0] > _SEARCH_EVERY_S:
-                self._refusal = time.monotonic(), await in_thread("probe", self._explain_refusal, where)
-            return self._refusal[1]
         except OSError as error:
             if error.errno in _OWN_SHORTAGES:
                 raise
-            return Failure(f"{where} cannot be reached: {os.strerror(error.errno or errno.EIO)}")
+            # With several addresses, as `localhost` has, the error has no number.
+            if error.errno not in (errno.ECONNREFUSED, None):
+                return Failure(f"{where} cannot be reached: {os.strerror(error.errno or 0)}")
+            if self._refusal is None or time.monotonic() - self._refusal[0] > _SEARCH_EVERY_S:
+                self._refusal = time.monotonic(), await in_thread("probe", self._explain_refusal, where)
+            return self._refusal[1]
         if parent is None or self._still_listens():
             return failure
         return await in_thread("probe", self._check_owner, parent) or failure

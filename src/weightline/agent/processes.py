@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import marshal
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -63,6 +64,12 @@ class Keeper:
     def read(self) -> Charter | bytes | None:
         record, self.notes = read_record(self._record)
         return record
+
+    def own_session(self) -> int | None:
+        """None if the session has emptied, and its number has gone to another process."""
+        ended = select.poll()
+        ended.register(self._handles[0])
+        return None if ended.poll(0) and _session_of(self.session) is not None else self.session
 
     def note_has_served(self) -> None:
         with suppress(OSError):
@@ -227,10 +234,9 @@ async def kill_strays(root: Path, start_id: str, session: int | None = None) -> 
 
     def is_stray(pid: int) -> bool:
         # The session finds workers that have overwritten their environment, as vLLM's do.
-        state, _, _, its_session, *_ = _read_proc(pid, "stat").rpartition(b")")[2].split() or [b"Z"] * 4
-        if state in (b"Z", b"X") or pid == session:
+        if pid == session or (its_session := _session_of(pid)) is None:
             return False
-        return int(its_session) == session or _environment(pid, root).get(START_VARIABLE) == start_id
+        return its_session == session or _environment(pid, root).get(START_VARIABLE) == start_id
 
     def kill() -> bool:
         strays = list(filter(is_stray, _pids()))
@@ -271,6 +277,12 @@ def _read_proc(pid: int, name: str) -> bytes:
             return file.read()
     except OSError:
         return b""
+
+
+def _session_of(pid: int) -> int | None:
+    """None if the process has ended. A zombie has not, as long as it has other threads."""
+    fields = _read_proc(pid, "stat").rpartition(b")")[2].split()
+    return None if not fields or (fields[0] in b"ZX" and int(fields[17]) <= 1) else int(fields[3])
 
 
 def _environment(pid: int, root: Path) -> dict[str, str]:

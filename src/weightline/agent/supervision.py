@@ -62,12 +62,14 @@ class Supervisor:
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
         async with asyncio.TaskGroup() as tasks:
-            explaining = tasks.create_task(self._explain_ending(tasks.create_task(self._watch())))
+            watching = tasks.create_task(self._watch())
+            explaining = tasks.create_task(self._explain_ending(watching))
             await self._keeper.follow(self._read_notes)
             self._ending.set()
+            watching.cancel()
             reason = await self._exit_reason()
             if reason is KEEPER_KILLED:
-                await processes.kill_strays(self._root, self._id, self._keeper.session)
+                await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
         if self._launched.clean_up:
             await self._clean_up(self._launched.clean_up)
@@ -165,10 +167,8 @@ class Supervisor:
 
     async def _explain_ending(self, watching: asyncio.Task[None]) -> None:
         """Says why a server that is ending still holds its GPUs."""
-        try:
-            await self._ending.wait()
-        finally:
-            watching.cancel()
+        await self._ending.wait()
+        watching.cancel()
         began = time.monotonic()
         while True:
             await asyncio.sleep(1)
