@@ -138,7 +138,7 @@ def test_the_one_good_source_is_found_among_any_others(seed: int) -> None:
 def test_when_all_are_slow_it_settles_on_the_least_slow_and_warns_its_peers() -> None:
     world = World(Route((A, B), 3), {A: LINK / 400, B: LINK / 50, ORIGIN: LINK / 400}, chunks=600)
     world.run(100)
-    assert world.machine.explain(world.now).slow
+    assert world.machine.is_slow
     assert world.run() < 1.25 * 300
 
 
@@ -149,10 +149,19 @@ def test_sources_that_only_trickle_fail_the_fetch_with_a_reason() -> None:
     assert "0.1 kB/s" in world.failure.message
 
 
-def test_a_slow_origin_that_is_the_only_source_is_read_to_the_end() -> None:
-    world = World(Route(), {ORIGIN: 100_000}, chunks=50)
-    assert world.run() < 1.05 * 50 * CHUNK / 100_000
-    assert world.failure is None
+@pytest.mark.parametrize("rate", [10_000, 100_000, LINK / 50])
+def test_a_slow_origin_that_is_the_only_source_is_read_to_the_end_by_this_machine_alone(rate: float) -> None:
+    world = World(Route(), {ORIGIN: rate}, chunks=20)
+    assert world.run() < 20 * CHUNK / rate + 5
+    assert world.failure is None and len(world.opened) <= 2 and not world.machine.is_slow
+
+
+def test_a_slow_source_is_noticed_across_short_turns() -> None:
+    world = World(Route((A, B), 3), {A: LINK / 100, B: LINK}, chunks=50)
+    for turn in range(1, 5):
+        world.run(2.0 * turn)
+        world.machine.handle(events.Interrupted(), world.now)
+    assert world.sent[B] > 40
 
 
 @pytest.mark.parametrize("admits_it", [False, True])
@@ -162,14 +171,14 @@ def test_only_the_machine_right_below_a_slow_one_moves(admits_it: bool) -> None:
     world.keepalives[A] = Keepalive(advancing=True, slow=admits_it)
     world.run()
     assert (world.sent[B] > 40) == admits_it
-    assert not world.sent[ORIGIN] and not world.machine.explain(world.now).slow
+    assert not world.sent[ORIGIN] and not world.machine.is_slow
 
 
 def test_a_slow_disk_is_not_blamed_on_the_source_but_is_told_to_peers() -> None:
     world = World(Route((A, B), 3), {A: LINK, B: LINK, ORIGIN: LINK}, chunks=30)
     world.disk_bytes_per_s = LINK / 100
     world.run()
-    assert world.sent == {A: 30} and world.machine.explain(world.now).slow
+    assert world.sent == {A: 30} and world.machine.is_slow
 
 
 @pytest.mark.parametrize(("other", "switches"), [(LINK, True), (LINK / 100, False)])

@@ -10,6 +10,8 @@ from collections.abc import Awaitable, Mapping
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchDetail, FetchPlan, Peer, Route, UnreachablePeer
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -33,7 +35,9 @@ REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
 MAX_UNREACHABLE = 8
 """So many are reported, which keeps a report small."""
-_CHECKING = Keepalive(reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"))
+_CHECKING = Keepalive(
+    reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
+)
 
 
 class Fetch:
@@ -216,7 +220,8 @@ class Fetch:
         if self._copy.checked_bytes is not None:
             return _CHECKING
         fetchers = self._fetchers
-        return fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
+        keepalive = fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
+        return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))
 
     def _is_behind_on_disk(self, arriving_bytes_per_s: float) -> bool:
         unwritten = (

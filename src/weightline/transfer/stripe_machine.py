@@ -65,6 +65,8 @@ class StripeMachine:
         self._advanced_at = self._paused_until = -math.inf
         self._origin_wrongs = 0
         self._source_lag, self._disk_lag = Lag(), Lag()
+        self._lagging: Choice = None
+        """Whose lag that is. It outlasts a connection, since a busy agent takes short turns."""
         self._source_is_slow = False
         """By its own account."""
         self._slow_verdicts = self._own_slow_verdicts = 0
@@ -82,13 +84,17 @@ class StripeMachine:
             self.router.origin_failures >= ORIGIN_TRIES,
         )
 
+    @property
+    def is_slow(self) -> bool:
+        """Whether this machine's own link or disk seems to be what is far too slow."""
+        return self._own_slow_verdicts > 1 or self._disk_lag.behind_s > PATIENCE_S
+
     def explain(self, now: float) -> Keepalive:
         """For a peer that waits for this stripe."""
         return Keepalive(
             upstream=self.router.upstream,
             advancing=now < self._advanced_at + ADVANCING_S,
             reason=self.reason,
-            slow=self._own_slow_verdicts > 1 or self._disk_lag.behind_s > PATIENCE_S,
         )
 
     def handle(self, event: events.Event, now: float) -> None:
@@ -135,7 +141,9 @@ class StripeMachine:
         if self.reading is None:
             if self._around.outranked or choice is None or not self._stripes.has_unclaimed(self._stripe):
                 return events.Wait(IDLE_S)
-            self.reading, self._source_lag, self._quiet_s, self._source_is_slow = choice, Lag(), 0.0, False
+            self.reading, self._quiet_s, self._source_is_slow = choice, 0.0, False
+            if choice != self._lagging:
+                self._lagging, self._source_lag = choice, Lag()
             return events.Open(choice, self._connect_timeout_s(now))
         bytes_per_s = self.meter.read(now).plain_bytes_per_s
         may_help = self.reading != ORIGIN
@@ -237,10 +245,13 @@ class StripeMachine:
     def _found_slow(self, source: SourceId, lag: Lag, now: float) -> None:
         problem = f"{source.name if isinstance(source, Peer) else 'the origin'}: it sends only "
         problem += f"{lag.bytes_per_s / 1000:,.1f} kB/s"
-        was_slow, delivers = self.router.is_slow(source), self.chunks_kept > self._kept_at_verdict
+        was_slow = self.router.is_slow(source)
+        delivers = self.chunks_kept > self._kept_at_verdict or lag.bytes_per_s >= HOPELESS_BYTES_PER_S
         self.router.found_slow(source, lag.bytes_per_s, now - lag.span_s, now)
         self._slow_verdicts += 1
-        self._own_slow_verdicts = 0 if self._source_is_slow else self._own_slow_verdicts + 1
+        # A slow origin says nothing of this machine, and its peers would only crowd the origin.
+        if isinstance(source, Peer):
+            self._own_slow_verdicts = 0 if self._source_is_slow else self._own_slow_verdicts + 1
         self._kept_at_verdict, self._source_lag = self.chunks_kept, Lag()
         if lag.bytes:
             self._hopeless_s = (

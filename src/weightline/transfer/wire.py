@@ -58,7 +58,7 @@ class Keepalive(Data, tag="note"):
     reason: Reason | None = None
     """A hold-up that another source would not cure."""
     slow: bool = False
-    """The sender itself takes chunks in far too slowly, and changing its source has not helped."""
+    """The delay is the sender's own, such as its link's or its disk's, so another source may do better."""
 
 
 Message = Hello | HelloReply | ChunkRequest | Complaint | Keepalive
