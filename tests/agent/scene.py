@@ -1,6 +1,6 @@
 """One fake agent and a stand-in for the scheduler, for tests that read as stories."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -54,11 +54,12 @@ class Scene:
         self.agent.tell(events.ManifestsArrived(fetch))
         self.agent.tell(Guidance(1, self._revision, self.wants, {}))
 
-    def queue(self, manifest: Manifest, gpus: tuple[int, ...] = ()) -> str:
+    def queue(self, manifest: Manifest, gpus: tuple[int, ...] = (), also: Sequence[Manifest] = ()) -> str:
         self._count += 1
         name = f"s{self._count}"
-        self.manifests[manifest.version] = manifest
-        self.starts[name] = Start(name, StartSpec(manifest.version), State.QUEUED, self.now, "m0", 1, gpus)
+        self.manifests |= {each.version: each for each in (manifest, *also)}
+        spec = StartSpec(manifest.version, with_versions={f"w{i}": m.version for i, m in enumerate(also)})
+        self.starts[name] = Start(name, spec, State.QUEUED, self.now, "m0", 1, gpus)
         self.send_orders()
         return name
 
@@ -117,4 +118,4 @@ class Scene:
             return
         self.report = message
         for holding in message.holdings:
-            assert holding.phase is not Phase.PINNED or holding.spec.version in self.inventory
+            assert holding.phase is not Phase.PINNED or {*holding.spec.versions} <= {*self.inventory}

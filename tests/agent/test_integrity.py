@@ -4,12 +4,14 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from tests.support.fake_disk import FakeDisk
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.inspector import FRESH_S
+from weightline.policy.footprint import Room
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
 
@@ -82,10 +84,12 @@ def test_a_damaged_pinned_copy_is_withdrawn_at_once_and_repaired_after_its_serve
     scene = Scene(2000 * MB)
     running = scene.run(MODEL)
     scene.agent.corrupt("a")
-    late, sharing = scene.queue(MODEL), scene.queue(OTHER)
+    late = scene.queue(MODEL)
     scene.settle()
-    assert {scene.holding(start).reason.code for start in (late, sharing)} == {Code.DISK_ERROR}
+    assert scene.holding(late).reason.code is Code.DISK_ERROR
     assert scene.phase(running) is Phase.READY and scene.inventory == () and "a" not in scene.agent.offered
+    scene.run(OTHER)
+    assert scene.agent.is_whole(OTHER) and not scene.agent.is_whole(MODEL)
     scene.stop(running)
     assert "m:1" in scene.inventory and scene.agent.is_whole(MODEL)
 
@@ -130,6 +134,26 @@ def test_a_disk_from_another_cluster_cannot_pass_off_other_bytes_under_the_same_
     assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "impostor", "b"]
 
 
+def test_a_manifest_that_differs_only_in_its_folders_leaves_a_pinned_copy_listed():
+    scene = Scene()
+    running, fuller = scene.run(MODEL), replace(MODEL, folders=("empty",))
+    scene.stop(scene.run(fuller))
+    assert scene.inventory == ("m:1",)
+    scene.stop(running)
+    scene.run(fuller)
+    assert scene.agent.disk.find("copies/m@1/empty") and scene.agent.fetched == ["a", "b"]
+
+
+def test_a_shared_file_that_is_replaced_in_one_copy_is_linked_again_and_the_other_stays_listed():
+    scene = Scene(2000 * MB)
+    scene.cache(OTHER)
+    scene.run(MODEL)
+    scene.agent.disk.take(actions.Remove("copies/m@2/w/a"))
+    scene.agent.disk.write("copies/m@2/w/a", b"other bytes")
+    scene.run(OTHER)
+    assert scene.inventory == ("m:1", "m:2") and scene.agent.fetched == ["a", "c", "b"]
+
+
 def test_a_manifest_that_rotted_is_not_believed():
     scene = Scene()
     scene.cache(MODEL)
@@ -145,7 +169,7 @@ def test_a_manifest_that_rotted_is_not_believed():
 def test_a_server_whose_copy_was_found_incomplete_at_a_restart_is_left_alone():
     scene = Scene()
     running = scene.run(MODEL)
-    scene.agent.disk.perform(actions.Remove("manifests/m@1"))
+    scene.agent.disk.take(actions.Remove("manifests/m@1"))
     scene.crash()
     late, large = scene.queue(MODEL), scene.queue(manifest_of("large:1", x=500 * MB))
     scene.settle()
@@ -159,9 +183,9 @@ def test_a_full_disk_turns_down_the_new_copy_and_nothing_else():
     scene = Scene(2000 * MB)
     scene.run(MODEL)
     for _ in range(3):
+        scene.agent.file_system = Room(700 * MB, 1000)
         pinned, cold = scene.queue(MODEL), scene.queue(OTHER)
-        scene.settle(lambda: scene.agent.disk_chores() + scene.agent.read_chores())
-        scene.agent.tell(events.DiskFailed("no space left", full=True))
+        scene.settle()
         assert (scene.inventory, scene.holding(cold).reason.code) == (("m:1",), Code.NO_DISK_SPACE)
         scene.place(pinned)
         scene.settle()

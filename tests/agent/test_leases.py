@@ -4,21 +4,20 @@ import os
 
 import pytest
 
-from weightline.agent import directory
+from weightline.agent.directory import Directory
 from weightline.agent.disk import Disk
 from weightline.agent.leases import Lease
-from weightline.policy.agent.actions import DiskJob, Link, Stat
+from weightline.policy.agent.actions import DiskJob, Link
 
 
-def test_linking_vouches_only_for_blobs_that_nobody_else_has_open_for_writing(tmp_path):
-    directory.make_folders(tmp_path)
+def test_linking_vouches_only_for_files_that_nobody_else_has_open_for_writing(tmp_path):
+    disk = Disk(Directory(str(tmp_path)))
     for name in ("quiet", "read", "written"):
-        (tmp_path / "blobs" / name).write_text("x")
-    names = ("quiet", "read", "written", "missing")
-    job = DiskJob(1, (Stat(names), Link("blobs/quiet", "staging/link"), Stat(names)))
-    with open(tmp_path / "blobs/read"), open(tmp_path / "blobs/written", "a"):
-        _, after = Disk(tmp_path).perform(job).stamps
-    assert after == Disk(tmp_path).stamps(["quiet", "read"])
+        (tmp_path / name).write_text("x")
+    job = DiskJob(1, (Link("quiet", "staging/link"),), ("quiet", "read", "written", "missing"))
+    with open(tmp_path / "read"), open(tmp_path / "written", "a"):
+        after = disk.perform(job).after
+    assert after == disk.stamps(["quiet", "read"])
 
 
 @pytest.mark.parametrize("writing", [False, True])

@@ -8,12 +8,14 @@ import pytest
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
+from weightline.policy.agent.store import RETRY_REMOVAL_S
+from weightline.policy.footprint import Room
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import State
 
 SEEDS = int(os.environ.get("WEIGHTLINE_AGENT_SEEDS", 100))
-SIZES = {name: (40 + 35 * index) * MB for index, name in enumerate("abcdefghi")}
+SIZES = {name: (40 + 35 * index) * MB for index, name in enumerate("abcdefghi")} | {"j": 100, "k.onnx": MB}
 
 
 def follow_reports(scene: Scene) -> None:
@@ -31,9 +33,10 @@ def follow_reports(scene: Scene) -> None:
 def disturb(scene: Scene, models: list, rng: Random) -> None:
     agent = scene.agent
     versions = [model.version for model in rng.sample(models, len(models))]
-    match rng.choices(range(12), [12, 8, 12, 4, 4, 1, 1, 2, 1, 1, 1, 1])[0]:
+    match rng.choices(range(14), [12, 8, 12, 4, 4, 1, 1, 2, 1, 1, 1, 1, 1, 1])[0]:
         case 0 if len(scene.starts) < 4:
-            scene.queue(rng.choice(models), (rng.randrange(16),))
+            main, *also = rng.sample(models, rng.choice([1, 1, 2]))
+            scene.queue(main, (rng.randrange(16),), also)
         case 1 if scene.starts:
             name = rng.choice(list(scene.starts))
             queued = scene.starts[name].state is State.QUEUED
@@ -60,6 +63,10 @@ def disturb(scene: Scene, models: list, rng: Random) -> None:
             agent.end_server(rng.choice(list(agent.servers)))
         case 11:
             agent.tell(events.DamageSuspected(rng.choice(list(SIZES))))
+        case 12:
+            agent.file_system = rng.choice([None, None, Room(700 * MB, 1000), Room(2000 * MB, 25)])
+        case 13:
+            agent.tell(events.StoreReplaced())
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
@@ -77,7 +84,7 @@ def test_safe_throughout_and_well_again_afterwards(seed):
         else:
             disturb(scene, models, rng)
 
-    agent.disk_fails, agent.fetch_error = lambda: False, None
+    agent.disk_fails, agent.fetch_error, agent.file_system = lambda: False, None, None
     for _ in range(3):
         scene.wait(70)
         scene.settle()
@@ -85,6 +92,7 @@ def test_safe_throughout_and_well_again_afterwards(seed):
     assert all(start.state is not State.QUEUED for start in scene.starts.values())
     for name in list(scene.starts):
         scene.stop(name)
+    scene.wait(RETRY_REMOVAL_S)
     for model in models:
         scene.wait(70)
         start = scene.run(model)

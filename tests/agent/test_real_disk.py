@@ -1,6 +1,7 @@
 """A real agent whose directory is damaged, lost, replaced or contested."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -22,7 +23,7 @@ FULL_DISK_AND_NO_COLLECTOR = """
 import gc, os
 def pwrite(*_):
     raise OSError(28, "No space left on device")
-os.pwrite = pwrite
+os.pwrite = os.pwritev = pwrite
 gc.disable()
 """
 
@@ -99,6 +100,8 @@ DAMAGE = {
     "stray file": lambda path: path.with_name("extra").touch(),
     "folder deleted": lambda path: shutil.rmtree(path.parent),
 }
+LOST = {"deleted": 1 / 2, "replaced": 1 / 2, "folder deleted": 1}
+"""The share of the version's bytes that is no longer on the disk."""
 
 
 @pytest.mark.parametrize("kind", DAMAGE)
@@ -107,7 +110,7 @@ def test_damage_is_mended_before_a_server_sees_it_with_little_download(cluster, 
     before = fetched_bytes(client)
     DAMAGE[kind](folder / "a.bin")
     cached(cluster, client, version)
-    assert fetched_bytes(client) - before < SIZE // 8
+    assert fetched_bytes(client) - before < SIZE * (LOST.get(kind, 0) + 1 / 8)
 
 
 def test_rot_while_the_agent_was_down_is_found(cluster, client, version):
@@ -156,15 +159,15 @@ def test_a_fetch_resumes_after_a_crash(cluster, client):
 
 def test_a_write_to_a_file_that_is_still_arriving_is_found(cluster, client):
     publish(cluster, "meddled:1", 16_000_000, warm=0)
-    blobs = cluster.layout.disk("m0") / "blobs"
-    known = {*blobs.iterdir()}
+    staging = cluster.layout.disk("m0") / "staging"
+    before = fetched_bytes(client)
     starts = client.start("meddled:1", runtime="pin")
 
     def overwrite_a_fetched_byte() -> bool:
-        for blob in {*blobs.iterdir()} - known:
-            if blob.stat().st_blocks * 512 > 1_000_000:
-                with open(blob, "r+b", buffering=0) as file:
-                    offset = file.seek(0, os.SEEK_DATA)
+        for path in staging.glob("meddled@1/a.bin"):
+            if fetched_bytes(client) - before > 4_000_000:
+                with open(path, "r+b", buffering=0) as file:
+                    offset = next(found.start() for found in re.finditer(b"[^\\0]{64}", file.read()))
                     return os.pwrite(file.fileno(), b"meddled", offset) > 0
         return False
 
@@ -179,10 +182,10 @@ def test_a_write_to_a_file_that_is_still_arriving_is_found(cluster, client):
 def test_a_fetch_that_failed_keeps_none_of_its_files_open(cluster, client, version, tmp_path, monkeypatch):
     """Or their space would stay in use after they are deleted."""
 
-    def open_blobs() -> list[str]:
+    def open_files() -> list[str]:
         config_file = str(cluster.layout.config("m0"))
         (agent,) = (p for p in psutil.process_iter(["cmdline"]) if config_file in (p.info["cmdline"] or ()))
-        return [file.path for file in agent.open_files() if "/blobs/" in file.path]
+        return [file.path for file in agent.open_files() if "/staging/" in file.path]
 
     (tmp_path / "sitecustomize.py").write_text(FULL_DISK_AND_NO_COLLECTOR)
     with monkeypatch.context() as patch:
@@ -193,7 +196,7 @@ def test_a_fetch_that_failed_keeps_none_of_its_files_open(cluster, client, versi
         eventually(lambda: "No space left" in cluster.layout.log("m0").read_text())
         client.retire(version)
         stop_all(client, version)
-        eventually(lambda: not open_blobs(), timeout_s=10)
+        eventually(lambda: not open_files(), timeout_s=10)
     finally:
         restart(cluster, client)
 
@@ -208,7 +211,7 @@ def test_an_empty_disk_withdraws_the_copies_and_fails_the_servers(cluster, clien
     cached(cluster, client, version)
 
 
-def test_a_disk_restored_without_its_hard_links_is_linked_again(cluster, client, version, tmp_path):
+def test_a_disk_restored_from_a_plain_copy_is_used_as_it_is(cluster, client, version, tmp_path):
     cached(cluster, client, version)
     disk = cluster.layout.disk("m0")
     cluster.fault("kill", "m0")
@@ -254,8 +257,8 @@ def test_an_unusable_directory_is_refused_by_name_and_left_alone(cluster, tmp_pa
     (tmp_path / "mine/logs").mkdir(parents=True)
     (tmp_path / "mine/logs/diary").touch()
     (tmp_path / "newer").mkdir()
-    (tmp_path / "newer/format-2").touch()
-    for folder, words in (("file/store", "cannot keep"), ("mine", "no agent wrote"), ("newer", "format-2")):
+    (tmp_path / "newer/format-3").touch()
+    for folder, words in (("file/store", "cannot keep"), ("mine", "no agent wrote"), ("newer", "format-3")):
         said = second_agent(cluster, tmp_path, dir=str(tmp_path / folder))
         assert words in said and str(tmp_path / folder) in said
     assert (tmp_path / "mine/logs/diary").exists()

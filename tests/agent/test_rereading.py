@@ -10,7 +10,7 @@ import pytest
 
 from tests.support.threads import no_new_threads
 from weightline.agent import rereading
-from weightline.agent.disk import Disk
+from weightline.agent.files import uncache
 from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.disks import flip_byte
 from weightline.protocol.files import sync
@@ -40,7 +40,7 @@ def test_exactly_the_sound_files_pass(files, tmp_path, monkeypatch, workers, fro
     (tmp_path / "9000003").write_bytes((tmp_path / "9000003").read_bytes()[:-1])
     (tmp_path / "5").unlink()
     found = rereading.Pass(Limiter(None), from_disk).chunk_lists(files)
-    assert list(found) == [entry.digest for _, entry in files[:-3]]
+    assert list(found) == [path for path, _ in files[:-3]]
 
 
 def bytes_from_the_disk(read) -> int:
@@ -77,10 +77,9 @@ def test_a_verification_reads_the_disk_where_direct_reads_use_the_cache(cached, 
 
 def test_a_repair_reads_what_the_disk_holds(cached, tmp_path):
     path, entry = cached
-    disk = Disk(tmp_path)
-    os.renames(path, disk.blob(entry.digest))
-    disk.uncache(["absent", entry.digest])
-    with open(disk.blob(entry.digest), "rb") as file:
+    for each in (f"{tmp_path}/absent", path):
+        uncache(each)
+    with open(path, "rb") as file:
         assert bytes_from_the_disk(file.read) >= entry.bytes
 
 

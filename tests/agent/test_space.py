@@ -1,9 +1,12 @@
 """Reservations and eviction."""
 
+import pytest
+
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent.events import CapRaised, FetchFailed, Welcomed
+from weightline.policy.agent.events import CapRaised, Failed, Welcomed
 from weightline.policy.agent.layout import Budget
+from weightline.policy.footprint import Room, footprint
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
@@ -119,13 +122,85 @@ def test_warming_yields_its_space_and_its_shared_files_to_a_start():
 def test_when_others_fill_the_file_system_a_start_evicts_what_it_lacks_or_gets_a_reason():
     scene = Scene()
     scene.cache(model("old", 100), model("new", 100))
-    for name, shortfall, phase in (("x", 50 * MB, Phase.PINNED), ("y", 150 * MB, Phase.REJECTED)):
+    scene.agent.file_system = Room(350 * MB, 1000)
+    for name, phase in (("x", Phase.PINNED), ("y", Phase.REJECTED)):
         start = scene.queue(model(name, 200))
-        scene.settle(scene.agent.disk_chores)
-        (job,) = scene.agent.fetches
-        scene.agent.tell(FetchFailed(job, Reason(Code.NO_DISK_SPACE, "full"), shortfall))
         scene.settle()
         assert (scene.phase(start), scene.inventory) == (phase, ("new:1", "x:1"))
+
+
+def test_a_file_system_that_is_out_of_inodes_evicts_as_many_files_as_are_needed():
+    scene = Scene()
+    scene.cache(
+        model("large", 300), manifest_of("many:1", **{f"f{i}": 10 for i in range(40)}), model("new", 1)
+    )
+    scene.agent.file_system = Room(10_000 * MB, 60)
+    scene.run(manifest_of("more:1", **{f"g{i}": 10 for i in range(30)}))
+    assert scene.inventory == ("large:1", "more:1", "new:1")
+
+
+@pytest.mark.parametrize("write", range(12))
+def test_a_quota_that_strikes_at_any_write_leads_to_eviction(write):
+    """The file system says nothing of it, and refuses from that write on until the idle copy has gone."""
+    scene, writes = Scene(), iter(range(1000))
+    scene.cache(model("idle", 100))
+    scene.agent.disk_is_full = lambda: True
+    scene.agent.disk_fails = lambda: "idle:1" in scene.inventory and next(writes) >= write
+    scene.run(model("x", 100))
+    assert scene.inventory == ("x:1",)
+
+
+def test_a_file_system_that_stays_full_costs_little_more_than_the_copy_would_take():
+    scene = Scene()
+    scene.cache(*(model(f"idle{index}", 100) for index in range(8)))
+    start = scene.queue(model("x", 150))
+    while scene.phase(start) is not Phase.REJECTED:
+        scene.settle(scene.agent.disk_chores)
+        for job in list(scene.agent.fetches):
+            scene.agent.tell(Failed(job, Reason(Code.NO_DISK_SPACE, "quota exceeded")))
+    assert (scene.holding(start).reason.message, len(scene.inventory)) == ("quota exceeded", 6)
+
+
+def test_a_launch_gets_room_for_its_log_if_an_idle_copy_can_give_it():
+    scene = Scene()
+    scene.cache(model("idle", 100), model("warm", 100))
+    scene.agent.file_system = Room(scene.agent.disk.used_bytes(), 1000)
+    scene.stop(scene.run(model("warm", 100)))
+    assert scene.inventory == ("warm:1",)
+    scene.agent.file_system = Room(scene.agent.disk.used_bytes(), 1000)
+    scene.run(model("warm", 100))
+
+
+def test_a_copy_that_cannot_be_deleted_is_passed_over():
+    scene = Scene()
+    scene.cache(model("stuck", 400), model("idle", 400))
+    scene.agent.disk.immutable.add(scene.agent.disk.find("copies/stuck@1/w/stuck"))
+    scene.cache(model("x", 400), model("y", 400))
+    assert scene.inventory == ("y:1",) and scene.report.used_bytes >= scene.agent.disk.used_bytes()
+
+
+def test_a_pin_on_several_versions_evicts_nothing_unless_all_of_them_fit():
+    scene = Scene()
+    scene.run(model("pinned", 300))
+    scene.cache(model("idle", 300))
+    both, alone = scene.queue(model("a", 500), also=[model("b", 300)]), scene.queue(model("b", 300))
+    scene.settle()
+    assert (scene.holding(both).reason.code, scene.phase(alone)) == (Code.NO_DISK_SPACE, Phase.PINNED)
+    assert scene.inventory == ("b:1", "idle:1", "pinned:1")
+
+
+def test_a_pin_on_several_versions_is_verified_in_one_pass_and_holds_them_all():
+    scene = Scene()
+    main, extra = manifest_of("m:1", base=400 * MB, a=MB), manifest_of("m:2", base=400 * MB, b=300 * MB)
+    start = scene.queue(main, also=[extra])
+    scene.settle()
+    assert (scene.phase(start), sorted(scene.agent.fetched)) == (Phase.PINNED, ["a", "b", "base"])
+    scene.wait(100)
+    scene.place(start)
+    assert len(scene.agent.inspections) == 1
+    scene.settle()
+    assert (scene.phase(start), sorted(scene.agent.hashed)) == (Phase.READY, ["a", "b", "base"])
+    assert scene.holding(scene.queue(model("rival", 500))).reason.code is Code.NO_DISK_SPACE
 
 
 def test_a_cap_that_rose_is_used_before_anything_is_evicted():
@@ -140,7 +215,14 @@ def test_a_cap_that_rose_is_used_before_anything_is_evicted():
 
 def test_all_the_room_that_is_advertised_can_be_used():
     cap = 160 * 2**20
-    room = Budget.of_cap(cap).weights_bytes
-    assert room > 0.98 * cap
+    room = Budget.of_cap(cap).store_bytes
+    assert room > 0.99 * cap
+    small = {f"f{index}": 1000 for index in range(300)}
+    weights = room - footprint(manifest_of("m:1", w=MB, **small)).total.bytes
+    fitting, larger = (manifest_of("m:1", w=weights + more, **small) for more in (MB - 8192, MB + 8192))
+    assert footprint(fitting).total.bytes <= room < footprint(larger).total.bytes
     scene = Scene(cap)
-    scene.run(manifest_of("m:1", **{f"f{index}": room // 20 for index in range(20)}))
+    assert scene.holding(scene.queue(larger)).reason.code is Code.NO_DISK_SPACE
+    scene = Scene(cap)
+    scene.run(fitting)
+    assert scene.report.used_bytes == footprint(fitting).total.bytes

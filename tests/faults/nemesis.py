@@ -223,12 +223,16 @@ class Lane:
 
     async def flip_arriving(self, node: str) -> None:
         """The same, for three seconds, to each file while it is being fetched."""
-        choices, blobs = Random(self.rng.random()), self.local.disks[node] / "blobs"
+        choices, staging = Random(self.rng.random()), self.local.disks[node] / "staging"
+
+        def staged() -> set[Path]:
+            return {Path(parent, name) for parent, _, names in os.walk(staging) for name in names}
+
         with self._noted("flip", node):
-            known = set(blobs.glob("*"))
+            known = staged()
             for _ in range(100):
                 await asyncio.sleep(0.03)
-                for path in sorted(set(blobs.glob("*")) - known):
+                for path in sorted(staged() - known):
                     known.add(path)
                     await self._plant("flip", node, path, choices.random() / 4)
 

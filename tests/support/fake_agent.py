@@ -9,8 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
-from tests.support.fake_disk import FakeDisk, Weights
+from tests.support.fake_disk import FakeDisk, File, Weights
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
+from weightline.policy.footprint import Room, stored_list_bytes
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
@@ -33,8 +34,8 @@ def manifest_of(version: str, **sizes: int) -> Manifest:
 @dataclass
 class Server:
     start: Start
-    files: dict[str, object]
-    """The folder as it was at launch."""
+    files: dict[str, File]
+    """Its copies' files as they were at launch."""
     ready: bool = False
     stopping: bool = False
 
@@ -52,13 +53,15 @@ class FakeAgent:
     """The records of pins whose server is not launched. Like servers, they outlive the agent."""
     launches: list[str] = field(default_factory=list)
     fetched: list[str] = field(default_factory=list)
-    """Every blob that was downloaded, in order."""
+    """Every file that was downloaded, in order."""
     hashed: list[str] = field(default_factory=list)
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     fetch_error: Reason | None = None
     disk_fails: Callable[[], bool] = lambda: False
     disk_is_full: Callable[[], bool] = lambda: False
     """Whether a failure is for want of space."""
+    file_system: Room | None = None
+    """Its size, if others have left less of it than the cap."""
 
     def __post_init__(self) -> None:
         self.restart()
@@ -66,16 +69,17 @@ class FakeAgent:
     def restart(self) -> None:
         """A new agent process. Servers and unsynced writes are still there."""
         self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", self.scrub_period_s))
-        self.offered: set[str] = set()
+        self.offered: dict[str, tuple[str, ...]] = {}
         self.fetches: dict[int, Iterator[None]] = {}
+        self.flushes: dict[int, Iterator[None]] = {}
         self.inspections: dict[int, Iterator[None]] = {}
-        self._targets: dict[int, tuple[str, ...]] = {}
+        self._targets: dict[int, set[File]] = {}
         self._queue: deque[Iterator[None]] = deque()
-        self._failed = False
-        self._hashed_right: set[str] = set()
-        self._hashed_at: dict[str, float] = {}
-        self._intruded: set[str] = set()
-        """Blobs whose lease is broken."""
+        self._skipping = False
+        self._hashed_at: dict[File, float] = {}
+        """When each file last hashed right, unless it is known to have been written since."""
+        self._intruded: set[File] = set()
+        """Files whose lease is broken."""
         alive = self.servers.values()
         adopted = tuple(events.Adoption(server.start, None, READY_TIMEOUT_S) for server in alive)
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
@@ -120,7 +124,8 @@ class FakeAgent:
         return [*self.disk_chores(), *self.fetch_chores(), *self.read_chores(), *self.server_chores()]
 
     def disk_chores(self) -> list[Chore]:
-        return [self._turn_queue] if self._queue else []
+        flushes = [partial(self._turn, self.flushes, job) for job in self.flushes]
+        return [self._turn_queue, *flushes] if self._queue else flushes
 
     def fetch_chores(self) -> list[Chore]:
         return [partial(self._turn, self.fetches, job) for job in self.fetches]
@@ -141,12 +146,17 @@ class FakeAgent:
 
     def corrupt(self, digest: str, silently: bool = False) -> None:
         """Silently is rot, which leaves the change time alone and which only a read can find."""
-        if file := self.disk.find(layout.blob_path(digest)):
-            file.content = file.synced = Weights(len(file.content), None)
-            if not silently:
-                self.disk.write(layout.blob_path(digest), file.content)
-                self._hashed_right.discard(digest)
-                self._intruded.add(digest)
+        for path, file in self.disk.files().items():
+            if path.endswith(f"/w/{digest}"):
+                file.content = file.synced = Weights(len(file.content), None)
+                if not silently:
+                    self.disk.write(path, file.content)
+                    self._hashed_at.pop(file, None)
+                    self._intruded.add(file)
+
+    def free(self) -> Room | None:
+        files = set(self.disk.files().values())
+        return self.file_system and self.file_system.minus(Room(self.disk.used_bytes(), len(files)))
 
     def is_whole(self, manifest: Manifest) -> bool:
         files = self.disk.files(layout.copy_path(manifest.version))
@@ -158,16 +168,14 @@ class FakeAgent:
         self.tell(events.ServerReady(start_id))
 
     def _launch(self, start: Start) -> events.ServerLaunched:
-        manifest = self.state.store.ledger.copies[start.spec.version].manifest
         assert start.name not in self.launches, "launched twice"
         assert not any({*start.gpus} & {*server.start.gpus} for server in self.servers.values()), "GPU taken"
-        assert manifest.distinct_files().keys() <= self._hashed_right, (
-            "launched on bytes that were not checked"
-        )
-        oldest = min(self._hashed_at[digest] for digest in manifest.distinct_files())
+        files = self._files_of(start)
+        manifests = [self.state.store.ledger.copies[version].manifest for version in start.spec.versions]
+        assert files.keys() == {f"{layout.copy_path(m.version)}/{f.path}" for m in manifests for f in m.files}
+        assert {*files.values()} <= self._hashed_at.keys(), "launched on bytes that were not checked"
+        oldest = min(self._hashed_at[file] for file in files.values())
         assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on bytes that were checked too long ago"
-        files = self.disk.files(layout.copy_path(manifest.version))
-        assert files.keys() == {file.path for file in manifest.files}
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)
         return events.ServerLaunched(start.name, None, READY_TIMEOUT_S)
@@ -182,78 +190,121 @@ class FakeAgent:
             jobs.pop(job, None)
         self._check()
 
+    def _files_of(self, start: Start) -> dict[str, File]:
+        folders = map(layout.copy_path, start.spec.versions)
+        return {
+            f"{folder}/{path}": file for folder in folders for path, file in self.disk.files(folder).items()
+        }
+
     def _check(self) -> None:
         assert self.disk.used_bytes() <= self.cap_bytes, "over the cap"
         for server in self.servers.values():
-            assert self.disk.files(layout.copy_path(server.start.spec.version)) == server.files, "pin broken"
+            assert self._files_of(server.start) == server.files, "pin broken"
 
     def _perform(self, action: actions.StoreAction) -> Iterator[None]:
         match action:
             case actions.Survey():
-                self._failed = False
-                self.tell(self.disk.survey())
+                self._skipping = False
+                failing = self.disk_fails()
+                self.tell(self._failure(action.job, None) if failing else self.disk.survey(action.job))
             case actions.Withdraw():
-                self.offered -= {*action.digests}
-            case actions.EndFetch():
-                self.fetches.pop(action.job, None)
-                self._targets.pop(action.job, None)
-            case _ if self._failed:
+                self.offered = {d: paths for d, paths in self.offered.items() if d not in action.digests}
+            case actions.EndJob():
+                for jobs in (self.fetches, self.flushes, self._targets):
+                    jobs.pop(action.job, None)
+            case _ if self._skipping:
                 pass
             case actions.Offer():
-                self.offered |= {file.digest for file in action.files}
+                self.offered |= {source.file.digest: source.paths for source in action.sources}
             case actions.BeginFetch():
-                assert not {*action.digests} & {d for ds in self._targets.values() for d in ds}, "two writers"
-                assert not {*action.digests} & self.offered, "writing to an offered file"
-                self._targets[action.job] = action.digests
-                self._intruded -= {*action.digests}
+                targets = {self.disk.find(f"{action.folder}/{file.path}") for file in action.files} - {None}
+                assert all(targets.isdisjoint(others) for others in self._targets.values()), "two writers"
+                offered = {self.disk.find(path) for paths in self.offered.values() for path in paths}
+                assert targets.isdisjoint(offered), "writing to an offered file"
+                self._targets[action.job] = targets
+                self._intruded -= targets
                 self.fetches[action.job] = self._fetch(action)
+            case actions.BeginFlush():
+                self.flushes[action.job] = self._flush(action)
             case actions.DiskJob():
-                stamps = []
-                for step in action.steps:
-                    if self.disk_fails():
-                        self._failed = True
-                        return self.tell(events.DiskFailed("the disk failed", self.disk_is_full()))
-                    if (found := self.disk.perform(step)) is not None:
-                        stamps.append(found)
-                    yield
-                self.tell(events.DiskDone(action.job, tuple(stamps)))
-        return None
+                yield from self._disk_job(action)
+
+    def _disk_job(self, job: actions.DiskJob) -> Iterator[None]:
+        steps = self.disk.step_through(job)
+        try:
+            while True:
+                next(steps)
+                yield
+                if self.disk_fails():
+                    raise OSError("the disk failed")
+        except StopIteration as end:
+            self.tell(end.value)
+        except OSError:
+            self._skipping = job.frees
+            self.tell(self._failure(job.job, job.folder))
+
+    def _failure(self, job: int, folder: str | None, full: bool = False) -> events.Failed:
+        if not (full or self.disk_is_full()):
+            return events.Failed(job, Reason(Code.DISK_ERROR, "the disk failed"))
+        own = [s for s in self.disk.stamps(self.disk.files()).items() if s[0].startswith(f"{folder}/")]
+        held = [stamp.bytes for _, stamp in own if stamp.links == 1]
+        free = self.free()
+        return events.Failed(
+            job, Reason(Code.NO_DISK_SPACE, "full"), free and free.plus(Room(sum(held), len(held)))
+        )
 
     def _fetch(self, order: actions.BeginFetch) -> Iterator[None]:
-        files = order.manifest.distinct_files()
-        for digest in order.digests:
-            path, right = layout.blob_path(digest), Weights(files[digest].bytes, digest)
-            if not (blob := self.disk.find(path)) or blob.content != right:
-                assert not any(blob in s.files.values() for s in self.servers.values()), (
+        paths = {f"{order.folder}/{entry.path}": entry for entry in order.files}
+        at_hand = [self.disk.find(path) for source in order.local for path in source.paths]
+        for path, entry in paths.items():
+            file, right = self.disk.find(path), Weights(entry.bytes, entry.digest)
+            if file is None:
+                return self.tell(self._failure(order.job, order.folder))
+            if file.content != right:
+                assert not any(file in s.files.values() for s in self.servers.values()), (
                     "pinned file rewritten"
                 )
-                self._hashed_right.discard(digest)
+                free = self.free()
+                if free and not Room(entry.bytes - len(file.content)).fits_in(free):
+                    return self.tell(self._failure(order.job, order.folder, full=True))
+                self._hashed_at.pop(file, None)
                 self.disk.write(path, Weights(right.size, None))
                 yield
-                if self.fetch_error:
-                    return self.tell(events.FetchFailed(order.job, self.fetch_error))
+                if not any(twin and twin.content == right for twin in at_hand):
+                    if self.fetch_error:
+                        return self.tell(events.Failed(order.job, self.fetch_error))
+                    self.fetched.append(entry.digest)
                 self.disk.write(path, right)
-                self.fetched.append(digest)
-            self._hashed_right.add(digest)
-        self._hashed_at |= dict.fromkeys(order.digests, self.clock())
-        lists = {digest: bytes(layout.chunk_list_bytes(files[digest])) for digest in order.digests}
-        untouched = [digest for digest in order.digests if digest not in self._intruded]
-        return self.tell(events.Fetched(order.job, lists, self.disk.stamps(untouched)))
+            at_hand.append(file)
+            if stored_list_bytes(entry):
+                self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
+        untouched = [path for path in paths if self.disk.find(path) not in self._intruded]
+        self._hashed_at |= {self.disk.find(path): self.clock() for path in untouched}
+        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched)))
+
+    def _flush(self, order: actions.BeginFlush) -> Iterator[None]:
+        for path in (*order.records, *(f"{order.folder}/{file.path}" for file in order.files)):
+            yield
+            if self.disk_fails() or not self.disk.find(path):
+                return self.tell(self._failure(order.job, order.folder))
+            self.disk.sync([path])
+        return self.tell(events.Flushed(order.job))
 
     def _inspect(self, order: actions.Inspect) -> Iterator[None]:
-        files = order.manifest.distinct_files()
-        sound = {}
-        for digest, stamp in self.disk.stamps(order.digests).items():
-            blob = self.disk.find(layout.blob_path(digest))
-            self.hashed.append(digest)
-            if blob and blob.content == Weights(files[digest].bytes, digest):
-                sound[digest] = stamp
-                self._hashed_right.add(digest)
+        sound, right, wrong = {}, [], []
+        for path, stamp in self.disk.stamps(order.files).items():
+            file, entry = self.disk.find(path), order.files[path]
+            self.hashed.append(entry.digest)
+            if file and file.content == Weights(entry.bytes, entry.digest):
+                sound[path] = stamp
+                right.append(file)
+                self._hashed_at[file] = self.clock()
+            else:
+                wrong.append(file)
             yield
-        self._hashed_right -= {*order.digests} - sound.keys()
-        self._hashed_at |= dict.fromkeys(sound, self.clock())
-        links = {file.path: self.disk.find(layout.blob_path(file.digest)) for file in order.manifest.files}
-        intact = self.disk.files(layout.copy_path(order.manifest.version)) == links
-        self.tell(
-            events.Inspected(order.job, sound, self.disk.stamps(files), None if intact else "it differs")
-        )
+        for file in wrong:
+            self._hashed_at.pop(file, None)
+        self._hashed_at |= {file: self.clock() for file in right if file in self._hashed_at}
+        paths = (f"{layout.copy_path(m.version)}/{file.path}" for m in order.manifests for file in m.files)
+        faults = {m.version: fault for m in order.manifests if (fault := self.disk.folder_fault(m))}
+        self.tell(events.Inspected(order.job, sound, self.disk.stamps(paths), faults, self.free()))

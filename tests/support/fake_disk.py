@@ -1,17 +1,20 @@
 """A file system in memory that performs the agent's steps, and loses unsynced writes when the power goes."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
 from weightline.policy.agent import actions, layout
-from weightline.policy.agent.events import Stamp, Stamps, Surveyed
+from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
+from weightline.policy.footprint import subfolders
+from weightline.records.manifests import Manifest
 
 
 @dataclass(frozen=True)
 class Weights:
-    """Stands for a blob's bytes. `digest` is None if they are wrong or partial."""
+    """Stands for a file's bytes. `digest` is None if they are wrong or partial."""
 
     size: int
     digest: str | None
@@ -28,10 +31,6 @@ class File:
     modified: int = 0
     changed: int = 0
 
-    @property
-    def stamp(self) -> Stamp:
-        return Stamp(self.inode, len(self.content), self.modified, self.changed)
-
 
 @dataclass(eq=False)
 class Folder:
@@ -43,6 +42,8 @@ class FakeDisk:
     def __init__(self) -> None:
         folders: dict[str, File | Folder] = {name: Folder() for name in layout.STORE_FOLDERS}
         self.root = Folder(folders, dict(folders))
+        self.immutable: set[File] = set()
+        """Files that cannot be deleted."""
         self._numbers = count(1)
 
     def find(self, path: str) -> File | Folder | None:
@@ -64,44 +65,104 @@ class FakeDisk:
     def used_bytes(self) -> int:
         return sum(len(file.content) for file in set(self.files().values()))
 
-    def stamps(self, digests) -> Stamps:
-        return {digest: file.stamp for digest in digests if (file := self.find(layout.blob_path(digest)))}
+    def stamps(self, paths: Iterable[str]) -> Stamps:
+        links = Counter(self.files().values())
+        found = {path: file for path in paths if isinstance(file := self.find(path), File)}
+        return {p: Stamp(f.inode, len(f.content), f.modified, f.changed, links[f]) for p, f in found.items()}
 
-    def survey(self) -> Surveyed:
+    def survey(self, job: int) -> Surveyed:
         manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
-        return Surveyed(
-            {path: file.stamp for path, file in self.files().items()},
-            tuple(path for path, node in self.walk() if isinstance(node, Folder)),
-            tuple(filter(None, manifests)),
-        )
+        folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
+        return Surveyed(job, self.stamps(self.files()), folders, tuple(filter(None, manifests)))
+
+    def folder_fault(self, manifest: Manifest) -> str | None:
+        root = layout.copy_path(manifest.version)
+        folders = {path for path, node in self.walk(root) if isinstance(node, Folder)}
+        right = self.find(root) and folders == {*subfolders(manifest)}
+        return None if right and self.files(root).keys() <= {f.path for f in manifest.files} else "it differs"
 
     def write(self, path: str, content: bytes | Weights) -> None:
         file = self.find(path) or self._add(path, File(next(self._numbers)))
         file.content = content
         file.modified = file.changed = next(self._numbers)
 
-    def perform(self, step: actions.Step) -> Stamps | None:
-        """Raises OSError as a real disk would."""
+    def perform(self, job: actions.DiskJob) -> DiskDone:
+        steps = self.step_through(job)
+        while True:
+            try:
+                next(steps)
+            except StopIteration as end:
+                return end.value
+
+    def step_through(self, job: actions.DiskJob) -> Generator[None, None, DiskDone]:
+        """Pauses before each step. Raises OSError as a real disk would."""
+        before = self.stamps(job.watched)
+        for step in job.steps:
+            yield
+            self.take(step)
+        after = self.stamps(before)
+        quiet = {path: stamp for path, stamp in after.items() if stamp[:3] == before[path][:3]}
+        return DiskDone(job.job, before, quiet)
+
+    def take(self, step: actions.Step) -> None:
         match step:
             case actions.Write():
                 self.write(step.path, step.content)
-            case actions.MakeFolder():
+            case actions.MakeFolder() if not isinstance(self.find(step.path), Folder):
+                self._remove(step.path)
                 self._add(step.path, Folder())
+            case actions.Prune():
+                for path, node in list(self.walk(step.path)):
+                    if path not in (step.files if isinstance(node, File) else step.folders):
+                        self._remove(f"{step.path}/{path}")
+                        self.sync(filter(self.find, [f"{step.path}/{path}".rpartition("/")[0]]))
             case actions.Link():
+                self._remove(step.path)
                 self._add(step.path, self._get(step.existing)).changed = next(self._numbers)
-            case actions.Rename() if self.find(step.existing) or not step.missing_ok:
-                self._add(step.path, self._get(step.existing))
-                self._drop(step.existing)
-            case actions.Remove() if self.find(step.path):
-                for file in self.files(step.path).values():
-                    file.changed = next(self._numbers)
-                self._drop(step.path)
+            case actions.OwnFile():
+                self._own(step.path, step.bytes)
+            case actions.Rename():
+                self._rename(step)
+            case actions.Remove():
+                self._remove(step.path)
             case actions.Sync():
-                for node in map(self._get, step.paths):
-                    node.synced = dict(node.content) if isinstance(node, Folder) else node.content
-            case actions.Stat():
-                return self.stamps(step.digests)
-        return None
+                self.sync(step.paths)
+
+    def sync(self, paths: Iterable[str]) -> None:
+        for node in map(self._get, paths):
+            node.synced = dict(node.content) if isinstance(node, Folder) else node.content
+
+    def _own(self, path: str, most_bytes: int) -> None:
+        file = self.find(path)
+        content = file.content if file else b""
+        if file and self.stamps([path])[path].links > 1:
+            self._remove(path)
+        if len(content) > most_bytes:
+            self.write(
+                path, content[:most_bytes] if isinstance(content, bytes) else Weights(most_bytes, None)
+            )
+        elif not self.find(path):
+            self.write(path, content)
+
+    def _rename(self, step: actions.Rename) -> None:
+        try:
+            node, there = self._get(step.existing), self.find(step.path)
+            if isinstance(there, Folder) and there.content:
+                raise FileExistsError(step.path)
+            self._get(step.path.rpartition("/")[0]).content[step.path.rpartition("/")[2]] = node
+            self._drop(step.existing)
+        except OSError:
+            if not step.optional:
+                raise
+
+    def _remove(self, path: str) -> None:
+        if node := self.find(path):
+            files = [node] if isinstance(node, File) else self.files(path).values()
+            if self.immutable.intersection(files):
+                raise PermissionError(path)
+            for file in files:
+                file.changed = next(self._numbers)
+            self._drop(path)
 
     def lose_power(self, rng: Random, survival: float = 0.5) -> None:
         """Each unsynced entry and each unsynced file survives or not, on its own."""

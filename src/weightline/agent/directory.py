@@ -1,13 +1,16 @@
-"""Taking possession of an agent's directory."""
+"""Takes possession of an agent's directory, migrates its format, and notices if it is replaced."""
 
+import errno
 import fcntl
 import logging
 import os
 import re
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
+from weightline.agent import files
 from weightline.policy.agent import layout
 from weightline.protocol.files import sync, write_secret
 from weightline.records.reasons import Code, WeightlineError
@@ -18,26 +21,57 @@ log = logging.getLogger(__name__)
 _WORTHWHILE_GROWTH = 1.05
 FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
 """Empty: a name cannot be torn or rot."""
+_FORMAT_1_FILE = "format-1"
+_FORMAT_1_BLOBS = "blobs"
 CONTROLLERS_FILE = "controllers"
-_FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS, layout.SCRATCH)
+_FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS)
 _LOCK_WAIT_S = 1.0
 """A process that was only just killed may not have closed its files yet."""
 
 
-def claim(path: str) -> Path:
-    """Creates, locks and checks the directory. The kernel drops the lock when the process ends."""
-    root = Path(path).resolve()
-    try:
-        root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        _lock(root)
-        _check_format(root)
-        make_folders(root)
-        if not os.access(root / layout.BLOBS, os.W_OK):
-            raise PermissionError(0, "it is not writable")
-    except OSError as error:
-        message = f"cannot keep weights in {path}: {error.strerror}; set `dir` to a writable folder"
-        raise WeightlineError(Code.BAD_CONFIG, message) from None
-    return root
+class Directory:
+    """An agent's directory, locked against other agents until this process ends."""
+
+    def __init__(self, path: str) -> None:
+        self.root = Path(path).resolve()
+        self._locked: tuple[int, int] | None = None
+        self._descriptor = -1
+        try:
+            self.claim()
+        except OSError as error:
+            message = f"cannot keep weights in {path}: {error.strerror}"
+            if error.errno not in (errno.EBUSY, errno.EEXIST):
+                message += "; set `dir` to a writable folder"
+            raise WeightlineError(Code.BAD_CONFIG, message) from None
+        if not os.access(self.root / layout.STAGING, os.W_OK):
+            message = f"cannot keep weights in {path}: it is not writable; set `dir` to a writable folder"
+            raise WeightlineError(Code.BAD_CONFIG, message)
+
+    def claim(self) -> None:
+        """Creates, locks, checks and migrates whatever is at the path now, or mends it. Raises OSError."""
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if self._locked != _identity(self.root):
+            descriptor = _lock(self.root)
+            try:
+                _check_format(self.root)
+            except OSError:
+                os.close(descriptor)
+                raise
+            if self._locked is not None:
+                os.close(self._descriptor)
+            self._descriptor, self._locked = descriptor, _identity(descriptor)
+        _make_folders(self.root)
+        _drop_blobs(self.root)
+
+    def was_replaced(self) -> bool:
+        """Whether another folder is at the path than was claimed, or it has lost its own files."""
+        try:
+            names = (FORMAT_FILE, *layout.STORE_FOLDERS)
+            return _identity(self.root) != self._locked or not all(
+                files.status_of(f"{self.root}/{n}") for n in names
+            )
+        except FileNotFoundError:
+            return True
 
 
 class Cap:
@@ -59,9 +93,13 @@ class Cap:
                 format_bytes(self.bytes),
             )
 
+    @property
+    def lowered(self) -> bool:
+        return self.bytes < self._wanted_bytes
+
     def rose(self) -> bool:
         """Only by steps that are worth telling the catalog of."""
-        if self.bytes == self._wanted_bytes:
+        if not self.lowered:
             return False
         try:
             found = self._measure()
@@ -78,12 +116,12 @@ class Cap:
         return min(self._wanted_bytes, usage.used + usage.free or self._wanted_bytes)
 
 
-def make_folders(root: Path) -> None:
+def _make_folders(root: Path) -> None:
     missing = [folder for folder in _FOLDERS if not (root / folder).is_dir()]
     if not (root / FORMAT_FILE).exists():
         write_secret(root / FORMAT_FILE, b"", durable=True)
     for folder in missing:
-        (root / folder).mkdir(mode=0o755)
+        files.make_folder(str(root / folder))
     if missing:
         sync(root)
 
@@ -96,32 +134,53 @@ def known_controllers(root: Path) -> list[str]:
         return []
 
 
-def _lock(root: Path) -> None:
+def _identity(folder: Path | int) -> tuple[int, int]:
+    status = os.stat(folder)
+    return status.st_dev, status.st_ino
+
+
+def _lock(root: Path) -> int:
     descriptor = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
     deadline = time.monotonic() + _LOCK_WAIT_S
-    while True:
-        try:
-            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            if time.monotonic() > deadline:
-                message = f"another agent is using {root}; stop it, or give this one its own `dir`"
-                raise WeightlineError(Code.BAD_CONFIG, message) from None
-            time.sleep(0.02)
+    while time.monotonic() < deadline:
+        with suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return descriptor
+        time.sleep(0.02)
+    os.close(descriptor)
+    raise OSError(errno.EBUSY, "another agent is using it; stop that one, or give this one its own `dir`")
 
 
 def _check_format(root: Path) -> None:
+    """Raises OSError unless the directory is new or an agent's."""
+    if (root / _FORMAT_1_FILE).exists():
+        # This comes before all else, since an agent of format 1 would delete copies that have no blobs.
+        (root / _FORMAT_1_FILE).replace(root / FORMAT_FILE)
+        sync(root)
     if (root / FORMAT_FILE).exists():
         return
     for marker in root.glob("format-[0-9]*"):
-        raise WeightlineError(
-            Code.BAD_CONFIG,
-            f"{root} has disk {marker.name} and this release reads {FORMAT_FILE}; "
-            "run the release that wrote it, or empty the folder",
+        advice = "run the release that wrote it, or empty the folder"
+        raise OSError(
+            errno.EEXIST, f"it has disk {marker.name} and this release reads {FORMAT_FILE}; {advice}"
         )
     # The agent deletes what it does not recognise in its folders, so it must be sure that they are its own.
-    for folder in _FOLDERS:
+    for folder in (*_FOLDERS, _FORMAT_1_BLOBS):
         if (root / folder).exists() and any((root / folder).iterdir()):
-            raise WeightlineError(
-                Code.BAD_CONFIG,
-                f"{root / folder} holds files that no agent wrote; set `dir` to an empty folder",
+            raise OSError(
+                errno.EEXIST, f"{folder}/ holds files that no agent wrote; set `dir` to an empty folder"
             )
+
+
+def _drop_blobs(root: Path) -> None:
+    """Format 1 gave each file a second name here. The copies keep their files, so no server notices."""
+    blobs, unfinished = root / _FORMAT_1_BLOBS, root / layout.STAGING / layout.UNFINISHED_BLOBS
+    if not blobs.is_dir():
+        return
+    for blob in list(blobs.iterdir()):
+        with suppress(OSError):
+            if blob.lstat().st_nlink == 1:
+                unfinished.mkdir(exist_ok=True)
+                blob.rename(unfinished / blob.name)
+    # Whatever cannot be removed counts against the cap, like any foreign file.
+    shutil.rmtree(blobs, ignore_errors=True)

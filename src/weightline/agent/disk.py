@@ -1,148 +1,160 @@
-"""The file operations that the state machine orders. They block, so they run in threads."""
+"""The agent's directory as the state machine sees it. Every call blocks, so all run in threads."""
 
+import errno
 import os
-import shutil
 import stat
-from collections.abc import Iterable, Iterator, Mapping
+import sys
+from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
-from weightline.agent import directory
-from weightline.agent.leases import Lease, lease_largest
-from weightline.agent.reclaiming import Reclaimer
+from weightline.agent import files
+from weightline.agent.delays import Delays
+from weightline.agent.directory import Directory
+from weightline.agent.leases import lease_largest, release
 from weightline.policy.agent import layout
-from weightline.policy.agent.actions import DiskJob, Link, MakeFolder, Remove, Rename, Stat, Sync, Write
-from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
+from weightline.policy.agent.actions import (
+    DiskJob,
+    Link,
+    MakeFolder,
+    OwnFile,
+    Prune,
+    Remove,
+    Rename,
+    Step,
+    Sync,
+    Write,
+)
+from weightline.policy.agent.events import DiskDone, Failed, Stamps, Surveyed
+from weightline.policy.footprint import Room, subfolders, total_of
 from weightline.protocol.files import sync
-from weightline.protocol.threads import Crew
-from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason, WeightlineError
 
-SYNC_THREADS = 16
-"""Syncs that overlap share the file system's journal commits."""
-_SYNCERS = Crew("sync", SYNC_THREADS - 1)
+_FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
 class Disk:
-    def __init__(self, root: Path, fill_bytes_per_s: int | None = None) -> None:
-        self._reclaimer = Reclaimer(fill_bytes_per_s)
-        self.root = root
+    """Performs the state machine's jobs. The fake disk of the tests is held to the same contract."""
+
+    def __init__(self, directory: Directory) -> None:
+        self.directory = directory
+        self.root = directory.root
+        self.delays = Delays()
 
     def path(self, relative: str) -> str:
         return f"{self.root}/{relative}"
 
-    def blob(self, digest: str) -> str:
-        return self.path(layout.blob_path(digest))
-
     def perform(self, job: DiskJob) -> DiskDone:
-        stamps: list[Stamps] = []
-        guards: dict[str, Lease] = {}
-        for step in job.steps:
-            match step:
-                case Write():
-                    with open(self.path(step.path), "wb") as file:
-                        file.write(step.content)
-                case MakeFolder():
-                    os.mkdir(self.path(step.path), 0o755)
-                case Link():
-                    os.link(self.path(step.existing), self.path(step.path))
-                case Rename():
-                    if not step.missing_ok or os.path.lexists(self.path(step.existing)):
-                        os.rename(self.path(step.existing), self.path(step.path))
-                case Remove():
-                    self._remove(self.path(step.path))
-                case Sync():
-                    _SYNCERS.share(
-                        lambda paths: list(map(sync, paths)), map(self.path, step.paths), SYNC_THREADS
-                    )
-                case Stat() if not stamps:
-                    sizes = {digest: stamp.bytes for digest, stamp in self.stamps(step.digests).items()}
-                    guards = self.lease(sizes, writing=False)
-                    stamps.append(self.stamps(guards))
-                case Stat():
-                    stamps.append(release(guards))
-        if any(isinstance(step, Remove) for step in job.steps):
-            self._reclaimer.get_ahead()
-        return DiskDone(job.job, tuple(stamps))
+        """Raises OSError."""
+        if self.directory.was_replaced():
+            raise OSError(errno.ESTALE, "it was emptied, or another disk was mounted on it")
+        sizes = {path: stamp.bytes for path, stamp in self.stamps(job.watched).items()}
+        guards = lease_largest(sizes, str(self.root), writing=False)
+        try:
+            before = self.stamps(guards)
+            for step in job.steps:
+                self.delays.patiently(partial(self._take, step))
+        finally:
+            after = release(guards)
+        return DiskDone(job.job, before, after)
 
-    def lease(self, sizes: Mapping[str, int], writing: bool) -> dict[str, Lease]:
-        return lease_largest(sizes, self.path(layout.BLOBS), writing)
-
-    def uncache(self, digests: Iterable[str]) -> None:
-        """Sound pages in the cache would hide from a repair what has rotted beneath them."""
-        for digest in digests:
-            with suppress(OSError):
-                descriptor = os.open(self.blob(digest), os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-                with open(descriptor, "rb", buffering=0):
-                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-
-    def stamps(self, digests: Iterable[str]) -> Stamps:
-        found = {}
-        for digest in digests:
-            with suppress(FileNotFoundError):
-                found[digest] = stamp_of(os.lstat(self.blob(digest)))
-        return found
-
-    def survey(self) -> Surveyed:
-        directory.make_folders(self.root)
-        files, folders, manifests = {}, [], []
-        for path, status in walk(str(self.root), skip=(layout.LOGS, "lost+found")):
+    def survey(self, job: int) -> Surveyed:
+        """Raises OSError."""
+        self.directory.claim()
+        stamps, folders, manifests = {}, [], []
+        for path, status in files.walk(str(self.root), skip=(layout.LOGS, "lost+found")):
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 continue
-            files[path] = stamp_of(status)
-            if path.startswith(f"{layout.MANIFESTS}/"):
-                manifests.append(layout.decode_manifest(Path(self.path(path)).read_bytes()))
-        return Surveyed(files, tuple(folders), tuple(filter(None, manifests)))
+            stamps[path] = files.stamp_of(status)
+            if path.startswith(f"{layout.MANIFESTS}/") and stat.S_ISREG(status.st_mode):
+                manifests.append(self._read_manifest(path))
+        return Surveyed(job, stamps, tuple(folders), tuple(filter(None, manifests)))
 
-    def shortfall_bytes(self, files: Iterable[FileEntry]) -> int:
-        """How much more these blobs need than the file system has free, whatever the cap says."""
-        needed = 0
-        for file in files:
-            needed += layout.file_cost(file)
-            with suppress(FileNotFoundError):
-                needed -= os.lstat(self.blob(file.digest)).st_blocks * 512
-        return max(0, needed - shutil.disk_usage(self.root).free)
+    def stamps(self, paths: Iterable[str]) -> Stamps:
+        found = {}
+        for path in paths:
+            with self.delays.timing():
+                if status := files.status_of(self.path(path)):
+                    found[path] = files.stamp_of(status)
+        return found
 
-    def folder_fault(self, manifest: Manifest, stamps: Stamps) -> str | None:
-        """Whether a server would find anything but the blobs that `stamps` describes."""
-        expected = {file.path: stamps.get(file.digest) for file in manifest.files}
-        folders = set(layout.subfolders(manifest))
+    def folder_fault(self, manifest: Manifest) -> str | None:
+        """Names a stray entry or a missing folder in the copy, if any. It also mends folders' modes."""
+        root = self.path(layout.copy_path(manifest.version))
+        paths, folders = {file.path for file in manifest.files}, {"", *subfolders(manifest)}
         try:
-            for path, status in walk(self.path(layout.copy_path(manifest.version))):
-                if path in expected:
-                    blob = expected.pop(path)
-                    if blob is None or blob.inode != status.st_ino:
-                        return f"{path} was replaced"
-                elif path not in folders:
+            for path, status in (("", os.lstat(root)), *files.walk(root)):
+                if stat.S_ISDIR(status.st_mode) and path in folders:
+                    folders.remove(path)
+                    if stat.S_IMODE(status.st_mode) != files.FOLDER_MODE:
+                        with suppress(OSError):
+                            os.chmod(f"{root}/{path}", files.FOLDER_MODE)
+                elif not (stat.S_ISREG(status.st_mode) and path in paths):
                     return f"{path!r} is no part of it"
         except (FileNotFoundError, NotADirectoryError):
             return "its folder is gone"
-        return f"{next(iter(expected))} is gone" if expected else None
+        return f"the folder {min(folders)} is gone" if folders else None
 
-    def _remove(self, path: str) -> None:
+    def free(self) -> Room | None:
+        """What this process may still write, whatever the cap says. None if the file system has no size."""
+        status = os.statvfs(self.root)
+        blocks, inodes = (
+            (status.f_bavail, status.f_favail) if os.geteuid() else (status.f_bfree, status.f_ffree)
+        )
+        return (
+            Room(blocks * status.f_frsize, inodes if status.f_files else sys.maxsize)
+            if status.f_blocks
+            else None
+        )
+
+    def failure(self, job: int, error: OSError | WeightlineError, folder: str | None) -> Failed:
+        """The event for a job that raised this while working on that staged folder."""
+        if isinstance(error, OSError):
+            code = Code.NO_DISK_SPACE if error.errno in _FULL else Code.DISK_ERROR
+            reason = Reason(code, f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}")
+        else:
+            reason = error.reason
+        available = None
+        with suppress(OSError):
+            if reason.code is Code.NO_DISK_SPACE and (available := self.free()) and folder:
+                inside = (status for _, status in files.walk(self.path(folder)))
+                own = (status for status in inside if status.st_nlink == 1 or stat.S_ISDIR(status.st_mode))
+                available = available.plus(total_of(Room(status.st_blocks * 512, 1) for status in own))
+        return Failed(job, reason, available)
+
+    def _take(self, step: Step) -> None:
+        """Each step can be repeated. Those that take longer for more bytes are not timed."""
+        match step:
+            case Write():
+                Path(self.path(step.path)).write_bytes(step.content)
+            case MakeFolder():
+                with self.delays.timing():
+                    files.make_folder(self.path(step.path))
+            case Prune():
+                files.prune(self.path(step.path), step.files, step.folders)
+            case Link():
+                files.remove(self.path(step.path))
+                os.link(self.path(step.existing), self.path(step.path), follow_symlinks=False)
+            case OwnFile():
+                files.own_file(self.path(step.path), step.bytes)
+            case Rename():
+                with suppress(*[OSError] * step.optional), self.delays.timing():
+                    os.rename(self.path(step.existing), self.path(step.path))
+            case Remove():
+                files.remove(self.path(step.path))
+            case Sync():
+                for path in step.paths:
+                    with self.delays.timing():
+                        sync(self.path(path))
+
+    def _read_manifest(self, path: str) -> Manifest | None:
+        """One that cannot be read is as good as rotten, and costs only its own copy."""
         try:
-            self._reclaimer.unlink(path)
-        except IsADirectoryError:
-            shutil.rmtree(path)
-        except FileNotFoundError:
-            pass
-
-
-def release(leases: dict[str, Lease]) -> Stamps:
-    """Empties `leases`, and returns the stamps of the blobs that nobody else touched meanwhile."""
-    statuses = {digest: leases.pop(digest).release() for digest in list(leases)}
-    return {digest: stamp_of(status) for digest, status in statuses.items() if status}
-
-
-def stamp_of(status: os.stat_result) -> Stamp:
-    return Stamp(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
-
-
-def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:
-    """Follows no links, and unlike os.walk passes over no error."""
-    with os.scandir(f"{root}/{below}") as scan:
-        entries = [entry for entry in scan if entry.name not in skip]
-    for entry in entries:
-        yield below + entry.name, entry.stat(follow_symlinks=False)
-        if entry.is_dir(follow_symlinks=False):
-            yield from walk(root, below=f"{below}{entry.name}/")
+            return layout.decode_manifest(Path(self.path(path)).read_bytes())
+        except OSError as error:
+            if self.delays.is_shortage(error):
+                raise
+            return None

@@ -7,14 +7,22 @@ or could not be had, is simply read again.
 
 import fcntl
 import os
+import resource
 import signal
 from collections.abc import Mapping
 from contextlib import suppress
 
+from weightline.agent.files import stamp_of
+from weightline.policy.agent.events import Stamps
+
 BREAK_SIGNAL = signal.SIGURG
 """Ignored by default, unlike the usual SIGIO, which would end the process."""
 MAX_LEASES = 256
-"""Each holds a descriptor. They go to the largest files, since the others are cheap to read again."""
+"""For one job. They go to the largest files, since the others are cheap to read again."""
+SHARE_OF_DESCRIPTORS = 8
+"""Each lease holds a descriptor, so all together take no more than one in this many."""
+
+_held: set[int] = set()
 
 
 class Lease:
@@ -23,8 +31,9 @@ class Lease:
     _descriptor = -1
 
     def __init__(self, path: str, writing: bool) -> None:
-        flags = os.O_RDWR | os.O_CREAT if writing else os.O_RDONLY
-        self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o644)
+        flags = os.O_RDWR if writing else os.O_RDONLY
+        self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+        _held.add(self._descriptor)
         self._kind = fcntl.F_WRLCK if writing else fcntl.F_RDLCK
         with suppress(OSError):
             fcntl.fcntl(self, fcntl.F_SETSIG, BREAK_SIGNAL)
@@ -32,6 +41,7 @@ class Lease:
 
     def __del__(self) -> None:
         if self._descriptor >= 0:
+            _held.discard(self._descriptor)
             os.close(self._descriptor)
 
     def fileno(self) -> int:
@@ -56,9 +66,17 @@ class Lease:
 
 
 def lease_largest(sizes: Mapping[str, int], folder: str, writing: bool) -> dict[str, Lease]:
-    """Of the files with these names."""
+    """Of the files at these paths under the folder."""
+    spare = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // SHARE_OF_DESCRIPTORS - len(_held)
     leases = {}
-    for name in sorted(sizes, key=sizes.__getitem__, reverse=True)[:MAX_LEASES]:
+    # Half is left for the next job, whose files may be larger.
+    for path in sorted(sizes, key=sizes.__getitem__, reverse=True)[: max(0, min(MAX_LEASES, spare // 2))]:
         with suppress(OSError):
-            leases[name] = Lease(f"{folder}/{name}", writing)
+            leases[path] = Lease(f"{folder}/{path}", writing)
     return leases
+
+
+def release(leases: Mapping[str, Lease]) -> Stamps:
+    """Returns the stamps of the files that nobody else touched while they were leased."""
+    statuses = {path: lease.release() for path, lease in leases.items()}
+    return {path: stamp_of(status) for path, status in statuses.items() if status}

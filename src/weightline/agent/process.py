@@ -6,7 +6,9 @@ import logging
 import time
 from collections import deque
 from contextlib import AsyncExitStack
+from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
+from queue import SimpleQueue
 from random import Random
 
 from msgspec.structs import replace
@@ -25,7 +27,8 @@ from weightline.protocol.gate import Gate
 from weightline.protocol.identity import Credentials
 from weightline.protocol.known import KnownControllers
 from weightline.protocol.link import Link
-from weightline.protocol.node import run_until_stopped
+from weightline.protocol.node import announce_ready, run_until_stopped
+from weightline.protocol.threads import in_thread
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import MachineSpec
@@ -37,6 +40,7 @@ from weightline.transfer.service import Transfers
 log = logging.getLogger(__name__)
 
 TRIM_EVERY_S = 10.0
+LOOK_AT_DISK_EVERY_S = 1.0
 
 
 def run(config: AgentConfig, config_file: Path | None = None) -> None:
@@ -50,25 +54,40 @@ async def _serve(config: AgentConfig, config_file: Path | None) -> None:
     if config.default_runtime and config.default_runtime not in watcher.runtimes:
         message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
         raise WeightlineError(Code.BAD_CONFIG, message)
-    root = directory.claim(config.dir)
+    home = directory.Directory(config.dir)
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
-        await Agent(config, root, config_file, watcher, tasks).start(cleanup)
+        _log_from_a_thread(cleanup)
+        await Agent(config, home, config_file, watcher, tasks).start(cleanup)
+        announce_ready()
         # Or an idle agent would keep the memory of its busiest fetch.
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
             kernel.trim_heap()
 
 
+def _log_from_a_thread(cleanup: AsyncExitStack) -> None:
+    """The log may lie on a slow disk, and the event loop must go on sending heartbeats."""
+    records: SimpleQueue[logging.LogRecord] = SimpleQueue()
+    writer = QueueListener(records, *logging.root.handlers)
+    writer.start()
+    cleanup.callback(writer.stop)
+    logging.root.handlers = [QueueHandler(records)]
+    cleanup.callback(setattr, logging.root, "handlers", list(writer.handlers))
+
+
 class Agent:
+    """Feeds events to the state machine and performs its actions. Nothing in it waits for the disk."""
+
     def __init__(
         self,
         config: AgentConfig,
-        root: Path,
+        home: directory.Directory,
         config_file: Path | None,
         watcher: RuntimesWatcher,
         tasks: asyncio.TaskGroup,
     ) -> None:
+        root = home.root
         self._cap = directory.Cap(root, config.disk_bytes)
         self._config = config = replace(config, disk_bytes=self._cap.bytes)
         self._root = root
@@ -79,6 +98,8 @@ class Agent:
         self._handling = False
         self._credentials = Credentials(config.credentials)
         self._known = KnownControllers.load(self._credentials)
+        self._saving = asyncio.Lock()
+        self._unsaved = False
         copies_dir = str(root / layout.COPIES)
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
@@ -86,9 +107,7 @@ class Agent:
         gate = Gate(config.gate_file)
         self._transfers = Transfers(config, gate)
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
-        # An import is not held to the link's rate.
-        disk = Disk(root, None if config.import_dirs else config.link_bytes_per_s)
-        self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
+        self._storage = Storage(config, Disk(home), self._transfers, tasks, self._emit)
         self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
         remembered = self._known.addresses or directory.known_controllers(root)
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
@@ -107,6 +126,7 @@ class Agent:
                 raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `metrics_address`") from None
         await self._servers.boot()
         self._tasks.create_task(self._storage.run())
+        self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
 
     def _emit(self, event: events.Event) -> None:
@@ -186,17 +206,30 @@ class Agent:
         known = KnownControllers(welcome.controllers, welcome.api, frozenset(self._link.barred))
         configured = (known.addresses, known.barred) == (self._config.controllers, frozenset())
         # Nothing is written for as long as the configuration has been right.
-        if known.addresses and known != self._known and (self._known.addresses or not configured):
+        changed = self._unsaved or known != self._known
+        if known.addresses and changed and (self._known.addresses or not configured):
+            self._known = known
+            self._tasks.create_task(self._save_known())
+
+    async def _save_known(self) -> None:
+        async with self._saving:
             try:
-                known.save(self._credentials)
-                self._known = known
+                self._unsaved = False
+                await in_thread("disk", self._known.save, self._credentials)
             except OSError as error:
                 log.warning("cannot save who the controllers are: %s", error)
+                self._unsaved = True
+
+    async def _watch_disk(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_AT_DISK_EVERY_S)
+            await self._storage.check_directory()
+            if self._cap.lowered and await in_thread("disk", self._cap.rose):
+                self._emit(events.CapRaised(self._cap.bytes))
+                self._link.set_spec(self._spec())
 
     def _tick(self) -> None:
-        if rose := self._cap.rose():
-            self._emit(events.CapRaised(self._cap.bytes))
-        if self._watcher.refresh() or rose:
+        if self._watcher.refresh():
             self._link.set_spec(self._spec())
         self._emit(self._storage.tick())
 
@@ -209,7 +242,7 @@ class Agent:
             rack=config.rack,
             gpus=len(self._servers.gpus.devices),
             gpu_indexes=self._servers.gpus.numbers,
-            disk_bytes=layout.Budget.of_cap(self._cap.bytes).weights_bytes,
+            disk_bytes=layout.Budget.of_cap(self._cap.bytes).store_bytes,
             disk_cap_bytes=self._cap.bytes,
             peer_address=config.peer_address,
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},

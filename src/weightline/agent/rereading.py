@@ -8,17 +8,20 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import chain, repeat
 from subprocess import PIPE
 from typing import IO, cast
 
+from weightline.agent import files
 from weightline.agent.disk import Disk
 from weightline.agent.hasher import Span, hash_span, new_buffer
 from weightline.agent.processes import light_python
 from weightline.chunks import MAX_CHUNK_BYTES, digest_of
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
-from weightline.policy.agent.events import Inspected, Stamps
+from weightline.policy.agent.events import Inspected
+from weightline.policy.footprint import stored_list_bytes
 from weightline.protocol.limiter import Limiter
 from weightline.protocol.threads import Crew, in_thread
 from weightline.records.manifests import FileEntry
@@ -31,7 +34,16 @@ BYTES_PER_WORKER = 128 * _MIB
 SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 """The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
 SCRUB_BYTES_PER_S = 200e6
-_FAULTS_OF_THE_FILE = (errno.ENOENT, errno.EIO, errno.EISDIR, errno.ELOOP, errno.EBADMSG, errno.EUCLEAN)
+_FAULTS_OF_THE_FILE = (
+    errno.ENOENT,
+    errno.ENOTDIR,
+    errno.EISDIR,
+    errno.ELOOP,
+    errno.EACCES,
+    errno.EIO,
+    errno.EBADMSG,
+    errno.EUCLEAN,
+)
 _WORKER = light_python("weightline.agent.hasher", "blake3")
 _READERS = Crew("reread", max(WORKERS, THREADS) - 1)
 _WORKER_SLOTS = threading.Semaphore(WORKERS)
@@ -56,19 +68,19 @@ class Pass:
     def cancel(self) -> None:
         self._cancelled.set()
 
-    def chunk_lists(self, files: Sequence[tuple[str, FileEntry]]) -> dict[str, bytes]:
-        """By digest, for those of the files at these paths that match it. Blocks, and raises OSError."""
-        total = sum(file.bytes for _, file in files)
-        spans = {file.digest: self._spans(path, file, total) for path, file in files}
+    def chunk_lists(self, entries: Sequence[tuple[str, FileEntry]]) -> dict[str, bytes]:
+        """By path, for those of these files that match their digests. Blocks, and raises OSError."""
+        total = sum(file.bytes for _, file in entries)
+        spans = {path: self._spans(path, file, total) for path, file in entries}
         work = [span for of_file in spans.values() for span in of_file]
         workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
-        threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(files) // 64)
+        threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(entries) // 64)
         # This thread hashes too, so that the disk is busy while the workers start.
         hashers = chain([_in_thread], repeat(_in_worker if workers > threads else _in_thread))
         results: dict[Span, bytes] = {}
         _READERS.share(lambda queue: self._drain(queue, next(hashers), results), work, max(workers, threads))
-        lists = {digest: b"".join(results.get(span, b"") for span in spans[digest]) for digest in spans}
-        return {digest: hashes for digest, hashes in lists.items() if digest_of(hashes) == digest}
+        lists = {path: b"".join(results.get(span, b"") for span in spans[path]) for path in spans}
+        return {path: lists[path] for path, file in entries if digest_of(lists[path]) == file.digest}
 
     def _spans(self, path: str, file: FileEntry, total_bytes: int) -> list[Span]:
         step = min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
@@ -111,7 +123,7 @@ def _in_worker() -> Iterator[_Hasher]:
         worker = None
         if _WORKER_SLOTS.acquire(blocking=False):
             cleanup.callback(_WORKER_SLOTS.release)
-            with suppress(BlockingIOError):
+            with suppress(OSError):
                 worker = cleanup.enter_context(subprocess.Popen(_WORKER, stdin=PIPE, stdout=PIPE))
         if worker is None:
             yield cleanup.enter_context(_in_thread())
@@ -132,28 +144,31 @@ def _in_worker() -> Iterator[_Hasher]:
 async def inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
     """Raises OSError."""
     try:
-        return await in_thread("inspect", _inspect, disk, order, reading)
+        work = partial(_inspect, disk, order, reading)
+        return await in_thread("inspect", disk.delays.patiently, work, lambda: reading.cancelled)
     finally:
         reading.cancel()
 
 
 def _inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
-    files = order.manifest.distinct_files()
-    sound: Stamps = {}
-    if order.digests:
-        before = disk.stamps(order.digests)
-        sized = [digest for digest, stamp in before.items() if stamp.bytes == files[digest].bytes]
-        for digest, hashes in reading.chunk_lists([(disk.blob(d), files[d]) for d in sized]).items():
-            sound[digest] = before[digest]
-            _mend_chunk_list(disk.path(layout.chunk_list_path(digest)), hashes)
-    stamps = disk.stamps(files)
-    return Inspected(order.job, sound, stamps, disk.folder_fault(order.manifest, stamps))
-
-
-def _mend_chunk_list(path: str, hashes: bytes) -> None:
-    """The stored list is only for peers, and can rot like anything else."""
-    with suppress(OSError), open(path, "r+b") as file:
-        if file.read() != hashes:
-            file.seek(0)
-            file.write(hashes)
-            file.truncate()
+    reading.done_bytes = 0
+    for path in order.files:
+        # It comes before the stamp, which it would move. A file that cannot be opened fails its hash.
+        with suppress(OSError), disk.delays.timing(), files.open_file(disk.path(path)) as file:
+            files.settle_mode(file.fileno())
+    before = disk.stamps(order.files)
+    sized = {
+        path: order.files[path] for path, stamp in before.items() if stamp.bytes == order.files[path].bytes
+    }
+    lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()])
+    sound = {path: before[path] for path in sized if disk.path(path) in lists}
+    for path in sound:
+        if stored_list_bytes(sized[path]) and not reading.cancelled:
+            # The stored list is only for peers, and can rot like anything else.
+            with suppress(OSError):
+                files.save_chunk_list(
+                    disk.path(layout.chunk_list_path(sized[path].digest)), lists[disk.path(path)]
+                )
+    stamps = disk.stamps(f"{layout.copy_path(m.version)}/{f.path}" for m in order.manifests for f in m.files)
+    faults = {m.version: fault for m in order.manifests if (fault := disk.folder_fault(m))}
+    return Inspected(order.job, sound, stamps, faults, disk.free())

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from weightline.agent.exit_reasons import OUTPUT_BYTES, exit_reason
 from weightline.agent.keeper_record import EXIT, LOG, OLDER_LOG
-from weightline.policy.agent.layout import BLOCK_BYTES, in_blocks
+from weightline.policy.footprint import BLOCK_BYTES, in_blocks
 from weightline.protocol.threads import in_thread
 from weightline.records.reasons import Reason
 

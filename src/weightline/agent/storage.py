@@ -1,49 +1,35 @@
 """Performs the state machine's actions on the disk and the transfer service, in the order that it needs."""
 
 import asyncio
-import errno
 import logging
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from weightline.agent.disk import Disk, release
-from weightline.agent.importing import import_files
-from weightline.agent.leases import BREAK_SIGNAL, Lease
+from weightline.agent import files
+from weightline.agent.disk import Disk
+from weightline.agent.filling import Filling
+from weightline.agent.flushing import Flush
+from weightline.agent.leases import BREAK_SIGNAL
 from weightline.agent.rereading import Pass, inspect
+from weightline.chunks import hash_chunks
 from weightline.policy.agent import actions, events, layout
+from weightline.policy.footprint import stored_list_bytes
 from weightline.protocol.config import AgentConfig
 from weightline.protocol.limiter import Limiter
 from weightline.protocol.threads import in_thread
 from weightline.records.manifests import FileEntry
-from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.reports import CopyWork, Phase
-from weightline.transfer.service import Fetch, Transfers
+from weightline.records.reasons import WeightlineError
+from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
 
-@dataclass(slots=True)
-class _Fetching:
-    order: actions.BeginFetch
-    steering: actions.BeginFetch | actions.SteerFetch
-    importing: Pass
-    leases: dict[str, Lease] = field(default_factory=dict)
-    prepared: asyncio.Future[None] | None = None
-    task: asyncio.Task[None] | None = None
-    fetch: Fetch | None = None
-
-    def work(self) -> CopyWork:
-        if self.fetch:
-            return self.fetch.work()
-        # An import reads each file and then copies it.
-        manifest = self.order.manifest
-        done = min(manifest.bytes, self.importing.done_bytes // 2)
-        return CopyWork(manifest.version, Phase.FETCHING, done, manifest.bytes)
-
-
 class Storage:
+    """It lives on the event loop, and leaves every disk call to a thread."""
+
     def __init__(
         self,
         config: AgentConfig,
@@ -59,27 +45,33 @@ class Storage:
         self._emit = emit
         self._limiter = Limiter(config.disk_bytes_per_s)
         self._queue: asyncio.Queue[actions.StoreAction] = asyncio.Queue()
-        self._failed = False
-        self._fetches: dict[int, _Fetching] = {}
+        self._skipping = False
+        self._surveyed = False
+        """Whether the last survey that was ordered has succeeded, and still holds."""
+        self._fillings: dict[int, Filling] = {}
+        self._flushes: dict[int, Flush] = {}
+        self._running: dict[int, asyncio.Task[None]] = {}
         self._inspections: dict[int, Pass] = {}
 
     def tick(self) -> events.Tick:
+        counting: dict[int, Pass | Flush] = {**self._inspections, **self._flushes}
         return events.Tick(
-            {job: fetching.work() for job, fetching in self._fetches.items() if fetching.task},
-            {job: reading.done_bytes for job, reading in self._inspections.items()},
+            {job: filling.work() for job, filling in self._fillings.items() if job in self._running},
+            {job: each.done_bytes for job, each in counting.items()},
             self._transfers.fetched_bytes,
+            self._disk.delays.take_longest_s(),
+            self._disk.delays.shortage,
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:
         if isinstance(action, actions.BeginFetch):
-            self._fetches[action.job] = _Fetching(action, action, Pass(self._limiter))
+            self._fillings[action.job] = Filling(self._disk, self._transfers, self._import_dirs, action)
+        elif isinstance(action, actions.Survey):
+            self._surveyed = False
         self._queue.put_nowait(action)
 
     def steer(self, action: actions.SteerFetch) -> None:
-        fetching = self._fetches[action.job]
-        fetching.steering = action
-        if fetching.fetch:
-            fetching.fetch.update(action.plan, action.urgent)
+        self._fillings[action.job].steer(action)
 
     def inspect(self, order: actions.Inspect) -> None:
         self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently)
@@ -89,105 +81,111 @@ class Storage:
         if reading := self._inspections.get(job):
             reading.cancel()
 
+    async def check_directory(self) -> None:
+        """Call it every second or so. It also finds a disk that has stopped answering while idle."""
+
+        def look() -> bool:
+            with suppress(OSError), self._disk.delays.timing():
+                return self._disk.directory.was_replaced()
+            return False
+
+        if self._surveyed and await in_thread("disk", look) and self._surveyed:
+            log.warning("%s was emptied, or another disk was mounted on it; taking stock", self._disk.root)
+            self._emit(events.StoreReplaced())
+
     async def run(self) -> NoReturn:
         asyncio.get_running_loop().add_signal_handler(BREAK_SIGNAL, self._admit_intruders)
         try:
             while True:
-                action = await self._queue.get()
-                try:
-                    await self._perform(action)
-                except OSError as error:
-                    self._failed = True
-                    log.error("a disk operation failed: %s", error)
-                    self._emit(
-                        events.DiskFailed(self._explain(error), error.errno in (errno.ENOSPC, errno.EDQUOT))
-                    )
+                await self._perform(await self._queue.get())
         finally:
-            for fetching in self._fetches.values():
-                fetching.importing.cancel()
+            for filling in self._fillings.values():
+                filling.cancel()
 
     async def _perform(self, action: actions.StoreAction) -> None:
+        disk = self._disk
         match action:
             case actions.Survey():
-                self._failed = False
-                self._emit(await in_thread("disk", self._disk.survey))
+                self._skipping = False
+                surveying = in_thread("disk", disk.delays.patiently, partial(disk.survey, action.job))
+                outcome = await self._outcome(action.job, None, surveying)
+                self._surveyed = isinstance(outcome, events.Surveyed)
+                self._emit(outcome)
             case actions.Withdraw():
                 for digest in action.digests:
                     self._transfers.withdraw(digest)
-            case actions.EndFetch():
-                await self._end(self._fetches.pop(action.job))
-            case _ if self._failed:
+            case actions.EndJob():
+                await self._end(action.job)
+            case _ if self._skipping:
                 pass
             case actions.DiskJob():
-                self._emit(await in_thread("disk", self._disk.perform, action))
+                outcome = await self._outcome(
+                    action.job, action.folder, in_thread("disk", disk.perform, action)
+                )
+                if isinstance(outcome, events.Failed):
+                    self._skipping = action.frees
+                    await self.check_directory()
+                self._emit(outcome)
             case actions.BeginFetch():
-                fetching = self._fetches[action.job]
-                fetching.task = self._tasks.create_task(self._fetch(fetching))
+                self._begin(action, self._fillings[action.job].run)
+            case actions.BeginFlush():
+                self._flushes[action.job] = Flush(disk, action)
+                self._begin(action, partial(self._flush, action.job))
             case actions.Offer():
-                for file in action.files:
-                    hashes = Path(self._disk.path(layout.chunk_list_path(file.digest)))
-                    self._transfers.offer(file, Path(self._disk.blob(file.digest)), hashes.read_bytes)
+                for source in action.sources:
+                    paths = [disk.path(path) for path in source.paths]
+                    self._transfers.offer(source.file, paths, partial(self._chunk_list, source.file, paths))
 
-    async def _fetch(self, fetching: _Fetching) -> None:
-        order = fetching.order
-        targets = {digest: Path(self._disk.blob(digest)) for digest in order.digests}
-        files = order.manifest.distinct_files()
-        wanted = {path: files[digest] for digest, path in targets.items()}
-        log.info("fetching %d of the files of %s", len(targets), order.manifest.version)
-        fetching.prepared = asyncio.create_task(in_thread("disk", self._prepare, fetching, wanted))
-        await asyncio.shield(fetching.prepared)
-        self._admit_intruders()
-        outcome: events.Event
+    def _begin(
+        self, order: actions.BeginFetch | actions.BeginFlush, work: Callable[[], Awaitable[events.Event]]
+    ) -> None:
+        async def run() -> None:
+            outcome = await self._outcome(order.job, order.folder, work())
+            self._emit(self.tick())
+            self._emit(outcome)
+
+        self._running[order.job] = self._tasks.create_task(run())
+
+    async def _flush(self, job: int) -> events.Flushed:
+        await in_thread("flush", self._flushes[job].run)
+        return events.Flushed(job)
+
+    async def _end(self, job: int) -> None:
+        task, filling = self._running.pop(job, None), self._fillings.pop(job, None)
+        if filling:
+            if task:
+                task.cancel()
+            await filling.close()
+        elif task:
+            self._flushes[job].cancelled = True
+            await task
+            del self._flushes[job]
+
+    async def _outcome(self, job: int, folder: str | None, work: Awaitable[events.Event]) -> events.Event:
         try:
-            plan, urgent = fetching.steering.plan, fetching.steering.urgent
-            fetching.fetch = self._transfers.fetch(order.manifest, targets, plan, urgent, fetching.leases)
-            outcome = events.Fetched(order.job, await fetching.fetch.wait(), release(fetching.leases))
-            log.info("fetched %s", order.manifest.version)
-        except WeightlineError as error:
-            full = error.reason.code is Code.NO_DISK_SPACE
-            shortfall = self._disk.shortfall_bytes(wanted.values()) if full else 0
-            outcome = events.FetchFailed(order.job, error.reason, shortfall)
-        except OSError as error:
-            outcome = events.FetchFailed(order.job, Reason(Code.DISK_ERROR, self._explain(error)))
-        if isinstance(outcome, events.FetchFailed):
-            log.warning("cannot fetch %s: %s", order.manifest.version, outcome.reason.message)
-        self._emit(self.tick())
-        self._emit(outcome)
+            return await work
+        except (OSError, WeightlineError) as error:
+            failure = await in_thread("disk", self._disk.failure, job, error, folder)
+        log.warning("work on %s failed: %s", folder or "the store", failure.reason.message)
+        return failure
 
-    def _prepare(self, fetching: _Fetching, wanted: dict[Path, FileEntry]) -> None:
-        self._disk.uncache(fetching.order.digests)
-        import_files(self._import_dirs, wanted, fetching.importing)
-        fetching.leases = self._disk.lease({f.digest: f.bytes for f in wanted.values()}, writing=True)
+    def _chunk_list(self, file: FileEntry, paths: list[str]) -> bytes:
+        """It is called from the threads that serve peers."""
+        if stored_list_bytes(file):
+            return Path(self._disk.path(layout.chunk_list_path(file.digest))).read_bytes()
+        with files.open_first(paths) as small:
+            return hash_chunks(small.read(file.bytes), file.chunk_bytes)
 
     def _admit_intruders(self) -> None:
-        """Whoever opens a leased blob is held up until this has run."""
-        for fetching in self._fetches.values():
-            for lease in fetching.leases.values():
-                if not lease.intact:
-                    lease.release()
-
-    @staticmethod
-    async def _end(fetching: _Fetching) -> None:
-        fetching.importing.cancel()
-        if fetching.task:
-            fetching.task.cancel()
-        if fetching.prepared:
-            await fetching.prepared
-        if fetching.fetch:
-            await fetching.fetch.close()
-        # Left only if the fetch did not finish. Its files may be deleted next, and their space counted on.
-        for lease in fetching.leases.values():
-            lease.release()
-            lease.abandon()
+        for filling in self._fillings.values():
+            filling.admit_intruders()
 
     async def _inspect(self, order: actions.Inspect) -> None:
         outcome: events.Event
         try:
             outcome = await inspect(self._disk, order, self._inspections[order.job])
         except OSError as error:
-            outcome = events.InspectionFailed(order.job, self._explain(error))
+            message = f"cannot read {error.filename or self._disk.root}: {error.strerror}"
+            outcome = events.InspectionFailed(order.job, message)
         del self._inspections[order.job]
         self._emit(outcome)
-
-    def _explain(self, error: OSError) -> str:
-        return f"cannot use {error.filename or self._disk.root}: {error.strerror}"

@@ -9,8 +9,8 @@ from weightline.lab.simulator.clock import Clock
 from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
 from weightline.lab.workloads.model import Fleet
-from weightline.policy.agent.actions import Agenda, BeginFetch, DiskJob, EndFetch
-from weightline.policy.agent.events import DiskDone, Fetched, FetchFailed
+from weightline.policy.agent.actions import Agenda, BeginFetch, BeginFlush, DiskJob, EndJob
+from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed
 from weightline.policy.agent.inspector import FRESH_S
 from weightline.policy.agent.layout import Budget
 from weightline.policy.agent.ledger import Copy, Stage
@@ -64,10 +64,7 @@ class SimulatedMachine:
         ledger = self.store.ledger
         if ledger.used_bytes + self._world.sizes[manifest.version] > 0.98 * ledger.capacity_bytes:
             return False
-        copy = Copy(manifest, used_at, Stage.LISTED)
-        ledger.add(copy)
-        for digest in copy.files:
-            ledger.blobs[digest].whole = True
+        ledger.add(Copy(manifest, used_at, Stage.LISTED))
         return True
 
     def reboot(self, wipe: bool) -> None:
@@ -115,20 +112,26 @@ class SimulatedMachine:
         manifests = self._world.manifests
         awaited = {version: manifests[version] for version in self.awaited}
         needs = Needs(awaited, self.pinned, {v: manifests[v] for v in self.wants.fetch}, self.wants, {})
-        self.store.advance(needs, self._clock.now)
-        for action in self._agenda.take():
-            if isinstance(action, BeginFetch):
-                self._begin(action)
-            elif isinstance(action, EndFetch):
-                self._world.network.end(self._flows.pop(action.job))
-            elif isinstance(action, DiskJob):
-                self.store.disk_done(DiskDone(action.job))
+        answered = True
+        while answered:
+            self.store.advance(needs, self._clock.now)
+            answered = False
+            for action in self._agenda.take():
+                if isinstance(action, BeginFetch):
+                    self._begin(action)
+                elif isinstance(action, EndJob) and action.job in self._flows:
+                    self._world.network.end(self._flows.pop(action.job))
+                elif isinstance(action, BeginFlush):
+                    self.store.flushed(Flushed(action.job), self._clock.now)
+                elif isinstance(action, DiskJob):
+                    self.store.disk_done(DiskDone(action.job))
+                answered |= isinstance(action, BeginFlush | DiskJob)
         self._world.on_copies(self)
         self.report()
 
     def _begin(self, order: BeginFetch) -> None:
-        files = order.manifest.distinct_files()
-        size = sum(files[digest].bytes for digest in order.digests)
+        local = {source.file.digest for source in order.local}
+        size = sum({file.digest: file.bytes for file in order.files if file.digest not in local}.values())
         flow = self._flows[order.job] = Flow(
             self.index, order.manifest.version, size, partial(self._done, order)
         )
@@ -139,10 +142,10 @@ class SimulatedMachine:
         now, size = self._clock.now, self._world.sizes[flow.version]
         if flow.lost:
             reason = Reason(Code.ORIGIN_CHANGED, f"the origin no longer has {flow.version}")
-            self.store.fetch_failed(FetchFailed(order.job, reason), now)
+            self.store.failed(Failed(order.job, reason), now)
             self.advance()
             return
-        self.store.fetched(Fetched(order.job, dict.fromkeys(order.digests, b""), {}), now)
+        self.store.fetched(Fetched(order.job), now)
         if self._world.fleet.disk_bytes_per_s:
             self.memory.forget(flow.version)
             # Files that another version brought earlier still have to be read.

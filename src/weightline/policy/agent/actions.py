@@ -1,8 +1,9 @@
 """What an agent's shell is asked to do. Paths are relative to the agent's directory.
 
-The shell's duty: perform each `StoreAction` only after all earlier ones have finished, and after a
-`DiskFailed`, skip every `DiskJob`, `BeginFetch` and `Offer` up to the next `Survey`. That is why space that
-one action frees may be promised to the next. All other actions take effect at once.
+The shell performs each `StoreAction` only after all earlier ones have finished, so space that one frees may
+be promised to the next. A fetch or a flush only begins in its turn, and then runs beside the others. After a
+job that `frees` space has failed, the shell skips every job up to the next `Survey`. All other actions take
+effect at once.
 """
 
 from weightline.records.base import Data
@@ -18,79 +19,121 @@ class Write(Data):
 
 
 class MakeFolder(Data):
+    """Leaves a folder that everyone can read, in place of anything else that was there."""
+
     path: str
+
+
+class Prune(Data):
+    """Removes for good everything inside a folder, if it is there, except these files and these folders."""
+
+    path: str
+    files: frozenset[str]
+    folders: frozenset[str]
 
 
 class Link(Data):
+    """Makes `path` a hard link to `existing`, in place of any file that was there."""
+
     existing: str
     path: str
+
+
+class OwnFile(Data):
+    """Leaves a file with one link, which is safe to write. It keeps up to `bytes` of what was there."""
+
+    path: str
+    bytes: int
 
 
 class Rename(Data):
     existing: str
     path: str
-    missing_ok: bool = False
+    optional: bool = False
+    """Carry on if it is missing or cannot be renamed."""
 
 
 class Remove(Data):
-    """A file or a whole folder, if it is there."""
+    """Removes a file or a whole folder, if it is there."""
 
     path: str
 
 
 class Sync(Data):
-    """Makes these files' contents, and these folders' entries, survive a loss of power."""
+    """Makes the entries of these folders survive a loss of power."""
 
     paths: tuple[str, ...]
 
 
-class Stat(Data):
-    """One of a pair in a job. The second leaves out blobs that another program may have written since."""
-
-    digests: tuple[str, ...]
-
-
-Step = Write | MakeFolder | Link | Rename | Remove | Sync | Stat
+Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | Remove | Sync
 
 
 class DiskJob(Data):
-    """Steps in order. Answered by DiskDone or DiskFailed."""
+    """Steps in order. Answered by DiskDone or Failed."""
 
     job: int
     steps: tuple[Step, ...]
+    watched: tuple[str, ...] = ()
+    """Files whose links the steps change, and whose stamps are therefore wanted from before and after."""
+    folder: str | None = None
+    """The staged folder that it works on, if any."""
+    frees: bool = False
 
 
 class Survey(Data):
-    """Answered by Surveyed or DiskFailed."""
+    """Lists the whole store. Answered by Surveyed or Failed."""
+
+    job: int
+
+
+class Source(Data):
+    """A whole, verified file on this machine."""
+
+    file: FileEntry
+    paths: tuple[str, ...]
+    """To be tried in order, since a staged folder may be committed at any moment."""
 
 
 class BeginFetch(Data):
-    """Fills these blobs, keeping the chunks that are right. Answered later by Fetched or FetchFailed."""
+    """Fills files in a staged folder, keeping the chunks that are right. Answered by Fetched or Failed."""
 
     job: int
     manifest: Manifest
-    digests: tuple[str, ...]
+    folder: str
+    files: tuple[FileEntry, ...]
+    local: tuple[Source, ...]
+    """Files with the same bytes, to copy from before anything is downloaded."""
     plan: FetchPlan | None
     urgent: bool
 
 
-class EndFetch(Data):
-    """Follows every BeginFetch. Once it has finished, that fetch writes nothing more."""
+class BeginFlush(Data):
+    """Makes a staged copy survive a loss of power. Answered by Flushed or Failed."""
+
+    job: int
+    folder: str
+    files: tuple[FileEntry, ...]
+    records: tuple[str, ...]
+    """The other files and the folders that belong to it."""
+
+
+class EndJob(Data):
+    """Follows every BeginFetch and BeginFlush. Once it has finished, that job touches no file."""
 
     job: int
 
 
 class Offer(Data):
-    """Lets peers read these blobs."""
+    """Lets peers read these files. It replaces any earlier offer of the same digest."""
 
-    files: tuple[FileEntry, ...]
+    sources: tuple[Source, ...]
 
 
 class Withdraw(Data):
     digests: tuple[str, ...]
 
 
-StoreAction = DiskJob | Survey | BeginFetch | EndFetch | Offer | Withdraw
+StoreAction = DiskJob | Survey | BeginFetch | BeginFlush | EndJob | Offer | Withdraw
 
 
 class SteerFetch(Data):
@@ -102,11 +145,12 @@ class SteerFetch(Data):
 
 
 class Inspect(Data):
-    """Hashes `digests`, then stamps all the copy's files. Answered by Inspected or InspectionFailed."""
+    """Hashes `files`, then stamps every file of the copies. Answered by Inspected or InspectionFailed."""
 
     job: int
-    manifest: Manifest
-    digests: tuple[str, ...]
+    manifests: tuple[Manifest, ...]
+    files: dict[str, FileEntry]
+    """By path."""
     from_disk: bool = False
     """Do not trust the page cache."""
     gently: bool = False
@@ -192,9 +236,11 @@ class Agenda:
         self._last_job += 1
         return self._last_job
 
-    def on_disk(self, steps: list[Step]) -> int:
+    def on_disk(
+        self, steps: list[Step], watched: tuple[str, ...] = (), folder: str | None = None, frees: bool = False
+    ) -> int:
         job = self.new_job()
-        self.add(DiskJob(job, tuple(steps)))
+        self.add(DiskJob(job, tuple(steps), watched, folder, frees))
         return job
 
     def take(self) -> list[Action]:

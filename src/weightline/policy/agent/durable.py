@@ -1,50 +1,95 @@
-"""The order of writes. Whichever step a crash or a loss of power follows, a folder in `copies` is whole."""
+"""The order of writes. Whichever step a crash or a loss of power follows, no torn copy is listed.
 
-from collections.abc import Collection, Sequence
+A `name` is that of a copy's folder, which also names its manifest's record.
+"""
+
+from collections.abc import Iterable, Mapping
 
 from weightline.policy.agent import layout
-from weightline.policy.agent.actions import Link, MakeFolder, Remove, Rename, Stat, Step, Sync, Write
-from weightline.records.manifests import Manifest
+from weightline.policy.agent.actions import (
+    BeginFlush,
+    Link,
+    MakeFolder,
+    OwnFile,
+    Prune,
+    Remove,
+    Rename,
+    Step,
+    Sync,
+    Write,
+)
+from weightline.policy.footprint import stored_list_bytes, subfolders
+from weightline.records.manifests import FileEntry, Manifest
 
-SYNC_REMOVALS = Sync((layout.STAGING, layout.MANIFESTS, layout.BLOBS, layout.CHUNK_LISTS))
+SYNC_REMOVALS = Sync((layout.STAGING, layout.MANIFESTS, layout.CHUNK_LISTS))
 """Freed space is reused at once, so files that came back after a loss of power would break the cap."""
 
 
-def save_chunk_lists(chunk_lists: dict[str, bytes]) -> list[Step]:
-    """They are synced with the first copy that uses them."""
-    return [Write(layout.chunk_list_path(digest), hashes) for digest, hashes in chunk_lists.items()]
-
-
-def commit_copy(manifest: Manifest) -> list[Step]:
-    """Two rounds of syncs: everything that the copy consists of, then the rename that makes it exist."""
-    digests = tuple(manifest.distinct_files())
-    staged = layout.staged_path(manifest.version)
-    folders = [staged, *(f"{staged}/{folder}" for folder in layout.subfolders(manifest))]
-    record = layout.manifest_path(manifest.version)
-    contents = [*map(layout.blob_path, digests), *map(layout.chunk_list_path, digests), record]
+def trim_leftover(manifest: Manifest, files: Iterable[FileEntry]) -> list[Step]:
+    """Leaves only what can become these files of the new copy."""
+    paths, folders = frozenset(file.path for file in files), frozenset(subfolders(manifest))
     return [
-        Write(record, layout.encode_manifest(manifest)),
-        *map(MakeFolder, folders),
-        Stat(digests),
-        *(Link(layout.blob_path(file.digest), f"{staged}/{file.path}") for file in manifest.files),
-        Stat(digests),
-        Sync((*contents, *folders, layout.BLOBS, layout.CHUNK_LISTS, layout.MANIFESTS)),
-        Rename(staged, layout.copy_path(manifest.version)),
+        Remove(layout.copy_path(manifest.version)),
+        Prune(layout.staged_path(manifest.version), paths, folders),
+    ]
+
+
+def make_folder(manifest: Manifest, links: Mapping[str, str]) -> list[Step]:
+    """Makes the staged folder, with links (by path) to other copies' files."""
+    staged, folders = layout.staged_path(manifest.version), subfolders(manifest)
+    return [
+        MakeFolder(staged),
+        *(MakeFolder(f"{staged}/{folder}") for folder in folders),
+        *(Link(existing, f"{staged}/{path}") for path, existing in links.items()),
+    ]
+
+
+def make_files(
+    manifest: Manifest, files: Iterable[FileEntry], links: Mapping[str, str], migrated: bool
+) -> list[Step]:
+    """Creates the copy's own files. With `migrated`, they go on from where format 1 left off."""
+    staged = layout.staged_path(manifest.version)
+    steps: list[Step] = [Link(existing, f"{staged}/{path}") for path, existing in links.items()]
+    for file in files:
+        path = f"{staged}/{file.path}"
+        if migrated:
+            steps.append(Rename(f"{layout.STAGING}/{layout.UNFINISHED_BLOBS}/{file.digest}", path, True))
+        steps.append(OwnFile(path, file.bytes))
+    return [*steps, Write(layout.manifest_path(manifest.version), layout.encode_manifest(manifest))]
+
+
+def flush(job: int, manifest: Manifest) -> BeginFlush:
+    """Everything that the copy consists of is synced before `commit` makes it exist."""
+    staged = layout.staged_path(manifest.version)
+    lists = (layout.chunk_list_path(file.digest) for file in manifest.files if stored_list_bytes(file))
+    records = (
+        *dict.fromkeys(lists),
+        layout.manifest_path(manifest.version),
+        staged,
+        *(f"{staged}/{folder}" for folder in subfolders(manifest)),
+        layout.CHUNK_LISTS,
+        layout.MANIFESTS,
+    )
+    return BeginFlush(job, staged, manifest.files, records)
+
+
+def commit(version: str) -> list[Step]:
+    return [Rename(layout.staged_path(version), layout.copy_path(version)), Sync((layout.COPIES,))]
+
+
+def uncommit(name: str) -> list[Step]:
+    """The folder leaves `copies` in one step, and for good, before any of its files is deleted or repaired.
+
+    Where it cannot be renamed, as in the lower layer of an overlay, it is deleted in place.
+    """
+    folder = f"{layout.COPIES}/{name}"
+    return [
+        Rename(folder, f"{layout.STAGING}/{name}", optional=True),
+        Remove(f"{layout.MANIFESTS}/{name}"),
+        Remove(folder),
         Sync((layout.COPIES,)),
     ]
 
 
-def remove(copies: Sequence[Manifest], digests: Collection[str] = ()) -> list[Step]:
-    """The folders go in one step each, and for good, before any blob is deleted or repaired."""
-    staying = tuple(sorted({file.digest for manifest in copies for file in manifest.files} - {*digests}))
-    versions = [manifest.version for manifest in copies]
-    return [
-        *(Rename(layout.copy_path(v), layout.staged_path(v), missing_ok=True) for v in versions),
-        *([Sync((layout.COPIES,))] if copies else []),
-        Stat(staying),
-        *(Remove(layout.staged_path(version)) for version in versions),
-        Stat(staying),
-        *(Remove(layout.manifest_path(version)) for version in versions),
-        *(Remove(path(digest)) for digest in digests for path in (layout.blob_path, layout.chunk_list_path)),
-        SYNC_REMOVALS,
-    ]
+def remove_leftover(name: str) -> list[Step]:
+    return [Remove(f"{top}/{name}") for top in (layout.MANIFESTS, layout.COPIES, layout.STAGING)]

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from weightline.policy.footprint import Room
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance
 from weightline.records.manifests import Manifest
@@ -18,10 +19,11 @@ class Stamp(NamedTuple):
     bytes: int
     modified_ns: int
     changed_ns: int
+    links: int
 
 
 Stamps = dict[str, Stamp]
-"""Of blobs, by digest. A missing blob has no entry."""
+"""By path under the agent's directory. A missing file has no entry."""
 
 
 class Adoption(Data):
@@ -65,46 +67,54 @@ class Tick(Data):
 
     fetches: dict[int, CopyWork] = {}
     """By job."""
-    read_bytes: dict[int, int] = {}
-    """By job: how far each inspection has come."""
+    done_bytes: dict[int, int] = {}
+    """By job: how far each inspection and each flush has come."""
     fetched_bytes: int = 0
+    disk_delay_s: float = 0.0
+    """The longest that one small disk operation has taken since the last tick, finished or not."""
+    shortage: str | None = None
+    """What disk work is waiting for, if the system is short of something such as descriptors."""
 
 
 class Surveyed(Data):
-    """Everything under the agent's directory but its logs, by relative path."""
+    """Everything under the agent's directory but its logs."""
 
-    files: dict[str, Stamp]
+    job: int
+    files: Stamps
     folders: tuple[str, ...]
     manifests: tuple[Manifest, ...]
     """Those in the manifests folder that could be decoded."""
 
 
+class StoreReplaced(Data):
+    """The directory is no longer the one that was surveyed: it was emptied, or a disk was mounted on it."""
+
+
 class DiskDone(Data):
     job: int
-    stamps: tuple[Stamps, ...] = ()
-    """One for each Stat step."""
-
-
-class DiskFailed(Data):
-    """A disk job or a survey failed part-way."""
-
-    message: str
-    full: bool = False
-    """The file system had no room, which leaves what it holds as good as before."""
+    before: Stamps = {}
+    after: Stamps = {}
+    """Of the watched files, less those that another program may have written meanwhile."""
 
 
 class Fetched(Data):
     job: int
-    chunk_lists: dict[str, bytes]
-    stamps: Stamps
-    """Only of blobs that nothing but the fetch wrote to. The others are read again before a pin."""
+    stamps: Stamps = {}
+    """Only of files that nothing but the fetch wrote to. The others are read again before a pin."""
 
 
-class FetchFailed(Data):
+class Flushed(Data):
+    job: int
+
+
+class Failed(Data):
+    """A survey, a disk job, a fetch or a flush failed part-way."""
+
     job: int
     reason: Reason
-    shortfall_bytes: int = 0
-    """If the file system itself is full: how much must be freed for this fetch to finish."""
+    """Its code is NO_DISK_SPACE if the file system was full in any way."""
+    available: Room | None = None
+    """If it was full: what the file system has free, plus what the job's staged folder already takes."""
 
 
 class Inspected(Data):
@@ -112,13 +122,15 @@ class Inspected(Data):
     sound: Stamps
     """The files that hashed right, as they were before the first byte was read."""
     stamps: Stamps
-    """Every file of the copy, after the last byte was read."""
-    folder_fault: str | None = None
-    """Set unless the folder holds the manifest's paths, each linked to its blob, and nothing else."""
+    """Every file of the copies, after the last byte was read."""
+    folder_faults: dict[str, str] = {}
+    """By version, for each folder that holds more or less than its manifest says."""
+    free: Room | None = None
+    """What the file system has free, if it says."""
 
 
 class InspectionFailed(Data):
-    """For a cause that says nothing about the files, such as a lack of descriptors."""
+    """For a cause that says nothing about the files, such as a worker that was killed."""
 
     job: int
     message: str
@@ -170,9 +182,10 @@ Event = (
     | Tick
     | Surveyed
     | DiskDone
-    | DiskFailed
+    | StoreReplaced
     | Fetched
-    | FetchFailed
+    | Flushed
+    | Failed
     | Inspected
     | InspectionFailed
     | CapRaised

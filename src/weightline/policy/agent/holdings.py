@@ -4,7 +4,7 @@ A pin is a holding in one of PINNING. Its record passes to the next agent proces
 was never launched. Without the record, only the process that granted the pin may launch.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -19,6 +19,8 @@ from weightline.policy.agent.actions import (
     StopServer,
 )
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerTrouble
+from weightline.policy.agent.health import EXPLAIN_AFTER_S
+from weightline.policy.agent.pins import Pin
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
@@ -40,10 +42,11 @@ class Hold:
     """An earlier agent process granted the pin, and left its record."""
     due: bool = False
     """Only a last look at its files stands between it and its launch."""
+    due_at: float = inf
     endpoint: str | None = None
     reason: Reason | None = None
     trouble: Reason | None = None
-    """What is wrong with its live server at present."""
+    """What is wrong with its live server at present, or what holds up its launch."""
     deadline: float = inf
     ready_timeout_s: float = inf
     runtime_digest: str | None = None
@@ -52,6 +55,10 @@ class Hold:
     @property
     def version(self) -> str:
         return self.start.spec.version
+
+    @property
+    def pin(self) -> Pin:
+        return Pin(self.start.name, self.start.owner, self.start.spec.versions)
 
 
 class Holdings:
@@ -65,7 +72,7 @@ class Holdings:
         self._pins_before: tuple[Start, ...] = ()
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
-        return {hold.version: None for hold in self.holds.values() if hold.phase in phases}
+        return {v: None for hold in self.holds.values() if hold.phase in phases for v in hold.pin.versions}
 
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
@@ -110,14 +117,18 @@ class Holdings:
                 self._agenda.add(DiscardServer(pin.name))
         self._pins_before = ()
 
-    def awaited(self) -> dict[str, None]:
-        """The versions whose files a start is waiting to have checked."""
-        return {h.version: None for h in self.holds.values() if h.phase is Phase.WAITING or h.due}
+    def waiting(self) -> list[Pin]:
+        """The pins that have not been granted yet, oldest first."""
+        return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING]
 
-    def checked(self, version: str, incarnation: int) -> None:
-        """The copy is right as of this moment: the only way to a pin, and the only way to a launch."""
+    def unverified(self) -> list[Pin]:
+        """Those whose files must be checked now, for the pin or for the launch."""
+        return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
+
+    def checked(self, versions: tuple[str, ...], incarnation: int) -> None:
+        """These copies are right as of this moment. It is the only way to a pin, and to a launch."""
         for hold in self.holds.values():
-            if hold.version != version:
+            if hold.pin.versions != versions:
                 continue
             if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
@@ -126,12 +137,13 @@ class Holdings:
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
-                hold.reason, hold.deadline = None, inf
+                hold.reason, hold.trouble, hold.deadline = None, None, inf
                 self._agenda.add(Launch(hold.start))
 
-    def reject(self, version: str, reason: Reason) -> None:
-        for hold in self.holds.values():
-            if (hold.phase is Phase.WAITING or hold.due) and hold.version == version:
+    def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
+        for name, hold in self.holds.items():
+            reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
+            if (hold.phase is Phase.WAITING or hold.due) and (reason := next(filter(None, reasons), None)):
                 self._end(hold, Phase.REJECTED, reason)
 
     def launched(self, event: ServerLaunched, now: float) -> None:
@@ -162,12 +174,14 @@ class Holdings:
             if hold.phase in ALIVE:
                 self._watch(hold, now)
             elif hold.phase is not Phase.EXITED:
-                self._consider(hold, incarnation, may_be_sound(hold.version), now)
+                self._consider(hold, incarnation, all(map(may_be_sound, hold.pin.versions)), now)
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}
         for name, hold in self.holds.items():
-            phase = doing.get(hold.version, hold.phase) if hold.phase is Phase.WAITING else hold.phase
+            phase = hold.phase
+            if phase is Phase.WAITING:
+                phase = next(filter(None, map(doing.get, hold.pin.versions)), phase)
             start, alive = hold.start, hold.phase in ALIVE
             endpoint = hold.endpoint if alive else None
             folder = folder_of(hold.version) if hold.phase in PINNING else None
@@ -219,7 +233,10 @@ class Holdings:
             stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")
             self._end(hold, Phase.EXITED, hold.reason or stale)
         elif not (users := self._users_of(start.gpus)):
-            hold.due = True
+            hold.due, hold.due_at = True, min(hold.due_at, now)
+            if now >= hold.due_at + EXPLAIN_AFTER_S:
+                message = "its machine is still reading the copy from its disk before the launch"
+                hold.trouble = Reason(Code.STALLED, message, "verifying")
         else:
             hold.reason = Reason(Code.NO_CAPACITY, f"its GPUs are still in use by {', '.join(users)}")
             hold.deadline = min(hold.deadline, now + GPU_WAIT_S)
@@ -237,4 +254,4 @@ class Holdings:
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
         if hold.phase in UNLAUNCHED:
             self._agenda.add(DiscardServer(hold.start.name))
-        hold.phase, hold.reason, hold.due = phase, reason, False
+        hold.phase, hold.reason, hold.trouble, hold.due = phase, reason, None, False

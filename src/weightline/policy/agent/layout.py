@@ -1,33 +1,30 @@
-"""Where things lie under an agent's directory, and what they cost against its cap."""
+"""Where things lie under an agent's directory, and how its cap is shared out."""
 
-from posixpath import dirname
 from typing import NamedTuple
 from zlib import crc32
 
 from msgspec import json
 
+from weightline.policy.footprint import BLOCK_BYTES
 from weightline.records.machines import copy_folder
-from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.manifests import Manifest
 
-DISK_FORMAT = 1
+DISK_FORMAT = 2
 
-BLOBS = "blobs"
-"""Each distinct file once, by digest. One that no copy links to may be partial."""
-CHUNK_LISTS = "chunks"
-MANIFESTS = "manifests"
 COPIES = "copies"
-"""Folders of hard links to blobs. A folder's arrival here is the commit of a copy."""
+"""A folder for each whole copy. A folder's arrival here is the commit of that copy."""
 STAGING = "staging"
-"""Folders on their way into or out of COPIES."""
-STORE_FOLDERS = (BLOBS, CHUNK_LISTS, MANIFESTS, COPIES, STAGING)
+"""Folders that are being filled, repaired or deleted, and what abandoned fetches left."""
+MANIFESTS = "manifests"
+CHUNK_LISTS = "chunks"
+"""By digest, for peers to read. Small files have none."""
+STORE_FOLDERS = (CHUNK_LISTS, MANIFESTS, COPIES, STAGING)
+UNFINISHED_BLOBS = "format-1"
+"""A folder in STAGING with the files, by digest, that format 1 was still fetching when it was migrated."""
 LOGS = "logs"
 """Has a budget of its own, and is no part of the store."""
-SCRATCH = "scratch"
-"""Always empty. Each server sees a file system of its own here, held in memory."""
 
-BLOCK_BYTES = 4096
 _FOLDERS_BYTES = 16 * BLOCK_BYTES
-_HASH_BYTES = 32
 _MIB = 1024 * 1024
 
 
@@ -36,19 +33,12 @@ class Budget(NamedTuple):
 
     logs_bytes: int
     store_bytes: int
-    weights_bytes: int
-    """What the scheduler may book: the store, less an allowance for manifests, chunk lists and folders."""
+    """What the agent and the scheduler may book, counted as `footprint` counts."""
 
     @classmethod
     def of_cap(cls, cap_bytes: int) -> "Budget":
         logs = min(max(cap_bytes // 128, 32 * BLOCK_BYTES), cap_bytes // 32, 2048 * _MIB)
-        store = max(0, cap_bytes - logs - _FOLDERS_BYTES)
-        allowance = 8 * BLOCK_BYTES + min(cap_bytes // 128, 64 * _MIB + cap_bytes // 4096)
-        return cls(logs, store, max(0, store - allowance))
-
-
-def blob_path(digest: str) -> str:
-    return f"{BLOBS}/{digest}"
+        return cls(logs, max(0, cap_bytes - logs - _FOLDERS_BYTES))
 
 
 def chunk_list_path(digest: str) -> str:
@@ -68,7 +58,7 @@ def staged_path(version: str) -> str:
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    """Under a line with its checksum: a manifest that rotted would otherwise be repaired towards."""
+    """The first line is a checksum. Without it, a copy could be repaired to match a rotten manifest."""
     text = json.encode(manifest)
     return b"%08x\n%s" % (crc32(text), text)
 
@@ -76,31 +66,3 @@ def encode_manifest(manifest: Manifest) -> bytes:
 def decode_manifest(record: bytes) -> Manifest | None:
     checksum, _, text = record.partition(b"\n")
     return json.decode(text, type=Manifest) if checksum == b"%08x" % crc32(text) else None
-
-
-def subfolders(manifest: Manifest) -> list[str]:
-    """Parents first."""
-    found: set[str] = set()
-    for file in manifest.files:
-        folder = dirname(file.path)
-        while folder and folder not in found:
-            found.add(folder)
-            folder = dirname(folder)
-    return sorted(found)
-
-
-def in_blocks(size: int) -> int:
-    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
-
-
-def chunk_list_bytes(file: FileEntry) -> int:
-    return -(-file.bytes // file.chunk_bytes) * _HASH_BYTES
-
-
-def file_cost(file: FileEntry) -> int:
-    return in_blocks(file.bytes) + in_blocks(chunk_list_bytes(file))
-
-
-def copy_cost(manifest: Manifest) -> int:
-    """Beyond that of its files."""
-    return in_blocks(len(encode_manifest(manifest))) + BLOCK_BYTES * (1 + len(subfolders(manifest)))

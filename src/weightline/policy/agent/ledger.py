@@ -1,179 +1,238 @@
 """What the store holds or has reserved, and what giving some of it up would free."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
 from weightline.policy.agent import layout
+from weightline.policy.agent.actions import Source
 from weightline.policy.agent.events import Stamp
+from weightline.policy.footprint import Footprint, Room, file_room, footprint, total_of
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
-from weightline.records.reasons import Code, Reason
-from weightline.records.reports import CopyWork, Phase
+from weightline.records.reports import CopyWork
 
 
-@dataclass(slots=True)
-class Blob:
-    cost: int
-    """Never less than it and its chunk list take up, or will once fetched."""
+@dataclass(slots=True, eq=False)
+class HeldFile:
+    """One file on the disk, however many copies link to it."""
+
+    entry: FileEntry
+    shareable: bool
+    """Whether a further copy may link to it."""
     whole: bool = False
-    """It matched its digest when last hashed. Only a blob that is not whole is ever written to."""
-    users: int = 0
+    """It matched its digest when last hashed. A file that has once been whole is never written to."""
+    holders: "dict[Copy, str]" = field(default_factory=dict)
+    """Each copy that has it, with its path in that copy."""
     read_at: float = -inf
     stamp: Stamp | None = None
     """What it looked like at `read_at`."""
+
+    @property
+    def room(self) -> Room:
+        return file_room(self.entry)
+
+    def mark_read(self, at: float, stamp: Stamp | None) -> None:
+        self.read_at, self.stamp = at, stamp
+        for copy in self.holders:
+            copy.oldest_read = None
+
+    def location(self) -> tuple["Copy", str]:
+        """A copy that has it, a listed one if there is any, and its path under the agent's directory."""
+        holder = next((c for c in self.holders if c.stage is Stage.LISTED), None) or next(iter(self.holders))
+        return holder, f"{holder.folder}/{self.holders[holder]}"
+
+    def source(self) -> Source:
+        holder, path = self.location()
+        if holder.committed:
+            return Source(self.entry, (path,))
+        folders = (layout.staged_path(holder.version), layout.copy_path(holder.version))
+        return Source(self.entry, tuple(f"{folder}/{self.holders[holder]}" for folder in folders))
 
 
 class Stage(Enum):
     RESERVED = auto()
     FETCHING = auto()
-    COMMITTING = auto()
+    FLUSHING = auto()
     LISTED = auto()
     WITHDRAWN = auto()
     """Found damaged. Its folder stays as it is until the last pin has gone."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Copy:
     """A version that is on the disk or on its way. From the first stage on, all its space is counted."""
 
     manifest: Manifest
     used_at: float
     stage: Stage = Stage.RESERVED
-    files: dict[str, FileEntry] = field(init=False)
-    cost: int = field(init=False)
+    files: dict[str, HeldFile] = field(default_factory=dict)
+    """By path."""
+    shared: list[HeldFile] = field(default_factory=list)
+    """Those of its files that another copy may hold too."""
+    own: Room = field(default_factory=Room)
+    """What it takes beside `shared`."""
+    folder: str = field(init=False)
+    """Where it lies once the jobs ordered so far are done."""
     job: int = 0
-    """The fetch or the commit under way."""
-    targets: tuple[str, ...] = ()
+    """The job that it is waiting for, if any."""
+    targets: tuple[FileEntry, ...] = ()
+    """What its fetch is filling."""
     steering: tuple[FetchPlan | None, bool] = (None, False)
     progress: CopyWork | None = None
+    advanced_at: float = inf
     fault: str = ""
-    shortfall_bytes: int = 0
+    compared: Manifest | None = None
+    """The saved manifest that its own was last compared with."""
+    outdated: bool = False
+    """Its bytes are right but its folders or links are not. It is rebuilt when a start finds it unpinned."""
     checked_at: float = -inf
+    oldest_read: float | None = None
 
     def __post_init__(self) -> None:
-        self.files = self.manifest.distinct_files()
-        self.cost = layout.copy_cost(self.manifest)
+        self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
 
     @property
     def version(self) -> str:
         return self.manifest.version
 
     @property
-    def has_folder(self) -> bool:
-        return self.stage not in (Stage.RESERVED, Stage.FETCHING)
+    def committed(self) -> bool:
+        return self.stage is Stage.LISTED or self.stage is Stage.WITHDRAWN
+
+    @property
+    def read_at(self) -> float:
+        """Since when all its files have been hashed. It is cached, because every report asks."""
+        if self.oldest_read is None:
+            self.oldest_read = min(file.read_at for file in self.files.values())
+        return self.oldest_read
+
+    @property
+    def room(self) -> Room:
+        return self.own.plus(total_of(file.room for file in self.shared))
 
 
 class Eviction(NamedTuple):
+    leftovers: list[str]
     copies: list[Copy]
-    digests: list[str]
 
 
 class Ledger:
+    """The account of the store. `used_bytes` is never less than its files take, or will once fetched."""
+
     def __init__(self, capacity_bytes: int) -> None:
         self.capacity_bytes = capacity_bytes
-        self.blobs: dict[str, Blob] = {}
-        self.copies: dict[str, Copy] = {}
         self.used_bytes = 0
-        self.stranded: dict[str, list[str]] = {}
-        """Pinned versions whose folder was found incomplete at a restart, with the blobs that it links to."""
+        self.copies: dict[str, Copy] = {}
+        self.leftovers: dict[str, Room] = {}
+        """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
+        self.by_digest: dict[str, dict[HeldFile, None]] = {}
 
-    def growth(self, copy: Copy) -> int:
-        return copy.cost + sum(self._shortfall(file) for file in copy.files.values())
+    def whole_file(self, digest: str) -> HeldFile | None:
+        return next((file for file in self.by_digest.get(digest, ()) if file.whole), None)
 
-    def add(self, copy: Copy) -> None:
-        self.used_bytes += self.growth(copy)
+    def shareable_file(self, digest: str) -> HeldFile | None:
+        return next((file for file in self.by_digest.get(digest, ()) if file.shareable), None)
+
+    def add(self, copy: Copy, needs: Footprint | None = None) -> None:
+        """Books a new copy, which takes over its version's leftover. One that is listed already is whole."""
+        needs = needs or footprint(copy.manifest)
+        self.drop_leftover(copy_folder(copy.version))
+        files, sharing = {}, set(needs.shared)
+        for entry in copy.manifest.files:
+            shareable = entry.digest in sharing
+            sharing.discard(entry.digest)
+            held = self.shareable_file(entry.digest) if shareable else None
+            files[entry.path] = held or HeldFile(entry, shareable, whole=copy.committed)
+        self.enter(copy, files, [file for file in files.values() if file.shareable], needs.own)
+
+    def enter(self, copy: Copy, files: dict[str, HeldFile], shared: list[HeldFile], own: Room) -> None:
+        copy.files, copy.shared, copy.own = files, shared, own
         self.copies[copy.version] = copy
-        for digest, file in copy.files.items():
-            blob = self.blobs.setdefault(digest, Blob(0))
-            blob.cost = max(blob.cost, layout.file_cost(file))
-            blob.users += 1
+        self.used_bytes += own.bytes + sum(file.room.bytes for file in shared if not file.holders)
+        for path, file in files.items():
+            file.holders[copy] = path
+            self.by_digest.setdefault(file.entry.digest, {})[file] = None
 
-    def remove(self, copy: Copy) -> None:
-        """Its blobs stay, and count, until they are forgotten."""
+    def abandon(self, copy: Copy) -> None:
+        """Its folder becomes a leftover. That counts in full, since its links outlast the other copies'."""
         del self.copies[copy.version]
-        self.used_bytes -= copy.cost
-        for digest in copy.files:
-            self.blobs[digest].users -= 1
+        for file in dict.fromkeys(copy.files.values()):
+            del file.holders[copy]
+            if not file.holders:
+                del self.by_digest[file.entry.digest][file]
+                if not self.by_digest[file.entry.digest]:
+                    del self.by_digest[file.entry.digest]
+        self.used_bytes -= copy.own.bytes + sum(file.room.bytes for file in copy.shared if not file.holders)
+        self.add_leftover(copy_folder(copy.version), copy.room)
 
-    def forget(self, digest: str) -> None:
-        blob = self.blobs.pop(digest)
-        if blob.users:
-            raise RuntimeError(f"blob {digest} was deleted while a copy used it")
-        self.used_bytes -= blob.cost
+    def add_leftover(self, name: str, room: Room) -> None:
+        self.leftovers[name] = room.plus(self.leftovers.get(name, Room()))
+        self.used_bytes += room.bytes
+
+    def drop_leftover(self, name: str) -> None:
+        self.used_bytes -= self.leftovers.pop(name, Room()).bytes
+
+    def growth(self, newcomers: dict[str, Footprint]) -> int:
+        """The bytes that adding these versions would book."""
+        shared = {digest: room for needs in newcomers.values() for digest, room in needs.shared.items()}
+        return (
+            sum(needs.own.bytes for needs in newcomers.values())
+            + sum(room.bytes for digest, room in shared.items() if not self.shareable_file(digest))
+            - sum(self.leftovers.get(copy_folder(version), Room()).bytes for version in newcomers)
+        )
+
+    def linked_by(self, newcomers: dict[str, Footprint]) -> set[HeldFile]:
+        """The files that these versions would link to."""
+        digests = (digest for needs in newcomers.values() for digest in needs.shared)
+        return set(filter(None, map(self.shareable_file, digests)))
 
     def plan_eviction(
-        self, newcomer: Copy | None, candidates: Iterable[Copy], at_least_bytes: int = 0
+        self,
+        newcomers: dict[str, Footprint],
+        candidates: Iterable[Copy],
+        stuck: Collection[str] = (),
+        at_least: Room | None = None,
     ) -> Eviction | None:
         """Leftovers first, then as few of `candidates`, in their order, as will do. None if all would not."""
-        spared = newcomer.files if newcomer else {}
-        excess = self.used_bytes + (self.growth(newcomer) if newcomer else 0) - self.capacity_bytes
-        excess = max(excess, at_least_bytes)
-        leftovers = []
-        for digest, blob in self.blobs.items():
-            if excess <= 0:
-                break
-            if not blob.users and digest not in spared:
-                leftovers.append(digest)
-                excess -= blob.cost
-        victims = []
-        released: Counter[str] = Counter()
+        floor = at_least or Room()
+        over_cap = self.used_bytes + self.growth(newcomers) - self.capacity_bytes
+        excess = Room(max(over_cap, floor.bytes), floor.inodes)
+        leftovers, kept = [], {*stuck, *map(copy_folder, newcomers)}
+        for name, room in self.leftovers.items():
+            if name not in kept and not excess.fits_in(Room()):
+                leftovers.append(name)
+                excess = excess.minus(room)
+        if excess.fits_in(Room()):
+            return Eviction(leftovers, [])
+        victims = _choose(candidates, excess, self.linked_by(newcomers))
+        return Eviction(leftovers, list(victims)) if victims else None
 
-        def freed_with(copy: Copy) -> list[str]:
-            return [d for d in copy.files if released[d] == self.blobs[d].users and d not in spared]
 
-        def worth(copy: Copy) -> int:
-            return copy.cost + sum(self.blobs[digest].cost for digest in freed_with(copy))
+def _choose(candidates: Iterable[Copy], excess: Room, spared: set[HeldFile]) -> Sequence[Copy]:
+    victims = []
+    released: Counter[HeldFile] = Counter()
 
-        for copy in candidates:
-            if excess <= 0:
-                break
-            victims.append(copy)
-            released.update(copy.files.keys())
-            excess -= worth(copy)
-        if excess > 0:
-            return None
-        # A late, large victim can make earlier ones needless, as can files that they share with survivors.
-        for copy in victims[-2::-1]:
-            if excess + worth(copy) <= 0:
-                excess += worth(copy)
-                released.subtract(copy.files.keys())
-                victims.remove(copy)
-        freed = dict.fromkeys(digest for copy in victims for digest in freed_with(copy))
-        return Eviction(victims, [*leftovers, *freed])
+    def worth(copy: Copy) -> Room:
+        freed = (f for f in copy.shared if released[f] == len(f.holders) and f not in spared)
+        return copy.own.plus(total_of(file.room for file in freed))
 
-    def obstacle(self, manifest: Manifest) -> Reason | None:
-        """A repair would have to rewrite what a server is reading."""
-        blocked = {version: ("its folder is incomplete", d) for version, d in self.stranded.items()}
-        for copy in self.copies.values():
-            if copy.stage is Stage.WITHDRAWN:
-                blocked[copy.version] = (copy.fault, list(copy.files))
-        for version, (fault, digests) in blocked.items():
-            broken = {digest for digest in digests if not self.blobs[digest].whole}
-            if version == manifest.version or any(file.digest in broken for file in manifest.files):
-                message = f"the copy of {version} is damaged ({fault}); it is repaired once its servers stop"
-                return Reason(Code.DISK_ERROR, message)
-        return None
-
-    def rivals(self, copy: Copy) -> list[Copy]:
-        return [other for other in self.copies.values() if any(d in copy.files for d in other.targets)]
-
-    def work_on(self, copy: Copy) -> CopyWork:
-        if copy.progress:
-            return copy.progress
-        total = sum(file.bytes for file in copy.files.values())
-        done = sum(file.bytes for digest, file in copy.files.items() if self.blobs[digest].whole)
-        if copy.stage is Stage.RESERVED:
-            for rival in self.rivals(copy):
-                if shared := rival.progress:
-                    done += (total - done) * shared.done_bytes // max(1, shared.total_bytes)
-                    return CopyWork(copy.version, Phase.WAITING, done, total, reason=shared.reason)
-            return CopyWork(copy.version, Phase.WAITING, done, total)
-        return CopyWork(copy.version, Phase.FETCHING, done, total)
-
-    def _shortfall(self, file: FileEntry) -> int:
-        blob = self.blobs.get(file.digest)
-        return max(0, layout.file_cost(file) - (blob.cost if blob else 0))
+    for copy in candidates:
+        victims.append(copy)
+        released.update(copy.shared)
+        excess = excess.minus(worth(copy))
+        if excess.fits_in(Room()):
+            break
+    else:
+        return ()
+    # A late, large victim can make earlier ones needless, as can files that they share with survivors.
+    for copy in victims[-2::-1]:
+        if (without := excess.plus(worth(copy))).fits_in(Room()):
+            excess = without
+            released.subtract(copy.shared)
+            victims.remove(copy)
+    return victims

@@ -10,18 +10,18 @@ from weightline.policy.agent.actions import Action, Agenda
 from weightline.policy.agent.holdings import PINNING, UNLAUNCHED, Holdings
 from weightline.policy.agent.inspector import Inspector
 from weightline.policy.agent.layout import Budget
+from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
-from weightline.records.reports import Phase, Report
+from weightline.records.reports import Report
 
 KEEP_MANIFESTS_S = 60.0
 GUIDANCE_WAIT_S = 8.0
 """With none this long after the first orders, the scheduler has nothing to say about this machine."""
-_WAITING = frozenset({Phase.WAITING})
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
 
 
@@ -89,6 +89,7 @@ class AgentState:
             used_bytes=self.store.ledger.used_bytes,
             fetched_bytes=self._fetched_bytes,
             read_bytes_per_s=self.inspector.read_bytes_per_s,
+            slow_disk=self.store.health.slow,
         )
         if report != self._sent_report:
             self._sent_report = report
@@ -102,8 +103,8 @@ class AgentState:
     def _apply(self, event: events.Event, now: float) -> None:
         match event:
             case events.Tick():
-                self.store.progressed(event.fetches)
-                self.inspector.progressed(event.read_bytes, now)
+                self.store.progressed(event, now)
+                self.inspector.progressed(event.done_bytes, now)
                 self._fetched_bytes = event.fetched_bytes
             case events.Booted():
                 self.holdings.boot(event, now)
@@ -116,7 +117,7 @@ class AgentState:
             case events.ManifestsArrived():
                 self._learn(event.manifests, now)
             case Orders():
-                self._last_named[Orders] = {start.spec.version for start in event.starts}
+                self._last_named[Orders] = {v for start in event.starts for v in start.spec.versions}
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
                     self._position = (event.generation, event.revision)
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
@@ -131,16 +132,20 @@ class AgentState:
                 self.store.surveyed(event, self.holdings.versions(PINNING), now)
             case events.DiskDone():
                 self.store.disk_done(event)
-            case events.DiskFailed():
-                self.store.disk_failed(event, now)
+            case events.StoreReplaced():
+                self.store.survey()
             case events.Fetched():
                 self.store.fetched(event, now)
-            case events.FetchFailed():
-                self.store.fetch_failed(event, now)
+            case events.Flushed():
+                self.store.flushed(event, now)
+            case events.Failed():
+                self.store.failed(event, now)
             case events.Inspected():
-                # With the saved manifest at hand, the store has compared it with the copy's own.
-                if (version := self.inspector.inspected(event, now)) and version in self._manifests:
-                    self.holdings.checked(version, self.incarnation)
+                versions = self.inspector.inspected(event, now)
+                # With the saved manifests at hand, the store has compared them with the copies' own.
+                compared = versions and all(version in self._manifests for version in versions)
+                if compared and versions in self._due() and self.store.has_launch_room(event.free, now):
+                    self.holdings.checked(versions, self.incarnation)
             case events.InspectionFailed():
                 self.inspector.failed(event, now)
             case events.CapRaised():
@@ -164,25 +169,32 @@ class AgentState:
         pinned = self.holdings.versions(PINNING)
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
-        awaited = self._manifests_of(self.holdings.versions(_WAITING))
+        waiting = self._with_manifests(self.holdings.waiting())
+        awaited = self._manifests_of(version for pin in waiting for version in pin.versions)
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
             ahead = self._manifests_of(wants.fetch)
             unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
-            needs = Needs(
-                awaited, pinned, ahead, wants, self._guidance.plans, now >= self._guided_from, unlaunched
-            )
+            guided = now >= self._guided_from
+            needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, guided, unlaunched, waiting)
             self.store.advance(needs, now)
             if not all(map(self.store.may_be_sound, pinned)):
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
             self._reject_hopeless()
-        self.inspector.advance(self._manifests_of(self.holdings.awaited()), wants.reread, now)
+        self.inspector.advance(() if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
-        for version, reason in self.store.failures.items():
-            self.holdings.reject(version, reason)
+        self.holdings.reject(self.store.failures, self.store.refusals)
         self.store.failures.clear()
+        self.store.refusals.clear()
+
+    def _due(self) -> dict[tuple[str, ...], None]:
+        """The sets of versions that are to be verified, each in one pass."""
+        return {pin.versions: None for pin in self._with_manifests(self.holdings.unverified())}
+
+    def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
+        return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]
 
     def _manifests_of(self, versions: Iterable[str]) -> dict[str, Manifest]:
         return {version: self._manifests[version][0] for version in versions if version in self._manifests}

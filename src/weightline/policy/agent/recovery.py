@@ -1,110 +1,131 @@
-"""Rebuilds the ledger from whatever a crash, an old disk or a meddler left. It reads no weights."""
+"""Rebuilds the ledger from whatever a crash, an old disk or another program left. It reads no weights."""
 
-from collections import defaultdict
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from weightline.policy.agent import layout
-from weightline.policy.agent.actions import Remove, Rename, Step, Sync
-from weightline.policy.agent.durable import SYNC_REMOVALS
-from weightline.policy.agent.events import Stamp, Surveyed
-from weightline.policy.agent.ledger import Blob, Copy, Ledger, Stage
+from weightline.policy.agent import durable, layout
+from weightline.policy.agent.actions import Remove, Step, Sync
+from weightline.policy.agent.events import Stamp, Stamps, Surveyed
+from weightline.policy.agent.ledger import Copy, HeldFile, Ledger, Stage
+from weightline.policy.footprint import (
+    BLOCK_BYTES,
+    Room,
+    in_blocks,
+    overhead,
+    refuses_links,
+    shareable_files,
+    stored_list_bytes,
+    total_of,
+)
 from weightline.records.machines import copy_folder
-from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.manifests import MANIFEST_FORMAT, Manifest
 
 
 class Recovery(NamedTuple):
     ledger: Ledger
     steps: list[Step]
-    """The ledger is true once these are done."""
-    whole: dict[str, FileEntry]
+    """They tidy up. The ledger is an upper bound whether or not they succeed."""
+    stray_bytes: int
+    """What the ledger counts only until the steps have succeeded."""
     repairs: dict[str, Manifest]
 
 
 def recover(survey: Surveyed, capacity_bytes: int, pinned: Collection[str], now: float) -> Recovery:
-    files = survey.files
     ledger = Ledger(capacity_bytes)
-    children: defaultdict[str, list[str]] = defaultdict(list)
-    links: defaultdict[str, dict[str, Stamp]] = defaultdict(dict)
-    for path in sorted([*files, *survey.folders]):
+    # By store folder, then by name in it, then by path below that name.
+    tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
+    for path in sorted([*survey.files, *survey.folders]):
         top, *below = path.split("/", 2)
-        if top not in layout.STORE_FOLDERS:
-            ledger.used_bytes += files[path].bytes if path in files else 0
-        elif len(below) == 1:
-            children[top].append(below[0])
-        elif below and top == layout.COPIES and path in files:
-            links[below[0]][below[1]] = files[path]
+        stamp = survey.files.get(path)
+        if top not in tree:
+            ledger.used_bytes += stamp.bytes if stamp else 0
+        elif below:
+            inside = tree[top][below[0]]
+            if stamp:
+                inside["".join(below[1:])] = stamp
+    folders = tree[layout.COPIES]
 
-    kept = set()
-    for digest in children[layout.BLOBS]:
-        if layout.blob_path(digest) in files:
-            parts = [p for p in (layout.blob_path(digest), layout.chunk_list_path(digest)) if p in files]
-            kept.update(parts)
-            ledger.blobs[digest] = Blob(sum(layout.in_blocks(files[part].bytes) for part in parts))
-            ledger.used_bytes += ledger.blobs[digest].cost
+    found = {m.version: m for m in survey.manifests if copy_folder(m.version) in folders}
+    whole = [m for v, m in sorted(found.items()) if _is_whole(m, folders[copy_folder(v)], survey.files)]
+    stranded = [version for version in pinned if version not in {manifest.version for manifest in whole}]
+    names = [copy_folder(version) for version in (*(manifest.version for manifest in whole), *stranded)]
+    links = Counter(stamp.inode for name in names for stamp in folders.get(name, {}).values())
+    inodes: dict[int, HeldFile] = {}
+    for manifest in whole:
+        _list(
+            ledger, Copy(manifest, now, Stage.LISTED), folders[copy_folder(manifest.version)], links, inodes
+        )
+    for version in stranded:
+        manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
+        copy = Copy(manifest, now, Stage.WITHDRAWN, fault="its folder is incomplete")
+        _strand(ledger, copy, folders.get(copy_folder(version), {}), inodes)
 
-    whole: dict[str, FileEntry] = {}
-    repairs: dict[str, Manifest] = {}
-    for manifest in sorted(survey.manifests, key=lambda manifest: manifest.version):
-        folder = copy_folder(manifest.version)
-        if folder not in children[layout.COPIES]:
-            continue
-        present = {file.digest: file for file in manifest.files if _has_right_size(file, files)}
-        whole |= present
-        if links[folder].keys() == {file.path for file in manifest.files} and all(
-            file.digest in present and links[folder][file.path] == files[layout.blob_path(file.digest)]
-            for file in manifest.files
-        ):
-            ledger.add(Copy(manifest, now, Stage.LISTED))
-            kept.update((layout.copy_path(manifest.version), layout.manifest_path(manifest.version)))
+    kept = {layout.MANIFESTS: {*names}, layout.CHUNK_LISTS: _listed_digests(whole)}
+    strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
+    stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
+    ledger.used_bytes += stray_bytes
+    steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
+    for name, files in tree[layout.STAGING].items():
+        if name in folders or name in names:
+            stray_bytes += _room(files.values()).bytes
+            ledger.used_bytes += _room(files.values()).bytes
+            steps.append(Remove(f"{layout.STAGING}/{name}"))
         else:
-            repairs[manifest.version] = manifest
-    for digest in whole:
-        ledger.blobs[digest].whole = True
-
-    for version in pinned:
-        if version not in ledger.copies:
-            _strand(ledger, version, links[copy_folder(version)], files)
-            kept.update((layout.copy_path(version), layout.manifest_path(version)))
-    return Recovery(ledger, _tidy(children, kept), whole, repairs)
-
-
-def _has_right_size(file: FileEntry, files: dict[str, Stamp]) -> bool:
-    blob, hashes = files.get(layout.blob_path(file.digest)), files.get(layout.chunk_list_path(file.digest))
-    return bool(blob and hashes and (blob.bytes, hashes.bytes) == (file.bytes, layout.chunk_list_bytes(file)))
+            ledger.add_leftover(name, _room(files.values()))
+    for name in sorted(folders.keys() - names):
+        ledger.add_leftover(name, _room(folders[name].values()))
+        steps += durable.uncommit(name)
+    if any(tree.values()):
+        # The first also covers a commit that the last process did not live to sync.
+        steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
+    return Recovery(ledger, steps, stray_bytes, {v: m for v, m in found.items() if v not in ledger.copies})
 
 
-def _strand(ledger: Ledger, version: str, links: dict[str, Stamp], files: dict[str, Stamp]) -> None:
-    """A live server reads this folder, so it and the blobs behind it stay as they are, whatever they are."""
-    sizes = {stamp.inode: stamp.bytes for stamp in links.values()}
-    inodes = {
-        digest: stamp.inode for digest in ledger.blobs if (stamp := files.get(layout.blob_path(digest)))
-    }
-    ledger.stranded[version] = [digest for digest, inode in inodes.items() if inode in sizes]
-    for digest in ledger.stranded[version]:
-        ledger.blobs[digest].users += 1
-        sizes.pop(inodes[digest], None)
-    record = files.get(layout.manifest_path(version))
-    ledger.used_bytes += sum(sizes.values()) + (record.bytes if record else 0)
+def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:
+    """As far as names and sizes show. The bytes are read before a pin."""
+    if {path: stamp.bytes for path, stamp in folder.items()} != {f.path: f.bytes for f in manifest.files}:
+        return False
+    digests: dict[int, str] = {}
+    for file in manifest.files:
+        hashes = everything.get(layout.chunk_list_path(file.digest))
+        if stored_list_bytes(file) not in (0, hashes and hashes.bytes):
+            return False
+        if digests.setdefault(folder[file.path].inode, file.digest) != file.digest:
+            return False
+    return True
 
 
-def _tidy(children: dict[str, list[str]], kept: set[str]) -> list[Step]:
-    def unwanted(top: str) -> list[str]:
-        return [name for name in children.get(top, ()) if f"{top}/{name}" not in kept]
+def _list(
+    ledger: Ledger, copy: Copy, folder: Stamps, links: Counter[int], inodes: dict[int, HeldFile]
+) -> None:
+    """Books the files as they are linked in fact. Format 1 also linked files that are now private."""
+    shareable, files = shareable_files(copy.manifest), {}
+    for entry in copy.manifest.files:
+        inode = folder[entry.path].inode
+        file = inodes.get(inode)
+        if file is None or file.entry.digest != entry.digest:
+            file = inodes[inode] = HeldFile(entry, shareable=True, whole=True)
+        file.shareable &= entry.digest in shareable
+        files[entry.path] = file
+    shared = {f: None for path, f in files.items() if f.shareable or links[folder[path].inode] > 1}
+    own = total_of(file.room for file in files.values() if file not in shared)
+    copy.outdated = refuses_links(copy.manifest) and any(stamp.links > 1 for stamp in folder.values())
+    ledger.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
 
-    if not any(children.values()):
-        return []
-    unlisted = unwanted(layout.COPIES)
-    return [
-        *(Remove(f"{layout.STAGING}/{name}") for name in unwanted(layout.STAGING)),
-        *(Rename(f"{layout.COPIES}/{name}", f"{layout.STAGING}/{name}") for name in unlisted),
-        # Also covers a rename that the last process did not live to sync.
-        Sync((layout.COPIES,)),
-        *(Remove(f"{layout.STAGING}/{name}") for name in unlisted),
-        *(
-            Remove(f"{top}/{name}")
-            for top in (layout.MANIFESTS, layout.CHUNK_LISTS, layout.BLOBS)
-            for name in unwanted(top)
-        ),
-        SYNC_REMOVALS,
-    ]
+
+def _strand(ledger: Ledger, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
+    """A live server reads this folder, so it stays as it is, whatever it holds."""
+    files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
+    own = _room(stamp for path, stamp in folder.items() if path not in files)
+    ledger.enter(copy, files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
+
+
+def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:
+    return {file.digest for manifest in manifests for file in manifest.files if stored_list_bytes(file)}
+
+
+def _room(stamps: Iterable[Stamp]) -> Room:
+    """Of a folder with these files."""
+    sizes = {stamp.inode: in_blocks(stamp.bytes) for stamp in stamps}
+    return Room(BLOCK_BYTES + sum(sizes.values()), 1 + len(sizes))

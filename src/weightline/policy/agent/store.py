@@ -1,25 +1,21 @@
-"""Which copies to get, repair and give up."""
+"""Which copies to get, repair and give up, and what to do when the disk fails them."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
-from weightline.policy.agent import durable
-from weightline.policy.agent.actions import (
-    Agenda,
-    BeginFetch,
-    EndFetch,
-    Note,
-    Offer,
-    SteerFetch,
-    Survey,
-    Withdraw,
-)
-from weightline.policy.agent.events import DiskDone, DiskFailed, Fetched, FetchFailed, Surveyed
-from weightline.policy.agent.ledger import Copy, Eviction, Ledger, Stage
+from weightline.policy.agent.actions import Agenda, Note, Survey, Withdraw
+from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, Surveyed, Tick
+from weightline.policy.agent.health import DiskHealth
+from weightline.policy.agent.ledger import Copy, Eviction, HeldFile, Ledger, Stage
+from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
+from weightline.policy.agent.stages import Stages
+from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.guidance import Wants
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code, Reason
@@ -27,16 +23,19 @@ from weightline.records.reports import CopyWork, Phase
 from weightline.records.units import format_bytes
 
 RETRY_FETCH_S = 30.0
-RETRY_DISK_S = 5.0
-FORGIVE_DISK_S = 600.0
-"""One failure in this long is put down to a file that vanished, and costs no start."""
+RETRY_SURVEY_S = 5.0
+RETRY_REMOVAL_S = 600.0
+MAX_DISK_FAILURES = 4
+"""A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
+LAUNCH_ROOM = Room(128 * 1024, 8)
+"""What the file system should have free for a server's log."""
 
 
 class Needs(NamedTuple):
     """What is asked of the store just now."""
 
     awaited: Mapping[str, Manifest]
-    """Versions that starts wait for, oldest start first."""
+    """Versions that pins wait for, oldest pin first."""
     pinned: Collection[str]
     ahead: Mapping[str, Manifest]
     """Versions that the scheduler wants here, whether or not a start waits."""
@@ -46,12 +45,15 @@ class Needs(NamedTuple):
     """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
     unlaunched: Mapping[str, Manifest] = {}
     """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
+    pins: Sequence[Pin] = ()
+    """The pins behind `awaited`. Without them, each version stands alone."""
 
 
 class Condition(Enum):
     SURVEYING = auto()
     SOUND = auto()
     BROKEN = auto()
+    """The directory cannot even be listed."""
 
 
 class Setback(NamedTuple):
@@ -59,20 +61,50 @@ class Setback(NamedTuple):
     retry_at: float
 
 
+@dataclass(slots=True)
+class _Attempt:
+    """What has been learnt while trying to get one version. It outlasts the copies that fail."""
+
+    manifest: Manifest
+    needs: Footprint
+    disk_failures: int = 0
+    lack: Room | None = None
+    """What the file system was short of at the last write, although the agent was within its cap."""
+    freed: Room = field(default_factory=Room)
+
+
 class Store:
+    """Decides what the disk holds. `Stages` orders the work, and `Ledger` keeps the account."""
+
     def __init__(self, capacity_bytes: int, agenda: Agenda) -> None:
-        self.ledger = Ledger(capacity_bytes)
         self.condition = Condition.SURVEYING
+        self.health = DiskHealth()
         self.failures: dict[str, Reason] = {}
-        """Versions that cannot be had. The caller rejects the starts that wait for them, and clears this."""
+        """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
+        self.refusals: dict[str, Reason] = {}
+        """Likewise by id, for pins whose versions do not fit together."""
         self.evictions = 0
         self.damaged_files = 0
         self._agenda = agenda
+        self._stages = Stages(Ledger(capacity_bytes), agenda)
+        self._attempts: dict[str, _Attempt] = {}
         self._repairs: dict[str, Manifest] = {}
         self._setbacks: dict[str, Setback] = {}
-        self._tidy_job = 0
-        self._disk_error = Reason(Code.DISK_ERROR, "")
-        self._failed_at = -inf
+        self._stuck: dict[str, float] = {}
+        """By name: folders that could not be removed, and when to try again."""
+        self._survey_job = self._tidy_job = self._stray_bytes = 0
+        self._survey_failure = (Reason(Code.DISK_ERROR, ""), -inf)
+        self._launch_lack: Room | None = None
+        self._launch_job = 0
+        self._cramped_until = -inf
+
+    @property
+    def ledger(self) -> Ledger:
+        return self._stages.ledger
+
+    @property
+    def making_launch_room(self) -> bool:
+        return self._launch_job in self._stages.removals
 
     def listed(self, version: str) -> Copy | None:
         copy = self.ledger.copies.get(version)
@@ -81,177 +113,243 @@ class Store:
     def listed_copies(self) -> list[Copy]:
         return [copy for copy in map(self.listed, self.ledger.copies) if copy]
 
-    def survey(self) -> None:
-        self._clear()
-        self.condition = Condition.SURVEYING
-        self._agenda.add(Survey())
-
-    def surveyed(self, survey: Surveyed, pinned: Collection[str], now: float) -> None:
-        self.ledger, steps, whole, repairs = recover(survey, self.ledger.capacity_bytes, pinned, now)
-        self._repairs |= repairs
-        self._tidy_job = self._agenda.on_disk(steps)
-        self._agenda.add(Offer(tuple(whole.values())))
-
-    def disk_done(self, done: DiskDone) -> None:
-        if done.job == self._tidy_job:
-            self.condition = Condition.SOUND
-        if done.stamps:
-            # Linking and unlinking move a file's change time. That alone is no reason to read it again.
-            before, after = done.stamps
-            for digest, stamp in before.items():
-                if (blob := self.ledger.blobs.get(digest)) and blob.stamp == stamp and digest in after:
-                    blob.stamp = stamp._replace(changed_ns=after[digest].changed_ns)
-        if copy := self._copy_at(Stage.COMMITTING, done.job):
-            copy.stage = Stage.LISTED
-            self._repairs.pop(copy.version, None)
-
-    def disk_failed(self, event: DiskFailed, now: float) -> None:
-        """The ledger may no longer be true, so it is rebuilt."""
-        reason = Reason(Code.NO_DISK_SPACE if event.full else Code.DISK_ERROR, event.message)
-        if event.full and self.condition is Condition.SOUND:
-            for copy in self.ledger.copies.values():
-                if copy.stage not in (Stage.LISTED, Stage.WITHDRAWN):
-                    self._fail(copy.manifest, reason, now + RETRY_FETCH_S)
-            self.survey()
-            return
-        if now - self._failed_at > FORGIVE_DISK_S:
-            self.survey()
-        else:
-            self._clear()
-            self.condition = Condition.BROKEN
-        self._disk_error, self._failed_at = reason, now
-
     def may_be_sound(self, version: str) -> bool:
         return self.condition is Condition.SURVEYING or self.listed(version) is not None
 
-    def fetched(self, event: Fetched, now: float) -> None:
-        if copy := self._copy_at(Stage.FETCHING, event.job):
-            for digest in copy.targets:
-                blob = self.ledger.blobs[digest]
-                blob.whole, blob.read_at, blob.stamp = True, now, event.stamps.get(digest)
-            self._agenda.on_disk(durable.save_chunk_lists({d: event.chunk_lists[d] for d in copy.targets}))
-            self._agenda.add(Offer(tuple(copy.files[digest] for digest in copy.targets)))
-            copy.checked_at = now
-            self._end_fetch(copy)
+    def work(self) -> Iterator[CopyWork]:
+        yield from self._stages.work(self.health)
+        yield from (setback.work for setback in self._setbacks.values())
 
-    def fetch_failed(self, event: FetchFailed, now: float) -> None:
-        if copy := self._copy_at(Stage.FETCHING, event.job):
-            self._end_fetch(copy)
-            copy.shortfall_bytes = event.shortfall_bytes
-            if not copy.shortfall_bytes:
-                self._give_up(copy)
-                self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
-
-    def progressed(self, fetches: Mapping[int, CopyWork]) -> None:
-        for job, work in fetches.items():
-            if copy := self._copy_at(Stage.FETCHING, job):
-                copy.progress = work
-
-    def damaged(self, digest: str) -> None:
-        blob = self.ledger.blobs[digest]
-        blob.whole, blob.read_at = False, -inf
-        self.damaged_files += 1
-        self._agenda.add(Withdraw((digest,)))
+    def survey(self) -> None:
+        """Drops the ledger, which is rebuilt from the disk."""
+        if self.ledger.by_digest:
+            self._agenda.add(Withdraw(tuple(self.ledger.by_digest)))
         for copy in self.ledger.copies.values():
-            if digest in copy.files and copy.has_folder:
-                self.withdraw(copy, f"{copy.files[digest].path} does not match its checksum")
+            self._stages.end_job(copy)
+        self._stages = Stages(Ledger(self.ledger.capacity_bytes), self._agenda)
+        self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._agenda.new_job(), 0
+        self._agenda.add(Survey(self._survey_job))
+
+    def surveyed(self, survey: Surveyed, pinned: Collection[str], now: float) -> None:
+        if survey.job == self._survey_job:
+            ledger, steps, self._stray_bytes, repairs = recover(
+                survey, self.ledger.capacity_bytes, pinned, now
+            )
+            self._stages = Stages(ledger, self._agenda)
+            self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in ledger.copies}
+            self._tidy_job = self._agenda.on_disk(steps)
+            self._stages.offer(ledger.by_digest)
+
+    def disk_done(self, done: DiskDone) -> None:
+        if done.job == self._tidy_job:
+            self.ledger.used_bytes -= self._stray_bytes
+            self.condition = Condition.SOUND
+        elif copy := self._stages.disk_done(done):
+            self._repairs.pop(copy.version, None)
+            self._attempts.pop(copy.version, None)
+
+    def fetched(self, event: Fetched, now: float) -> None:
+        self._stages.fetched(event, now)
+
+    def flushed(self, event: Flushed, now: float) -> None:
+        self._stages.flushed(event, now)
+
+    def progressed(self, tick: Tick, now: float) -> None:
+        self.health.hear(tick, now)
+        self._stages.progressed(tick, now)
+
+    def failed(self, event: Failed, now: float) -> None:
+        if event.job == self._survey_job:
+            self.condition, self._survey_failure = Condition.BROKEN, (event.reason, now)
+        elif event.job == self._tidy_job:
+            # The ledger still counts whatever was not removed.
+            self.condition = Condition.SOUND
+        elif (name := self._stages.removals.get(event.job)) is not None:
+            # Space was promised that did not come free, so the ledger is no longer true.
+            self._stuck[name] = now + RETRY_REMOVAL_S
+            for copy in self.ledger.copies.values():
+                if copy.stage is Stage.RESERVED:
+                    self._count_disk_failure(copy.manifest, event.reason, now)
+            self._cramped_until = now + RETRY_FETCH_S
+            self.survey()
+        elif unlucky := self._stages.answered(event.job):
+            self._copy_failed(unlucky, event, now)
+
+    def offer(self, files: Collection[HeldFile]) -> None:
+        self._stages.offer(file.entry.digest for file in files)
+
+    def damaged(self, file: HeldFile) -> None:
+        """No copy that has the file goes on. Each is rebuilt with a new file once it is unpinned."""
+        file.whole = file.shareable = False
+        file.mark_read(-inf, None)
+        self.damaged_files += 1
+        self.offer([file])
+        for copy, path in list(file.holders.items()):
+            if copy.committed:
+                self.withdraw(copy, f"{path} does not match its checksum")
+            else:
+                self._stages.abandon(copy)
 
     def withdraw(self, copy: Copy, fault: str) -> None:
-        copy.stage, copy.fault = Stage.WITHDRAWN, fault
-        self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
+        if copy.stage is Stage.LISTED:
+            copy.stage, copy.fault = Stage.WITHDRAWN, fault
+            self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
+
+    def has_launch_room(self, free: Room | None, now: float) -> bool:
+        """If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead."""
+        if free is None or LAUNCH_ROOM.fits_in(free) or now < self._cramped_until:
+            return True
+        self._launch_lack = LAUNCH_ROOM.minus(free)
+        return False
 
     def advance(self, needs: Needs, now: float) -> None:
         if self.condition is Condition.BROKEN:
-            self.failures |= dict.fromkeys(needs.awaited, self._disk_error)
+            reason, failed_at = self._survey_failure
+            self.failures |= dict.fromkeys(needs.awaited, reason)
             for manifest in needs.ahead.values():
-                self._fail(manifest, self._disk_error, now + RETRY_FETCH_S)
-            if now >= self._failed_at + RETRY_DISK_S:
+                self._fail(manifest, reason, now + RETRY_FETCH_S)
+            if now >= failed_at + RETRY_SURVEY_S:
                 self.survey()
         elif self.condition is Condition.SOUND:
-            if any(version not in needs.pinned for version in self.ledger.stranded):
-                self.survey()
+            self._review(needs)
+            self._reserve_all(needs, now)
+            self._shrink(needs, now)
+            self._stages.advance(needs.awaited, needs.plans, now)
+
+    def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
+        """The next `advance` tries again from what is staged, unless the version has failed for good."""
+        attempt = self._attempt(copy.manifest)
+        others = [file for file in copy.shared if len(file.holders) > 1]
+        needed = copy.room.minus(total_of(file.room for file in others))
+        linking = copy.stage is Stage.RESERVED and bool(others)
+        # After a failed flush the cache may hold bytes that the disk lacks, so the files must be read back.
+        unsaved = [
+            f for f in others if copy.stage is Stage.FLUSHING and not any(c.committed for c in f.holders)
+        ]
+        self._stages.abandon(copy)
+        for holder in {holder: None for file in unsaved for holder in file.holders}:
+            self._stages.abandon(holder)
+        if event.reason.code is Code.NO_DISK_SPACE:
+            lack = needed.minus(event.available or needed)
+            if not lack.fits_in(Room()):
+                attempt.lack = lack
+            elif not needed.fits_in(attempt.freed):
+                # The file system does not say what it lacks, as under a quota. Free twice as much each time.
+                attempt.lack = Room(max(1, attempt.freed.bytes))
             else:
-                self._release(needs)
-                self._reserve_all(needs, now)
-                self._fetch_all(needs)
+                self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
+        elif event.reason.code is Code.DISK_ERROR:
+            if linking:
+                # A link can fail for many reasons, and a copy of the file does as well.
+                attempt.needs = Footprint(attempt.needs.total, {})
+            self._count_disk_failure(copy.manifest, event.reason, now)
+        else:
+            self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
 
-    def work(self) -> Iterator[CopyWork]:
-        for copy in self.ledger.copies.values():
-            if copy.stage in (Stage.RESERVED, Stage.FETCHING, Stage.COMMITTING):
-                yield self.ledger.work_on(copy)
-        yield from (setback.work for setback in self._setbacks.values())
+    def _count_disk_failure(self, manifest: Manifest, reason: Reason, now: float) -> None:
+        attempt = self._attempt(manifest)
+        attempt.disk_failures += 1
+        if attempt.disk_failures >= MAX_DISK_FAILURES:
+            self._fail(manifest, reason, now + RETRY_FETCH_S)
 
-    def _release(self, needs: Needs) -> None:
+    def _review(self, needs: Needs) -> None:
+        """Compares copies with their saved manifests, and lets go of those that nobody wants any more."""
         known = {**needs.ahead, **needs.awaited, **needs.unlaunched}
-        for copy in list(self.ledger.copies.values()):
-            version = copy.version
-            saved = known.get(version, copy.manifest)
-            if saved != copy.manifest and copy.has_folder and copy.stage is not Stage.WITHDRAWN:
+        for version, copy in list(self.ledger.copies.items()):
+            saved, foreign = known.get(version), False
+            if saved and saved is not copy.compared:
+                copy.compared, foreign = saved, not saved.same_bytes(copy.manifest)
+                copy.outdated |= (saved.files, saved.folders) != (copy.manifest.files, copy.manifest.folders)
+            if foreign:
                 self.withdraw(copy, "it has other files than the saved version, as from another cluster")
-            if copy.stage is Stage.WITHDRAWN and version not in needs.pinned:
-                self._agenda.on_disk(durable.remove([copy.manifest]))
-                copy.stage = Stage.RESERVED
-                self._repairs[version] = saved
-            wanted = version in needs.awaited or version in needs.ahead or version in self._repairs
-            if not copy.has_folder and (not wanted or saved != copy.manifest):
-                self._give_up(copy)
+            if copy.stage is Stage.WITHDRAWN:
+                if version not in needs.pinned and (manifest := copy.compared or copy.manifest).files:
+                    self._repairs[version] = manifest
+                elif version not in needs.pinned:
+                    self._stages.abandon(copy)
+            elif not copy.committed:
+                wanted = version in needs.awaited or version in needs.ahead or version in self._repairs
+                if foreign or not (wanted or copy.stage is Stage.FLUSHING):
+                    self._stages.abandon(copy)
 
     def _reserve_all(self, needs: Needs, now: float) -> None:
-        repairs = {v: manifest for v, manifest in self._repairs.items() if v not in needs.awaited}
-        wanted = {**needs.awaited, **repairs, **needs.ahead}
-        self._setbacks = {
-            version: setback
-            for version, setback in self._setbacks.items()
-            if now < setback.retry_at and version in needs.ahead and version not in needs.awaited
-        }
-        if needs.guided and self.ledger.used_bytes > self.ledger.capacity_bytes:
-            # The cap was lowered, or something else has put files here.
-            victims = self._victims(needs, urgent=True)
-            leftovers = [digest for digest, blob in self.ledger.blobs.items() if not blob.users]
-            self._evict(self.ledger.plan_eviction(None, victims) or Eviction(victims, leftovers), needs)
-        for squeezed in [copy for copy in self.ledger.copies.values() if copy.shortfall_bytes]:
-            self._free_file_system(squeezed, needs, now)
-        for version, manifest in wanted.items():
-            if reason := self.ledger.obstacle(manifest):
-                if (copy := self.ledger.copies.get(version)) and not copy.has_folder:
-                    self._give_up(copy)
-                self._fail(manifest, reason, now)
-            elif version not in self.ledger.copies and version not in self._setbacks:
-                self._reserve(Copy(manifest, now), needs, now)
+        background = {v: m for v, m in {**self._repairs, **needs.ahead}.items() if v not in needs.awaited}
+        wanted = {**needs.awaited, **background}
+        self._attempts = {version: a for version, a in self._attempts.items() if version in wanted}
+        self._stuck = {name: until for name, until in self._stuck.items() if now < until}
+        self._setbacks = {v: s for v, s in self._setbacks.items() if now < s.retry_at and v in background}
+        pins = needs.pins or [Pin(version, None, (version,)) for version in needs.awaited]
+        for pin in (*pins, *(Pin(version, None, (version,)) for version in background)):
+            manifests = [wanted[version] for version in pin.versions]
+            if all(self._clear_way(manifest, needs, now) for manifest in manifests):
+                lacking = [manifest for manifest in manifests if manifest.version not in self.ledger.copies]
+                if lacking and pin.id not in self._setbacks:
+                    self._reserve(pin, [self._attempt(manifest) for manifest in lacking], needs, now)
 
-    def _reserve(self, copy: Copy, needs: Needs, now: float) -> None:
-        urgent = copy.version in needs.awaited
-        if eviction := self.ledger.plan_eviction(copy, self._victims(needs, urgent)):
+    def _clear_way(self, manifest: Manifest, needs: Needs, now: float) -> bool:
+        """Abandons a copy that must be rebuilt. Returns False if that would change what a server reads."""
+        copy = self.ledger.copies.get(manifest.version)
+        if copy is None or not copy.committed:
+            return True
+        if copy.version not in needs.pinned:
+            if copy.stage is Stage.WITHDRAWN or (copy.outdated and copy.version in needs.awaited):
+                self._stages.abandon(copy)
+                self._repairs[copy.version] = manifest
+        elif copy.stage is Stage.WITHDRAWN:
+            message = (
+                f"the copy of {copy.version} is damaged ({copy.fault}); it is repaired once its servers stop"
+            )
+            self._fail(manifest, Reason(Code.DISK_ERROR, message), now)
+            return False
+        return True
+
+    def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
+        urgent = pin.versions[0] in needs.awaited
+        newcomers = {attempt.manifest.version: attempt.needs for attempt in attempts}
+        lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
+        victims = (copy for copy in self._victims(needs, urgent) if copy.committed or not lack)
+        if eviction := self.ledger.plan_eviction(newcomers, victims, self._stuck, lack):
             if needs.guided or not eviction.copies:
-                self._evict(eviction, needs)
-                self.ledger.add(copy)
+                freed = total_of(copy.room for copy in eviction.copies if lack)
+                for attempt in attempts:
+                    attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
+                self._release(eviction, needs)
+                self._stages.reserve(
+                    {Copy(a.manifest, now, advanced_at=now): a.needs for a in attempts}, eviction
+                )
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
-        message = (
-            f"{copy.version} needs {format_bytes(self.ledger.growth(copy))} more; "
-            f"{format_bytes(max(0, self.ledger.capacity_bytes - self.ledger.used_bytes))} is free, "
-            f"and too much of the rest is {rest}"
-        )
-        self._fail(copy.manifest, Reason(Code.NO_DISK_SPACE, message), now)
-
-    def _free_file_system(self, copy: Copy, needs: Needs, now: float) -> None:
-        """Others have filled it, so there is less room than the cap allows."""
-        shortfall, copy.shortfall_bytes = copy.shortfall_bytes, 0
-        if self.ledger.copies.get(copy.version) is not copy:
-            return
-        victims = [
-            v for v in self._victims(needs, copy.version in needs.awaited) if v.has_folder and needs.guided
-        ]
-        if eviction := self.ledger.plan_eviction(None, victims, shortfall):
-            self._evict(eviction, needs)
+        if lack:
+            short = f"{lack.inodes} inodes" if lack.inodes > 0 else format_bytes(lack.bytes)
+            problem = f"the file system is at least {short} short, though the agent is within its cap"
         else:
-            self._give_up(copy)
-            message = (
-                f"the file system is {format_bytes(shortfall)} short, though the agent is within its cap"
-            )
-            self._fail(copy.manifest, Reason(Code.NO_DISK_SPACE, message), now + RETRY_FETCH_S)
+            free = format_bytes(max(0, self.ledger.capacity_bytes - self.ledger.used_bytes))
+            problem = f"{format_bytes(self.ledger.growth(newcomers))} more is needed; {free} is free"
+        message = f"no room for {', '.join(newcomers)}: {problem}, and too much of the rest is {rest}"
+        if len(pin.versions) > 1:
+            self.refusals[pin.id] = Reason(Code.NO_DISK_SPACE, message)
+        else:
+            retry_at = now + RETRY_FETCH_S if lack else now
+            self._fail(attempts[0].manifest, Reason(Code.NO_DISK_SPACE, message), retry_at)
 
-    def _victims(self, needs: Needs, urgent: bool) -> list[Copy]:
+    def _shrink(self, needs: Needs, now: float) -> None:
+        """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
+        lack, self._launch_lack = self._launch_lack, None
+        if not lack and self.ledger.used_bytes <= self.ledger.capacity_bytes:
+            return
+        victims = list(self._victims(needs, urgent=True)) if needs.guided else []
+        eviction = self.ledger.plan_eviction({}, victims, self._stuck, lack)
+        if eviction is None and lack:
+            self._cramped_until = now + RETRY_FETCH_S
+        elif eviction or needs.guided:
+            eviction = eviction or Eviction(
+                [n for n in self.ledger.leftovers if n not in self._stuck], victims
+            )
+            self._release(eviction, needs)
+            self._stages.evict(eviction)
+            self._launch_job = max(self._stages.removals) if lack else self._launch_job
+
+    def _victims(self, needs: Needs, urgent: bool) -> Iterator[Copy]:
         wants, copies = needs.wants, self.ledger.copies
         if urgent:
             # After the scheduler's ranking: least recently used, and last what is wanted here ahead.
@@ -260,72 +358,27 @@ class Store:
         else:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
         held = {*needs.pinned, *needs.awaited, *wants.protect}
-        return [
-            copies[version] for version in dict.fromkeys(order) if version in copies and version not in held
-        ]
+        for version in dict.fromkeys(order):
+            if version in copies and version not in held and copy_folder(version) not in self._stuck:
+                yield copies[version]
 
-    def _evict(self, eviction: Eviction, needs: Needs) -> None:
+    def _release(self, eviction: Eviction, needs: Needs) -> None:
         if pinned := [copy.version for copy in eviction.copies if copy.version in needs.pinned]:
             raise RuntimeError(f"{pinned} were chosen for eviction while pinned")
-        folders = [copy.manifest for copy in eviction.copies if copy.has_folder]
-        self.evictions += len(folders)
-        for manifest in folders:
-            self._agenda.add(Note(f"evicting {manifest.version}"))
         for copy in eviction.copies:
-            self._give_up(copy)
-        for digest in eviction.digests:
-            self.ledger.forget(digest)
-        if folders or eviction.digests:
-            self._agenda.add(Withdraw(tuple(eviction.digests)))
-            self._agenda.on_disk(durable.remove(folders, eviction.digests))
+            self.evictions += copy.committed
+            self._repairs.pop(copy.version, None)
 
-    def _fetch_all(self, needs: Needs) -> None:
-        for copy in sorted(self.ledger.copies.values(), key=lambda copy: copy.version not in needs.awaited):
-            steering = (needs.plans.get(copy.version, copy.steering[0]), copy.version in needs.awaited)
-            if copy.stage is Stage.RESERVED:
-                copy.steering = steering
-                self._fetch(copy, needs)
-            elif copy.stage is Stage.FETCHING and steering != copy.steering:
-                copy.steering = steering
-                self._agenda.add(SteerFetch(copy.job, *steering))
-
-    def _fetch(self, copy: Copy, needs: Needs) -> None:
-        missing = tuple(digest for digest in copy.files if not self.ledger.blobs[digest].whole)
-        if not missing:
-            copy.stage, copy.job = Stage.COMMITTING, self._agenda.on_disk(durable.commit_copy(copy.manifest))
-            return
-        # One fetch at a time writes a blob. A start takes it over from a fetch that nobody waits for.
-        rivals = self.ledger.rivals(copy)
-        if rivals and (copy.version not in needs.awaited or any(r.version in needs.awaited for r in rivals)):
-            return
-        for rival in rivals:
-            self._end_fetch(rival)
-        copy.stage, copy.job, copy.targets = Stage.FETCHING, self._agenda.new_job(), missing
-        self._agenda.add(BeginFetch(copy.job, copy.manifest, missing, *copy.steering))
-
-    def _end_fetch(self, copy: Copy) -> None:
-        if copy.stage is Stage.FETCHING:
-            self._agenda.add(EndFetch(copy.job))
-            copy.stage, copy.targets, copy.progress = Stage.RESERVED, (), None
-
-    def _give_up(self, copy: Copy) -> None:
-        self._end_fetch(copy)
-        self.ledger.remove(copy)
-        self._repairs.pop(copy.version, None)
+    def _attempt(self, manifest: Manifest) -> _Attempt:
+        attempt = self._attempts.get(manifest.version)
+        if attempt is None or (attempt.manifest is not manifest and attempt.manifest != manifest):
+            attempt = self._attempts[manifest.version] = _Attempt(manifest, footprint(manifest))
+        return attempt
 
     def _fail(self, manifest: Manifest, reason: Reason, retry_at: float) -> None:
         self.failures[manifest.version] = reason
         self._repairs.pop(manifest.version, None)
+        if attempt := self._attempts.get(manifest.version):
+            attempt.disk_failures, attempt.lack, attempt.freed = 0, None, Room()
         work = CopyWork(manifest.version, Phase.WAITING, 0, manifest.bytes, reason=reason)
         self._setbacks[manifest.version] = Setback(work, retry_at)
-
-    def _clear(self) -> None:
-        for copy in self.ledger.copies.values():
-            self._end_fetch(copy)
-        if self.ledger.blobs:
-            self._agenda.add(Withdraw(tuple(self.ledger.blobs)))
-        self.ledger = Ledger(self.ledger.capacity_bytes)
-        self._tidy_job = 0
-
-    def _copy_at(self, stage: Stage, job: int) -> Copy | None:
-        return next((c for c in self.ledger.copies.values() if c.stage is stage and c.job == job), None)

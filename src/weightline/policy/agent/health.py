@@ -1,0 +1,36 @@
+"""Whether the machine's disk is slow, and what to tell those who wait for it."""
+
+from math import inf
+
+from weightline.policy.agent.events import Tick
+from weightline.records.reasons import Code, Reason
+
+SLOW_OPERATION_S = 2.0
+"""A well disk makes a folder, or syncs a few megabytes, in a small fraction of this."""
+STAY_SLOW_S = 30.0
+"""The scheduler avoids a slow disk, so it is soon idle, which says nothing of its health."""
+EXPLAIN_AFTER_S = 3.0
+
+
+class DiskHealth:
+    def __init__(self) -> None:
+        self.now = -inf
+        self._slow_at = -inf
+        self._shortage: str | None = None
+
+    @property
+    def slow(self) -> bool:
+        return self.now < self._slow_at + STAY_SLOW_S
+
+    def hear(self, tick: Tick, now: float) -> None:
+        self.now, self._shortage = now, tick.shortage
+        if tick.disk_delay_s >= SLOW_OPERATION_S:
+            self._slow_at = now
+
+    def reason(self, doing: str, advanced_at: float) -> Reason | None:
+        """Why disk work that last advanced at that time stands still, once that is worth saying."""
+        if self.now < advanced_at + EXPLAIN_AFTER_S:
+            return None
+        if self._shortage:
+            return Reason(Code.STALLED, f"its machine is waiting to {doing}: {self._shortage}", "shortage")
+        return Reason(Code.STALLED, f"its machine's disk is slow to {doing}", "slow_disk")

@@ -1,0 +1,241 @@
+"""Takes each copy through its stages, from reserved to listed and back out, by ordering the disk work."""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping
+
+from weightline.policy.agent import durable, layout
+from weightline.policy.agent.actions import (
+    Agenda,
+    BeginFetch,
+    EndJob,
+    Note,
+    Offer,
+    Remove,
+    SteerFetch,
+    Step,
+    Withdraw,
+)
+from weightline.policy.agent.events import DiskDone, Fetched, Flushed, Tick
+from weightline.policy.agent.health import DiskHealth
+from weightline.policy.agent.ledger import Copy, Eviction, HeldFile, Ledger, Stage
+from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
+from weightline.records.machines import copy_folder
+from weightline.records.plans import FetchPlan
+from weightline.records.reports import CopyWork, Phase
+
+TAKE_OVER_RATIO = 2
+"""A start takes shared files from another start's fetch that has over this many times as much left to do."""
+
+
+class Stages:
+    """The jobs under way on one ledger. `Store` decides which copies come and go; this carries that out."""
+
+    def __init__(self, ledger: Ledger, agenda: Agenda) -> None:
+        self.ledger = ledger
+        self.removals: dict[int, str] = {}
+        """By job: the name of the folder that it takes away, or "" if it only syncs."""
+        self._agenda = agenda
+        self._copies: dict[int, Copy] = {}
+        self._watched: dict[int, dict[str, HeldFile]] = {}
+
+    def reserve(self, copies: Mapping[Copy, Footprint], eviction: Eviction) -> None:
+        """Victims go first, except those with files that the new copies must link to before they go."""
+        linked = self.ledger.linked_by({copy.version: needs for copy, needs in copies.items()})
+        late = [victim for victim in eviction.copies if not linked.isdisjoint(victim.shared)]
+        self.evict(Eviction(eviction.leftovers, [victim for victim in eviction.copies if victim not in late]))
+        last_steps = {}
+        migrated = layout.UNFINISHED_BLOBS in self.ledger.leftovers
+        for copy, needs in copies.items():
+            name = copy_folder(copy.version)
+            resumed = name in self.ledger.leftovers
+            self.ledger.add(copy, needs)
+            own = [entry for entry in copy.manifest.files if len(copy.files[entry.path].holders) == 1]
+            links = {path: file.location()[1] for path, file in copy.files.items() if len(file.holders) > 1}
+            early = {path: source for path, source in links.items() if copy.files[path] in linked}
+            if resumed:
+                self._remove(
+                    name, durable.trim_leftover(copy.manifest, own), map(copy.files.__getitem__, early)
+                )
+            watched = {source: copy.files[path] for path, source in early.items()}
+            self._order(copy, durable.make_folder(copy.manifest, early), watched)
+            # The other links are to files that an earlier one of these copies has yet to make.
+            later = {path: source for path, source in links.items() if path not in early}
+            last_steps[copy] = durable.make_files(copy.manifest, own, later, migrated)
+        self.evict(Eviction([], late))
+        for copy, steps in last_steps.items():
+            self._order(copy, steps, {})
+
+    def evict(self, eviction: Eviction) -> None:
+        for name in eviction.leftovers:
+            self.ledger.drop_leftover(name)
+            self._remove(name, durable.remove_leftover(name), ())
+        for copy in eviction.copies:
+            name = copy_folder(copy.version)
+            if copy.committed:
+                self._agenda.add(Note(f"evicting {copy.version}"))
+            self.abandon(copy)
+            self.ledger.drop_leftover(name)
+            self._remove(name, durable.remove_leftover(name), copy.shared)
+        if eviction.leftovers or eviction.copies:
+            self._remove("", [durable.SYNC_REMOVALS], ())
+
+    def abandon(self, copy: Copy) -> None:
+        """Stops all work on it, and leaves its files in `staging` for a later fetch to check and keep."""
+        offered = [file.entry.digest for file in copy.files.values() if file.whole]
+        self.ledger.abandon(copy)
+        self.offer(offered)
+        self.end_job(copy)
+        name = copy_folder(copy.version)
+        steps = durable.uncommit(name) if copy.folder == layout.copy_path(copy.version) else []
+        listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
+        steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.ledger.by_digest]
+        if steps:
+            self._remove(name, steps, copy.shared)
+
+    def offer(self, digests: Iterable[str]) -> None:
+        """Points peers at a whole file with each digest, or withdraws the digest if there is none."""
+        found = {digest: self.ledger.whole_file(digest) for digest in dict.fromkeys(digests)}
+        if gone := tuple(digest for digest, file in found.items() if not file):
+            self._agenda.add(Withdraw(gone))
+        if sources := tuple(file.source() for file in found.values() if file):
+            self._agenda.add(Offer(sources))
+
+    def advance(self, awaited: Collection[str], plans: Mapping[str, FetchPlan], now: float) -> None:
+        coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
+        for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
+            steering = (plans.get(copy.version, copy.steering[0]), copy.version in awaited)
+            if copy.stage is Stage.RESERVED and not copy.job:
+                copy.steering = steering
+                self._fetch_or_flush(copy, coming, awaited, now)
+            elif copy.stage is Stage.FETCHING and steering != copy.steering:
+                copy.steering = steering
+                self._agenda.add(SteerFetch(copy.job, *steering))
+
+    def answered(self, job: int) -> Copy | None:
+        """Forgets the job, and returns the copy that it was for unless that has been abandoned since."""
+        self._watched.pop(job, None)
+        self.removals.pop(job, None)
+        copy = self._copies.pop(job, None)
+        return copy if copy and self.ledger.copies.get(copy.version) is copy else None
+
+    def disk_done(self, done: DiskDone) -> Copy | None:
+        """Returns the copy if this has listed it."""
+        # Linking and unlinking move a file's change time. That alone is no reason to read it again.
+        for path, file in self._watched.get(done.job, {}).items():
+            if file.stamp and file.stamp == done.before.get(path) and (after := done.after.get(path)):
+                file.stamp = file.stamp._replace(changed_ns=after.changed_ns, links=after.links)
+        copy = self.answered(done.job)
+        if copy is None or copy.job != done.job:
+            return None
+        copy.job = 0
+        if copy.stage is not Stage.FLUSHING:
+            return None
+        copy.stage, copy.progress = Stage.LISTED, None
+        self.offer(file.digest for file in copy.manifest.files)
+        return copy
+
+    def fetched(self, event: Fetched, now: float) -> None:
+        if copy := self.answered(event.job):
+            for entry in copy.targets:
+                file = copy.files[entry.path]
+                file.whole = True
+                file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
+            self.offer(entry.digest for entry in copy.targets)
+            copy.checked_at = now
+            self.end_job(copy)
+
+    def flushed(self, event: Flushed, now: float) -> None:
+        if copy := self.answered(event.job):
+            self._agenda.add(EndJob(event.job))
+            self._order(copy, durable.commit(copy.version), {})
+            copy.folder, copy.advanced_at = layout.copy_path(copy.version), now
+
+    def progressed(self, tick: Tick, now: float) -> None:
+        for job, copy in self._copies.items():
+            if copy.stage is Stage.FETCHING:
+                copy.progress = tick.fetches.get(job, copy.progress)
+            elif (done := tick.done_bytes.get(job)) and now - copy.checked_at >= 1:
+                # A flush that ends within a second is not worth showing as a phase.
+                work = CopyWork(copy.version, Phase.VERIFYING, done, copy.manifest.bytes)
+                if work != copy.progress:
+                    copy.progress, copy.advanced_at = work, now
+
+    def end_job(self, copy: Copy) -> None:
+        flushing = copy.stage is Stage.FLUSHING and copy.folder == layout.staged_path(copy.version)
+        if flushing or copy.stage is Stage.FETCHING:
+            self._agenda.add(EndJob(copy.job))
+            self._copies.pop(copy.job, None)
+            copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
+
+    def work(self, health: DiskHealth) -> Iterator[CopyWork]:
+        coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
+        for copy in coming:
+            if copy.stage is Stage.FETCHING and copy.progress:
+                yield copy.progress
+                continue
+            total = copy.manifest.bytes
+            if copy.stage is Stage.FLUSHING:
+                shown = copy.progress or CopyWork(copy.version, Phase.FETCHING, total, total)
+                reason = health.reason("save the copy", copy.advanced_at)
+                yield CopyWork(copy.version, shown.phase, shown.done_bytes, total, reason=reason)
+                continue
+            done = sum(file.entry.bytes for file in copy.files.values() if file.whole)
+            if copy.stage is Stage.FETCHING:
+                yield CopyWork(copy.version, Phase.FETCHING, done, total)
+            elif copy.job:
+                reason = health.reason("make room for the copy", copy.advanced_at)
+                yield CopyWork(copy.version, Phase.FETCHING, done, total, reason=reason)
+            elif shared := next((rival.progress for rival in _rivals(copy, coming) if rival.progress), None):
+                done += (total - done) * shared.done_bytes // max(1, shared.total_bytes)
+                yield CopyWork(copy.version, Phase.WAITING, done, total, reason=shared.reason)
+            else:
+                yield CopyWork(copy.version, Phase.WAITING, done, total)
+
+    def _fetch_or_flush(self, copy: Copy, coming: list[Copy], awaited: Collection[str], now: float) -> None:
+        missing = [entry for entry in copy.manifest.files if not copy.files[entry.path].whole]
+        if not missing:
+            copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._agenda.new_job(), now
+            self._copies[copy.job] = copy
+            self._agenda.add(durable.flush(copy.job, copy.manifest))
+            return
+        # A large file is downloaded by one fetch at a time. It goes to a start that would be done far sooner.
+        taken: set[str] = set()
+        for rival in _rivals(copy, coming):
+            sooner = _bytes_left(rival) > TAKE_OVER_RATIO * sum(entry.bytes for entry in missing)
+            if copy.version in awaited and (sooner or rival.version not in awaited):
+                self.end_job(rival)
+            else:
+                taken.update(entry.digest for entry in rival.targets if entry.bytes > SMALL_FILE_BYTES)
+        if targets := tuple(entry for entry in missing if entry.digest not in taken):
+            copy.stage, copy.job, copy.targets = Stage.FETCHING, self._agenda.new_job(), targets
+            self._copies[copy.job] = copy
+            twins = map(self.ledger.whole_file, dict.fromkeys(entry.digest for entry in targets))
+            local = tuple(file.source() for file in twins if file)
+            self._agenda.add(BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering))
+
+    def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:
+        copy.job = self._on_disk(steps, watched, layout.staged_path(copy.version))
+        self._copies[copy.job] = copy
+
+    def _remove(self, name: str, steps: list[Step], unlinked: Iterable[HeldFile]) -> None:
+        watched = {file.location()[1]: file for file in unlinked if file.holders}
+        self.removals[self._on_disk(steps, watched, None)] = name
+
+    def _on_disk(self, steps: list[Step], watched: dict[str, HeldFile], folder: str | None) -> int:
+        watched = {path: file for path, file in watched.items() if file.stamp}
+        job = self._agenda.on_disk(steps, tuple(watched), folder, frees=folder is None)
+        self._watched[job] = watched
+        return job
+
+
+def _rivals(copy: Copy, others: Iterable[Copy]) -> list[Copy]:
+    """Those that are fetching a large file that this copy lacks."""
+    lacking = {
+        f.entry.digest for f in copy.files.values() if not f.whole and f.entry.bytes > SMALL_FILE_BYTES
+    }
+    return [other for other in others if any(entry.digest in lacking for entry in other.targets)]
+
+
+def _bytes_left(copy: Copy) -> int:
+    asked = sum(entry.bytes for entry in copy.targets)
+    work = copy.progress
+    return min(asked, work.total_bytes - work.done_bytes) if work and work.phase is Phase.FETCHING else asked
