@@ -129,8 +129,10 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
     versions = stored(old)["versions"]
 
     old.release = None
-    for name in old.controllers:
+    for surge, name in enumerate(old.controllers, 1):
         assert stored_formats(old) == {1}
+        scaled = json.loads(old.run("scale", "demo", "--max-surge", surge, "--json"))
+        assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
         old.stop(name)
         old.start("controller", name)
         old.await_voters()

@@ -4,6 +4,8 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from msgspec.structs import asdict
+
 from weightline.cli.options import (
     ClusterOption,
     Flag,
@@ -16,7 +18,9 @@ from weightline.cli.options import (
 from weightline.cli.output import format_counts, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
-from weightline.records.starts import ENDED_STATES
+from weightline.records.deployments import DeploymentChanges, RollLimits
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES, StartSpec
 from weightline.records.views import DeploymentView, Page
 
 
@@ -76,7 +80,15 @@ def scale(
         changes["params"] = _edits("--param", param)
     if label:
         changes["labels"] = _edits("--label", split_commas(label))
-    deployment = client.update_deployment(name, create=True, **changes)
+    try:
+        deployment = client.update_deployment(name, create=True, **changes)
+    except WeightlineError as error:
+        upgrading = error.reason.cause == "upgrade_unfinished" or error.reason.code is Code.METHOD_NOT_ALLOWED
+        if not upgrading:
+            raise
+        if wait:
+            raise WeightlineError(Code.CONFLICT, "--wait needs every controller to be upgraded") from None
+        deployment = _replace_whole(client, name, DeploymentChanges(**changes))
     if wait:
         deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
     return print_json(deployment) if json else _table([deployment])
@@ -92,6 +104,21 @@ def deployments(
         print_json(Page(found) if name is None else found[0])
     else:
         _table(found)
+
+
+def _replace_whole(client: Client, name: str, changes: DeploymentChanges) -> DeploymentView:
+    """Merges here, so that `scale` works while some controller is too old to apply a partial update."""
+    if old := next((each for each in client.deployments() if each.name == name), None):
+        spec, replicas, limits = changes.applied_to(
+            StartSpec(old.version, old.gpus, old.runtime, old.params, old.labels),
+            old.replicas,
+            RollLimits(old.max_surge, old.max_unavailable, old.drain_s),
+            client.get_version(old.version).gpus,
+        )
+    else:
+        spec, replicas, limits = changes.as_new(name)
+    release = {field: getattr(spec, field) for field in ("gpus", "runtime", "params", "labels")}
+    return client.scale(name, spec.version, replicas, **release, **asdict(limits))
 
 
 def _edits(option: str, words: list[str]) -> dict[str, str | None]:

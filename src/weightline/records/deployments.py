@@ -1,17 +1,21 @@
 """A number of replicas to keep running."""
 
 import hashlib
+from typing import TypeVar
 
 from msgspec import UNSET, UnsetType, msgpack
+from msgspec.structs import replace
 
 from weightline.records.base import Data
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import StartSpec
 
+T = TypeVar("T")
+
 UNPLACEABLE = "unplaceable"
 """The cause in a deployment's reason while no machine of the fleet could ever run its release."""
 KEEPS_FAILING = "keeps_failing"
-"""The cause while its servers fail, time after time, before they serve."""
+"""The cause while its replicas fail, time after time, before they serve."""
 CRASH_LOOP = "crash_loop"
 """The cause while they end, time after time, soon after they have begun to serve."""
 
@@ -81,3 +85,47 @@ class DeploymentChanges(Data):
     max_surge: int | UnsetType | None = UNSET
     max_unavailable: int | UnsetType | None = UNSET
     drain_s: float | UnsetType | None = UNSET
+
+    def as_new(self, name: str) -> tuple[StartSpec, int, RollLimits]:
+        if self.version is UNSET or self.replicas is UNSET:
+            message = f"there is no deployment called {name}; a new one needs --version and --replicas"
+            raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, message)
+        return self.applied_to(StartSpec(self.version), 0, RollLimits(), None)
+
+    def applied_to(
+        self, old: StartSpec, replicas: int, limits: RollLimits, default_gpus: int | None
+    ) -> tuple[StartSpec, int, RollLimits]:
+        """The whole desired state afterwards. `default_gpus` is the old version's."""
+        version, defaults = _changed(old.version, self.version, old.version), RollLimits()
+        # If the old version's default applied, so does the new version's.
+        gpus = None if version != old.version and old.gpus == default_gpus else old.gpus
+        runtime = _changed(old.runtime, self.runtime, None)
+        # Params belong to a runtime, so those that come with another runtime are all that it gets.
+        params = {} if self.params and runtime != old.runtime else old.params
+        spec = replace(
+            old,
+            version=version,
+            gpus=_changed(gpus, self.gpus, None),
+            runtime=runtime,
+            params=_edited(params, self.params),
+            labels=_edited(old.labels, self.labels),
+        )
+        limits = RollLimits(
+            _changed(limits.max_surge, self.max_surge, defaults.max_surge),
+            _changed(limits.max_unavailable, self.max_unavailable, defaults.max_unavailable),
+            _changed(limits.drain_s, self.drain_s, defaults.drain_s),
+        )
+        spec.check()
+        limits.check()
+        return spec, _changed(replicas, self.replicas, 0), limits
+
+
+def _changed(present: T, given: T | UnsetType | None, default: T) -> T:
+    return present if given is UNSET else default if given is None else given
+
+
+def _edited(present: dict[str, str], edits: dict[str, str | None] | UnsetType | None) -> dict[str, str]:
+    if edits is UNSET:
+        return present
+    after = {} if edits is None else present | edits
+    return {name: value for name, value in sorted(after.items()) if value is not None}

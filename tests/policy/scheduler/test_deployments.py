@@ -77,6 +77,7 @@ def test_failing_replicas_are_retried_with_back_off():
     fleet.run(120)
     assert 4 <= len(fleet.ended) <= 9
     assert fleet.catalog.deployments["chat"].reason.code is Code.SERVER_EXITED
+    assert fleet.catalog.deployments["chat"].reason.cause == "keeps_failing"
     fleet.breaks = lambda _: False
     fleet.run(70)
     assert len(fleet.running()) == 1

@@ -1,16 +1,11 @@
 """A deployment's desired state. The leader applies each request to the latest record, so none is lost."""
 
-from typing import TypeVar
-
-from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec, State
-
-T = TypeVar("T")
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
@@ -24,34 +19,9 @@ def merged(
 ) -> tuple[StartSpec, int, RollLimits]:
     """The whole desired state after a partial update."""
     if known is None:
-        if changes.version is UNSET or changes.replicas is UNSET:
-            message = f"there is no deployment called {name}; a new one needs a version and replicas"
-            raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, message)
-        known = Deployment(name, StartSpec(changes.version), changes.replicas, RollLimits(), ledger.now)
-    old, defaults = known.spec, RollLimits()
-    version, gpus = _changed(old.version, changes.version, old.version), old.gpus
-    if version != old.version and (saved := ledger.state.versions.get(old.version)) and gpus == saved.gpus:
-        # That was the old version's default, so the new version's default applies.
-        gpus = None
-    runtime = _changed(old.runtime, changes.runtime, None)
-    # Params belong to a runtime, so those that come with another runtime are all that it gets.
-    params = {} if changes.params and runtime != old.runtime else old.params
-    spec = replace(
-        old,
-        version=version,
-        gpus=_changed(gpus, changes.gpus, None),
-        runtime=runtime,
-        params=_edited(params, changes.params),
-        labels=_edited(old.labels, changes.labels),
-    )
-    limits = RollLimits(
-        _changed(known.limits.max_surge, changes.max_surge, defaults.max_surge),
-        _changed(known.limits.max_unavailable, changes.max_unavailable, defaults.max_unavailable),
-        _changed(known.limits.drain_s, changes.drain_s, defaults.drain_s),
-    )
-    spec.check()
-    limits.check()
-    return spec, _changed(known.replicas, changes.replicas, 0), limits
+        return changes.as_new(name)
+    saved = ledger.state.versions.get(known.spec.version)
+    return changes.applied_to(known.spec, known.replicas, known.limits, saved.gpus if saved else None)
 
 
 def updated(ledger: Ledger, name: str, spec: StartSpec, replicas: int, limits: RollLimits) -> Deployment:
@@ -94,14 +64,3 @@ def _good_release(ledger: Ledger, known: Deployment) -> StartSpec | None:
 def _refuse_if_retired(ledger: Ledger, spec: StartSpec) -> None:
     if reason := ledger.retirement(spec):
         raise WeightlineError.of(reason)
-
-
-def _changed(present: T, given: T | UnsetType | None, default: T) -> T:
-    return present if given is UNSET else default if given is None else given
-
-
-def _edited(present: dict[str, str], edits: dict[str, str | None] | UnsetType | None) -> dict[str, str]:
-    if edits is UNSET:
-        return present
-    after = {} if edits is None else present | edits
-    return {name: value for name, value in sorted(after.items()) if value is not None}

@@ -64,6 +64,9 @@ class Failures:
             return deployment
         if not self._shows_crash_loop:
             self.reason = reason
+            if back_off.rounds >= ROUNDS_TO_SAY_SO and not healthy:
+                message = f"its replicas keep failing: {reason.message}"
+                self.reason = Reason(reason.code, message, KEEPS_FAILING)
         if reason.code not in _SERVER_FAULTS:
             return deployment
         if now_s - since_s < PROVEN_AFTER_S:
@@ -105,8 +108,6 @@ class Failures:
         if repeats and deployment.crashes >= limit:
             message = f"its servers keep ending soon after they are ready: {reason.message}"
             self.reason = Reason(reason.code, message, CRASH_LOOP)
-        elif self.of_target.rounds >= ROUNDS_TO_SAY_SO and deployment.failures >= limit:
-            self.reason = Reason(reason.code, f"its servers keep failing: {reason.message}", KEEPS_FAILING)
         bad = self._shows_crash_loop or (
             rolling and (deployment.failures >= limit or (repeats and total >= limit))
         )
