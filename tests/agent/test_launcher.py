@@ -220,6 +220,13 @@ async def test_health_is_checked_after_readiness(home, adopted):
         return await fail_and_recover(agent)
 
 
+async def test_a_stop_ends_the_start_whatever_its_probe_is_doing(home, monkeypatch):
+    monkeypatch.setattr(supervision, "HEALTH_PERIOD_S", 0)
+    async with launcher(home, {"r": web(home, unhealthy_timeout="1h")}) as agent:
+        for _ in range(10):
+            await agent.stop(await agent.run("r"))
+
+
 async def test_a_probe_that_keeps_failing_is_told_before_readiness(home):
     (home / "health").unlink()
     async with launcher(home, {"r": web(home)}) as agent:

@@ -17,6 +17,7 @@ from weightline.protocol.threads import in_thread
 PROBE_TIMEOUT_S = 5.0
 _SEARCH_EVERY_S = 5.0
 """While connections are refused, the kernel's table of sockets is searched for the cause no more often."""
+_BODY_WAIT_S = 0.02
 _LISTEN = "0A"
 _OWN_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS)
 
@@ -72,7 +73,8 @@ class Probe:
                 if version.startswith("HTTP/") and status.isdigit():
                     # Closing with a part of the reply unread would make the server log a reset.
                     with suppress(OSError):
-                        await asyncio.wait_for(reader.read(1 << 16), 0.02)
+                        async with asyncio.timeout(_BODY_WAIT_S):
+                            await reader.read(1 << 16)
                     return None if status[0] == "2" else Failure(f"GET {self._path} answers {status[:3]}")
             return Failure(f"GET {self._path} gets no HTTP reply")
         finally:

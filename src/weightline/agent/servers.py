@@ -210,7 +210,8 @@ class Servers:
         trouble = events.ServerTrouble(start_id, slow)
         timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
         try:
-            await asyncio.wait_for(self._caches.prepare(cache, contents), limit_s)
+            async with asyncio.timeout(limit_s):
+                await self._caches.prepare(cache, contents)
         except TimeoutError:
             raise WeightlineError.of(slow) from None
         finally:

@@ -195,7 +195,8 @@ class Supervisor:
                 return Reason(Code.MACHINE_RESTARTED, "the server was told to stop", "stopped_on_machine")
             return exit_reason(notes.status, notes.output.decode(errors="replace"))
         with suppress(TimeoutError):
-            return await asyncio.wait_for(self._logs.marked_exit(self._id), _DISK_WAIT_S) or KEEPER_KILLED
+            async with asyncio.timeout(_DISK_WAIT_S):
+                return await self._logs.marked_exit(self._id) or KEEPER_KILLED
         return KEEPER_KILLED
 
     async def _clean_up(self, commands: CleanUp) -> None:
