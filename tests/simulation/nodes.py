@@ -69,7 +69,7 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
         "questions.secrets": secrets,
     }
     with ExitStack() as stack:
-        stack.enter_context(patch("weightline.protocol.lookup._is_numeric", bool))
+        stack.enter_context(patch("weightline.protocol.lookup.is_numeric", bool))
         for name, stand_in in stand_ins.items():
             stack.enter_context(patch(f"weightline.controller.{name}", stand_in))
         yield

@@ -37,7 +37,7 @@ _lock = threading.Lock()
 
 def resolve(host: str) -> list[str]:
     """The host's numeric addresses, the most promising first. Blocks, and raises OSError."""
-    if _is_numeric(host):
+    if is_numeric(host):
         return [host]
     name, query = _refresh(host)
     if query:
@@ -47,7 +47,7 @@ def resolve(host: str) -> list[str]:
 
 async def resolve_async(host: str) -> list[str]:
     """`resolve` for an event loop."""
-    if _is_numeric(host):
+    if is_numeric(host):
         return [host]
     name, query = _refresh(host)
     if query:
@@ -55,6 +55,11 @@ async def resolve_async(host: str) -> list[str]:
         waiter.add_done_callback(lambda done: done.exception())
         await asyncio.wait([waiter], timeout=REFRESH_WAIT_S if name.addresses else None)
     return _answer(name, query)
+
+
+def last_answer(host: str) -> tuple[str, ...]:
+    """Never waits. If the answer is missing or old, a later call will have a new one."""
+    return _refresh(host)[0].addresses
 
 
 def connect(host: str, port: int, timeout_s: float) -> socket.socket:
@@ -83,7 +88,7 @@ def note_reached(host: str, address: str) -> None:
         name.reached = address
 
 
-def _is_numeric(host: str) -> bool:
+def is_numeric(host: str) -> bool:
     with suppress(ValueError):
         return bool(ipaddress.ip_address(host).version)
     return False
