@@ -2,11 +2,12 @@
 
 import asyncio
 import random
+import time
 from contextlib import suppress
 
 import pytest
 
-from tests.support.origin import noise, read_all, save, write_folder
+from tests.support.origin import listing, noise, read_all, save, write_folder
 from weightline.origin.bucket import Bucket
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -109,3 +110,31 @@ async def test_an_unfinished_publish_is_cleared_only_once_it_is_old(origin, tmp_
     monkeypatch.setattr("weightline.origin.purge.ABANDONED_S", -1)
     assert await writer.purge(old, []) == 2_000_000
     assert await read_all(origin.reader(), forgotten.files) == SHARED
+
+
+@pytest.mark.parametrize("requests", [None, *range(4, 16)])
+async def test_bytes_with_no_record_are_cleared_unless_the_record_comes_first(
+    origin, tmp_path, monkeypatch, requests
+):
+    """A publisher whose clock is eight days slow makes a fresh upload look abandoned."""
+    writer, purger = origin.writer(), origin.writer()
+    old = await save(writer, "m:1", write_folder(tmp_path / "1", {"w": b"old"}))
+    with monkeypatch.context() as slow:
+        slow.setattr("weightline.origin.layout.time.time_ns", lambda: int((time.time() - 8 * 86_400) * 1e9))
+        entries = await upload(write_folder(tmp_path / "2", {"w": noise(100_000)}), writer)
+    ((copy,),) = (await writer.copies.find([entries[0].sha256])).values()
+    record = await writer.bucket.get(copy.key)
+    await writer.bucket.delete(copy.key)
+    if requests is None:
+        assert await purger.purge(old, []) == 100_003
+        assert origin.objects() == origin.objects("versions")
+        return
+    pauses = Pauses(purger.bucket, requests)
+    purge = await pauses.run_until_paused(purger.purge(old, []))
+    await writer.bucket.put(copy.key, record)
+    saved = None
+    with suppress(WeightlineError):
+        saved = await writer.complete_manifest("m:2", listing(entries))
+    pauses.resume.set()
+    await purge
+    assert saved is None or await read_all(origin.reader(), saved.files) == {"w": noise(100_000)}

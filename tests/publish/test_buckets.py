@@ -24,6 +24,7 @@ from weightline.origin.tasks import in_parallel
 from weightline.protocol import config
 from weightline.protocol.config import AgentConfig, ControllerConfig, OriginAccess
 from weightline.protocol.gate import Gate
+from weightline.publish.sources.bucket_requests import list_any_keys
 from weightline.publish.sources.objects import Objects
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -208,3 +209,13 @@ def test_a_cluster_runs_on_a_bucket_by_a_change_of_url(s3, bucket, up):
     run_replicas(cluster, "m:1")
     (copy,) = weightline_json("copies", cluster=cluster)["items"]
     assert sha256_of_files(copy["path"]) == sha256_of_files(source)
+
+
+async def test_a_listing_of_our_own_is_signed_rightly(s3, bucket, monkeypatch):
+    s3.put(f"{bucket}/m é/a b+c", b"abc")
+    access = OriginAccess(url=f"s3://{bucket}")
+    listed = await list_any_keys(access, "m é/")
+    assert [(meta["path"], meta["size"]) for meta in listed] == [("m é/a b+c", 3)]
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(WeightlineError, match="403"):
+        await list_any_keys(access, "m é/")

@@ -273,3 +273,11 @@ async def test_a_cancelled_upload_leaves_no_parts(origin, tmp_path):
     with pytest.raises(asyncio.CancelledError):
         await task
     assert origin.objects() == origin.drafts() == []
+
+
+async def test_a_folder_that_git_keeps_with_a_hidden_file_is_an_empty_folder(origin, tmp_path):
+    names = ["e/1/.gitkeep", "e/.gitkeep", "full/.gitkeep", "full/w", "logs/.gitkeep"]
+    folders = []
+    source = write_folder(tmp_path / "m", dict.fromkeys(names, b""))
+    await upload(source, origin.writer(), exclude=["logs"], on_folders=folders.extend)
+    assert folders == ["e/1"]

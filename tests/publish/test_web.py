@@ -18,7 +18,7 @@ CONTENT = noise(20_000_000)
 @pytest.fixture
 async def serve(monkeypatch):
     """Answers as the script says, and then properly. The first request only asks the size."""
-    monkeypatch.setattr("weightline.publish.sources.web._FIRST_PAUSE_S", 0.001)
+    monkeypatch.setattr("weightline.publish.sources.streaming.FIRST_PAUSE_S", 0.001)
     script, ranges = [], []
 
     async def handle(request):
@@ -111,7 +111,7 @@ async def test_the_hub_is_read_within_its_limits_and_its_token_goes_nowhere_else
         extent = f"bytes {span.start}-{span.stop - 1}/{len(CONTENT)}"
         return web.Response(status=206, body=CONTENT[span], headers={"content-range": extent})
 
-    monkeypatch.setattr("weightline.publish.sources.web._pause", pause)
+    monkeypatch.setattr("weightline.publish.sources.streaming.pause", pause)
     async with RawTestServer(hub_handler) as server, RawTestServer(store_handler) as store:
         hub = Hub("hf://org/repo")
         monkeypatch.setattr(hub, "url_of", lambda file: str(server.make_url("/resolve")))

@@ -2,16 +2,18 @@
 
 import asyncio
 import os
-import re
 import time
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import urlsplit
 
 from weightline.chunks import Buffer
+from weightline.origin.errors import Gone as Gone
+from weightline.origin.errors import Passing, TooSlow, cause_of, kind_of
+from weightline.origin.providers import Provider
 from weightline.protocol.config import OriginAccess, is_loopback
 from weightline.protocol.gate import POLL_S, Gate
 from weightline.records.reasons import Code, WeightlineError
@@ -19,6 +21,8 @@ from weightline.records.reasons import Code, WeightlineError
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta
     from obstore.store import ObjectStore
+
+T = TypeVar("T")
 
 BUCKET_SCHEMES = ("s3", "s3a", "gs", "az", "azure", "abfs", "abfss", "adl")
 STAND_IN_BUCKET = "weightline"
@@ -28,11 +32,11 @@ NODE_HEADER = "x-weightline-node"
 PAGE_KEYS = 1_000
 _PIECE_BYTES = 256 * 1024
 _NODE_SILENCE_S = 5.0
-_CLIENT_SILENCE_S = 60.0
-
-
-class Gone(Exception):
-    """The object is missing, or is not the one that was asked for."""
+_CLIENT_SILENCE_S = 30.0
+"""For an upload this is the time for a whole part, since nothing is heard until that has been sent."""
+_CONNECT_S = 20.0
+"""Includes the look-up of the name, which takes up to 10 s while a name server is down."""
+_ATTEMPTS = 4
 
 
 class Bucket:
@@ -65,13 +69,23 @@ class Bucket:
         return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._gate)
 
     async def get(self, key: str) -> bytes:
-        with self._errors():
+        async def get() -> bytes:
             return bytes(await (await self._request(key, {})).bytes_async())
+
+        return await self._call(get)
 
     async def head(self, key: str, version: str | None = None) -> "ObjectMeta":
         options: GetOptions = {"head": True, "version": version} if version else {"head": True}
+        return (await self.open_object(key, options)).meta
+
+    async def open_object(self, key: str, options: "GetOptions") -> "GetResult":
+        """The head of a reply. `pieces` gives its body."""
+        return await self._call(lambda: self._request(key, options))
+
+    async def pieces(self, reply: "GetResult", least_bytes: int) -> AsyncIterator[Buffer]:
         with self._errors():
-            return (await self._request(key, options)).meta
+            async for piece in reply.stream(least_bytes):
+                yield memoryview(piece)
 
     async def stream(
         self, key: str, offset: int, length: int, size: int, version: str | None = None, at_once: bool = False
@@ -104,35 +118,21 @@ class Bucket:
                 self._trouble, f"{self.access.url} sent another range than the one asked for"
             )
 
-    async def get_range(
-        self, key: str, start: int, end: int, options: "GetOptions"
-    ) -> tuple[Buffer, "ObjectMeta"]:
-        with self._errors():
-            reply = await self._request(key, {**options, "range": (start, end)})
-            meta = reply.meta
-            return memoryview(await reply.bytes_async()), meta
-
-    async def is_object(self, key: str) -> bool:
-        """Not a folder, which some servers let answer to its name."""
-        try:
-            with self._errors():
-                reply = await self._request(key, {"head": True})
-        except Gone:
-            return False
-        return "directory" not in reply.attributes.get("Content-Type", "")
-
     async def pages(self, folder: str, after: str | None = None) -> AsyncIterator[Sequence["ObjectMeta"]]:
-        """Pages of objects in key order. A page is fetched only when it is asked for."""
+        """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`."""
         with self._errors():
-            async for page in (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS):
+            pages = (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS)
+            while page := await asyncio.wait_for(anext(pages, None), _call_s()):
                 yield page
 
     async def sizes(self, folder: str) -> dict[str, int]:
         return {meta["path"]: meta["size"] async for page in self.pages(folder) for meta in page}
 
     async def put(self, key: str, data: Buffer) -> None:
-        with self._errors():
+        async def put() -> None:
             await (await self._open()).put_async(key, data, use_multipart=False)
+
+        await self._call(put, uploading=True)
 
     async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
         """Leaves no parts behind if `parts` raises or the caller is cancelled."""
@@ -144,7 +144,7 @@ class Bucket:
                     raise InterruptedError
                 yield part
 
-        with self._errors():
+        with self._errors(uploading=True):
             store = await self._open()
             upload = asyncio.ensure_future(
                 store.put_async(key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width)
@@ -162,16 +162,42 @@ class Bucket:
         """False if the key is taken."""
         from obstore.exceptions import AlreadyExistsError
 
-        with self._errors():
+        async def create() -> bool:
             try:
                 await (await self._open()).put_async(key, data, mode="create")
             except AlreadyExistsError:
                 return False
-        return True
+            return True
+
+        # obstore does not repeat a conditional write that timed out. Our callers can bear a repeat.
+        return await self._call(create, uploading=True, again_on=(Passing, TooSlow))
 
     async def delete(self, key: str) -> None:
-        with suppress(Gone), self._errors():
+        async def delete() -> None:
             await (await self._open()).delete_async(key)
+
+        with suppress(Gone):
+            await self._call(delete)
+
+    async def _call(
+        self,
+        call: Callable[[], Awaitable[T]],
+        uploading: bool = False,
+        again_on: tuple[type[WeightlineError], ...] = (Passing,),
+    ) -> T:
+        """A request with a short reply, which a server that only trickles cannot hold for long."""
+        give_up_at = time.monotonic() + (_CLIENT_SILENCE_S * 1.5 if self._gate is None else 2.0)
+        attempt = 0
+        while True:
+            attempt += 1
+            try:
+                with self._errors(uploading):
+                    async with asyncio.timeout(_call_s()):
+                        return await call()
+            except again_on:
+                if attempt == _ATTEMPTS or time.monotonic() > give_up_at:
+                    raise
+            await asyncio.sleep(0.1 * 2**attempt)
 
     async def _request(self, key: str, options: "GetOptions") -> "GetResult":
         return await (await self._open()).get_async(key, options=options)
@@ -203,8 +229,8 @@ class Bucket:
 
         node = self._gate is not None
         retries: Any = {
-            "max_retries": 2 if node else 12,
-            "retry_timeout": timedelta(seconds=2 if node else 15),
+            "max_retries": 2 if node else 25,
+            "retry_timeout": timedelta(seconds=2 if node else _CLIENT_SILENCE_S * 1.5),
             "backoff": {
                 "init_backoff": timedelta(seconds=0.1),
                 "max_backoff": timedelta(seconds=3),
@@ -213,7 +239,8 @@ class Bucket:
         }
         client: Any = {
             "read_timeout": timedelta(seconds=_NODE_SILENCE_S if node else _CLIENT_SILENCE_S),
-            "timeout": timedelta(days=1),
+            "connect_timeout": timedelta(seconds=_CONNECT_S),
+            "timeout": timedelta(days=1) if node else timedelta(minutes=10),
             # Each idle connection keeps a buffer of up to 400 kB.
             "pool_idle_timeout": timedelta(seconds=10),
         }
@@ -221,7 +248,7 @@ class Bucket:
             client["root_certificate"] = self._authorities
         options: Any = dict(self.access.options)
         if self.is_object_storage:
-            endpoint = options.get("endpoint") or os.environ.get("AWS_ENDPOINT_URL", "")
+            endpoint = Provider(self._scheme, options).endpoint or ""
             if allow_http := options.pop("allow_http", None) or os.environ.get("AWS_ALLOW_HTTP"):
                 client["allow_http"] = allow_http
             elif is_loopback(urlsplit(endpoint).hostname or ""):
@@ -241,7 +268,7 @@ class Bucket:
         return S3Store(STAND_IN_BUCKET, config=stand_in, client_options=client, retry_config=retries)
 
     @contextmanager
-    def _errors(self) -> Iterator[None]:
+    def _errors(self, uploading: bool = False) -> Iterator[None]:
         from obstore.exceptions import BaseError, NotFoundError, PreconditionError
 
         try:
@@ -256,27 +283,15 @@ class Bucket:
             with suppress(OSError):
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):
                     self._store = None
-            raise WeightlineError(self._trouble, f"cannot use {self.access.url}: {_cause(error)}") from None
+            raise kind_of(error, uploading)(
+                self._trouble, f"cannot use {self.access.url}: {cause_of(error)}"
+            ) from None
+
+
+def _call_s() -> float:
+    """Long enough for obstore to meet silence once and try again."""
+    return _CLIENT_SILENCE_S * 2.2
 
 
 async def _whole(reply: "GetResult") -> AsyncIterator[Buffer]:
     yield memoryview(await reply.bytes_async())
-
-
-def _cause(error: Exception) -> str:
-    """One line, without the request's URL, which may be signed."""
-    summary, _, detail = str(error).partition("\n\nDebug source:")
-    if re.search(r"/latest/api/token|/computeMetadata/|/metadata/identity/", summary):
-        return "found no credentials; set the provider's variables, such as AWS_ACCESS_KEY_ID"
-    if "BadScheme" in detail:
-        return "plain HTTP is for loopback only; use https://, or set AWS_ALLOW_HTTP=true"
-    if status := re.search(r"status code: (\d+ [A-Za-z ]+)", summary):
-        said = re.search(r"<Message>(.{1,200}?)</Message>", summary)
-        return f"it answered {status[1]}" + (f" ({said[1]})" if said else "")
-    if system := re.search(r'message: "([^"]+)"', detail):
-        return system[1]
-    if "TimedOut" in detail:
-        return "it does not answer"
-    if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
-        return f"its certificate was refused ({certificate[1]})"
-    return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]

@@ -2,11 +2,13 @@
 
 from bisect import bisect_right
 from collections.abc import Collection
+from contextlib import suppress
 from itertools import groupby
 
 import msgspec
 
 from weightline.chunks import digest_of
+from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
 from weightline.origin.layout import FILES, Copy, Kind, Link, Record, copies_in, data_key
 from weightline.origin.tasks import in_parallel
@@ -48,6 +50,10 @@ class Copies:
         after = folders[0][:-1]
         while True:
             page = await anext(self._bucket.pages(FILES, after), None) or []
+            if page and page[0]["path"] < after:
+                # This server, like Azure's emulator, begins every listing at the first key.
+                everything = await self._bucket.sizes(FILES)
+                return {key: size for key, size in everything.items() if key.rpartition("/")[0] in members}
             sizes |= {one["path"]: one["size"] for one in page if one["path"].rpartition("/")[0] in members}
             if len(page) < PAGE_KEYS:
                 return sizes
@@ -67,6 +73,10 @@ class Copies:
     async def _is_whole(self, copy: Copy) -> bool:
         if copy.kind is Kind.INLINE:
             return True
+        if copy.kind is Kind.STORED and layout.age_s(copy.id) > layout.ABANDONED_S / 2:
+            with suppress(Gone):
+                await self._bucket.head(layout.data_mark_key(copy.id))
+                return False
         try:
             place = await self.place(copy)
             return (await place.bucket.head(place.key, place.version))["size"] == copy.bytes

@@ -1,6 +1,7 @@
 """The keys under which an origin keeps things.
 
     files/SHA256/NAME   one stored copy of a file, or a mark on one
+    files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up
     versions/VERSION    the manifest that owns a name, for ever
@@ -11,6 +12,7 @@ streamed in before their hash is known, with no rename: only the key under files
 """
 
 import os
+import re
 import time
 from collections.abc import Mapping
 from enum import StrEnum
@@ -23,8 +25,13 @@ from weightline.records.manifests import FileEntry, Manifest
 
 FORMAT = "v1"
 FILES = f"{FORMAT}/files"
+DATA = f"{FORMAT}/data"
+DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
+
+ABANDONED_S = 7 * 24 * 3600
+"""An interrupted publish can be resumed for this long."""
 
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
@@ -114,7 +121,21 @@ def age_s(copy_id: str) -> float:
 
 
 def data_key(copy_id: str) -> str:
-    return f"{FORMAT}/data/{copy_id}"
+    return f"{DATA}/{copy_id}"
+
+
+def data_mark_key(copy_id: str) -> str:
+    return f"{DATA_MARKS}/{_MARK}.{copy_id}"
+
+
+def id_in(key: str) -> str | None:
+    """Of the copy that a key under data/ or files/ belongs to. None for a key that we did not make."""
+    found = re.search(r"/(?:[a-z]+\.)?([0-9a-f]{28})(?:\.[^/]*)?$", key)
+    return found[1] if found else None
+
+
+def is_mark(key: str) -> bool:
+    return key.rpartition("/")[2].startswith(f"{_MARK}.")
 
 
 def holds_folder(version: str) -> str:

@@ -14,12 +14,10 @@ import msgspec
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import Copy, Kind
+from weightline.origin.layout import ABANDONED_S, Copy, Kind
 from weightline.origin.tasks import in_parallel
 from weightline.records.manifests import Manifest
 
-ABANDONED_S = 7 * 24 * 3600
-"""An interrupted publish can be resumed for this long. Clocks matter to nothing else here."""
 _VERSIONS_AT_A_TIME = 500
 
 
@@ -40,12 +38,37 @@ class Purge:
             self._bucket.delete, await self._bucket.sizes(layout.holds_folder(manifest.version))
         )
         doomed = await self._unused(used, {file.sha256 for file in manifest.files})
+        freed = await self._clear_unrecorded()
         if not doomed:
-            return 0
+            return freed
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
         holds = [key for key in await self._bucket.sizes(layout.HOLDS) if key.rpartition("/")[0] not in known]
         held = set[str]().union(*await in_parallel(self._held_by, holds))
-        return sum(await in_parallel(self._delete, [copy for copy in doomed if copy.sha256 not in held]))
+        unheld = [copy for copy in doomed if copy.sha256 not in held]
+        return freed + sum(await in_parallel(self._delete, unheld))
+
+    async def _clear_unrecorded(self) -> int:
+        """Deletes the bytes of uploads that ended before their record was written.
+
+        A publisher with a wrong clock may be about to write it, so these too are marked before the last look.
+        """
+        sizes: dict[str, int] = {}
+        async for page in self._bucket.pages(layout.DATA):
+            ids = {layout.id_in(one["path"]): one["size"] for one in page}
+            sizes |= {id_: size for id_, size in ids.items() if id_ and layout.age_s(id_) > ABANDONED_S}
+        if not (unrecorded := await self._without_record(set(sizes))):
+            return 0
+        await in_parallel(lambda copy_id: self._bucket.put(layout.data_mark_key(copy_id), b""), unrecorded)
+        unrecorded = await self._without_record(unrecorded)
+        for key_of in (layout.data_key, layout.data_mark_key):
+            await in_parallel(self._bucket.delete, map(key_of, unrecorded))
+        return sum(sizes[copy_id] for copy_id in unrecorded)
+
+    async def _without_record(self, ids: set[str]) -> set[str]:
+        if ids:
+            async for page in self._bucket.pages(layout.FILES):
+                ids = ids - {layout.id_in(one["path"]) for one in page if not layout.is_mark(one["path"])}
+        return ids
 
     async def _unused(self, used: set[str], purged: set[str]) -> list[Copy]:
         """The purged version's own copies, and those of publishes that never finished."""

@@ -35,7 +35,7 @@ class Selection:
         self._include = list(chain(*self._include_words.values()))
         self._exclude_words = _readings(exclude, source)
         self._exclude = list(chain(*self._exclude_words.values()))
-        self._saved = {above for path in saved for above in _way_to(path)}
+        self._saved = {above for path in saved for above in way_to(path)}
 
     def wants(self, path: str) -> bool:
         included = not self._include or _matches(path, self._include)
@@ -77,9 +77,9 @@ def _unmet(words: dict[str, list[str]], paths: Sequence[str]) -> list[str]:
 
 def _first_hidden(path: str, patterns: list[str]) -> str | None:
     dotted = [
-        way for pattern in patterns for way in _way_to(pattern) if way.rpartition("/")[2].startswith(".")
+        way for pattern in patterns for way in way_to(pattern) if way.rpartition("/")[2].startswith(".")
     ]
-    for name, above in zip(path.split("/"), _way_to(path), strict=True):
+    for name, above in zip(path.split("/"), way_to(path), strict=True):
         # `.` and `..` hide nothing, and are refused later.
         hidden = name.startswith(".") and name not in (".", "..")
         if hidden and not any(_fits(above if "/" in way else name, way) for way in dotted):
@@ -107,7 +107,7 @@ def _absolute(place: str) -> str:
     return place.rstrip("/") if "://" in place else os.path.abspath(os.path.expanduser(place))
 
 
-def _way_to(path: str) -> list[str]:
+def way_to(path: str) -> list[str]:
     parts = path.split("/")
     return ["/".join(parts[: end + 1]) for end in range(len(parts))]
 
@@ -119,7 +119,7 @@ def _matches(path: str, patterns: list[str]) -> bool:
 
 
 def _names(path: str) -> set[str]:
-    return {*path.split("/"), *_way_to(path)}
+    return {*path.split("/"), *way_to(path)}
 
 
 def _fits(name: str, pattern: str) -> bool:

@@ -2,14 +2,15 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 
 import msgspec
 
 from weightline.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
 from weightline.origin import layout
-from weightline.origin.bucket import Gone
+from weightline.origin.errors import Gone, Passing, TooSlow
 from weightline.origin.layout import Copy, Kind, Link, Record
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel, together
@@ -28,7 +29,8 @@ _BATCHES_AT_ONCE = 4
 _BATCH_BYTES = 16 * 1024 * 1024
 _LARGE_AT_ONCE = 8
 _PARTS_AT_ONCE = 12
-_ATTEMPTS = 3
+_ATTEMPTS = 5
+_CLEAN_UP_S = 5.0
 
 
 class Storing:
@@ -50,6 +52,7 @@ class Storing:
         self._in_place = in_place
         self._repair = repair
         self._width = 2
+        self._alone = asyncio.Lock()
         self._copy_of: dict[str, Copy] = {}
 
     async def store(self, files: Sequence[SourceFile]) -> list[FileEntry]:
@@ -58,12 +61,32 @@ class Storing:
         small = [file for file in files if file.bytes <= limit]
         self._width = max(2, _PARTS_AT_ONCE // max(1, len(large)))
         await together(
-            in_parallel(lambda file: _again_if_lost(self._store_large, file), large, _LARGE_AT_ONCE),
-            in_parallel(
-                lambda batch: _again_if_lost(self._store_small, batch), _batches(small), _BATCHES_AT_ONCE
-            ),
+            in_parallel(partial(self._persist, self._store_large), large, _LARGE_AT_ONCE),
+            in_parallel(partial(self._persist, self._store_small), _batches(small), _BATCHES_AT_ONCE),
         )
         return [self._copy_of[file.path].entry(file.path) for file in files]
+
+    async def _persist(self, store: Callable[[T], Awaitable[None]], item: T) -> None:
+        """Requests are retried one by one further down. This is for faults that end a whole file's upload."""
+        attempt = 0
+        while True:
+            attempt += 1
+            crowded = self._width > 1
+            try:
+                async with nullcontext() if crowded else self._alone:
+                    return await store(item)
+            except TooSlow:
+                # The link may be too narrow to carry so many parts in time, so they now go one by one.
+                self._width = 1
+                if not crowded:
+                    raise
+            except (Gone, Passing) as error:
+                if attempt < _ATTEMPTS:
+                    continue
+                if isinstance(error, Passing):
+                    raise
+                message = "the origin keeps answering 404; check its URL and bucket"
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def hash(self, file: SourceFile) -> Hashes:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
@@ -91,7 +114,7 @@ class Storing:
             for index in alike[sha256]:
                 self._finish(files[index], copy)
 
-        await in_parallel(store_one, alike)
+        await in_parallel(store_one, alike, 32 if self._width > 1 else 1)
 
     async def _put_whole(self, data: Buffer, hashes: Hashes) -> Copy:
         size = len(data)
@@ -115,13 +138,13 @@ class Storing:
     async def _store_large(self, file: SourceFile) -> None:
         fingerprint = await self._source.fingerprint(file)
         hint = layout.hint_key(fingerprint) if fingerprint else None
-        copy = await self._recognise(file, hint)
-        if copy is None and self._in_place:
-            link = await self._source.link(file)
+        link = await self._source.link(file) if self._in_place else None
+        copy = await self._recognise(file, hint, link)
+        if copy is None and link:
             copy = await self._put_record(layout.new_id(), file.bytes, await self.hash(file), hint, link)
         self._finish(file, copy or await self._stream(file, hint))
 
-    async def _recognise(self, file: SourceFile, hint: str | None) -> Copy | None:
+    async def _recognise(self, file: SourceFile, hint: str | None, link: Link | None) -> Copy | None:
         """The copy that an earlier or interrupted publish left, found without uploading."""
         sha256 = file.sha256
         if sha256 is None and hint is not None and not self._repair:
@@ -129,7 +152,7 @@ class Storing:
                 sha256 = (await self._bucket.get(hint)).hex()
                 if self._source.local:
                     sha256 = (await self.hash(file)).sha256
-        copy = await self._look_up(sha256) if sha256 else None
+        copy = await self._look_up(sha256, link) if sha256 else None
         return copy if copy and copy.bytes == file.bytes else None
 
     async def _stream(self, file: SourceFile, hint: str | None) -> Copy:
@@ -146,7 +169,9 @@ class Storing:
             hashes = _as_stated(file, await hasher.result())
             twin = await self._look_up(hashes.sha256)
         except BaseException:
-            await self._bucket.delete(key)
+            # Whatever this leaves, a later purge clears.
+            with suppress(WeightlineError, TimeoutError):
+                await asyncio.wait_for(self._bucket.delete(key), _CLEAN_UP_S)
             raise
         if twin is None:
             return await self._put_record(copy_id, file.bytes, hashes, hint)
@@ -166,16 +191,19 @@ class Storing:
         if hint is not None:
             await self._bucket.create(hint, bytes.fromhex(hashes.sha256))
 
-    async def _look_up(self, sha256: str) -> Copy | None:
-        return await self._reusable((await self._copies.find([sha256]))[sha256])
+    async def _look_up(self, sha256: str, link: Link | None = None) -> Copy | None:
+        return await self._reusable((await self._copies.find([sha256]))[sha256], link)
 
-    async def _reusable(self, copies: list[Copy]) -> Copy | None:
-        """An ordinary publish never leans on a bucket that someone else published in place."""
+    async def _reusable(self, copies: list[Copy], link: Link | None = None) -> Copy | None:
+        """No publish counts on an object that another left in place, whose owner may delete it."""
         if self._repair:
             return None
-        return await self._copies.dependable(
-            [c for c in copies if self._in_place or c.kind is not Kind.LINKED]
-        )
+        usable = [copy for copy in copies if copy.kind is not Kind.LINKED]
+        for copy in copies:
+            with suppress(Gone):
+                if link and copy.kind is Kind.LINKED and (await self._copies.record(copy)).link == link:
+                    usable.append(copy)
+        return await self._copies.dependable(usable)
 
     def _finish(self, file: SourceFile, copy: Copy) -> None:
         self._copy_of[file.path] = copy
@@ -199,11 +227,3 @@ def _batches(files: Sequence[SourceFile]) -> Iterator[list[SourceFile]]:
         size += file.bytes
     if batch:
         yield batch
-
-
-async def _again_if_lost(store: Callable[[T], Awaitable[None]], item: T) -> None:
-    """Requests are retried one by one further down. This is for an upload that the origin has forgotten."""
-    for _ in range(_ATTEMPTS):
-        with suppress(Gone):
-            return await store(item)
-    raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "the origin keeps answering 404; check its URL and bucket")

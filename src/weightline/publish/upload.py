@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
 from weightline.publish.inspection import WEIGHTS, inspect
-from weightline.publish.selection import Selection
+from weightline.publish.selection import Selection, way_to
 from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import Storing
@@ -48,13 +48,14 @@ async def upload(
     `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
     `on_folders` is told of the empty folders that the patterns select.
     """
-    selection = Selection(source, include, exclude, [file.path for file in saved.files] if saved else ())
-    opened = open_source(source, selection, origin.bucket.access)
+    saved_paths = [file.path for file in saved.files] if saved else []
+    selection = Selection(source, include, exclude, saved_paths)
+    opened = open_source(source, selection, origin.bucket.access, saved_paths)
     try:
         listed = await opened.files()
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
-        folders = sorted(filter(selection.wants, opened.folders))
+        folders = _empty_folders(opened, listed, files, selection)
         if on_folders is not None:
             on_folders(folders)
         if saved is None:
@@ -103,6 +104,18 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
             raise bad_file(file.path, file.problem)
     check_paths([file.path for file in files])
     return files
+
+
+def _empty_folders(
+    source: Source, listed: list[SourceFile], files: list[SourceFile], selection: Selection
+) -> list[str]:
+    """Also those with only hidden files in them, since a .gitkeep is how Git keeps an empty folder."""
+    hidden = filter(None, (selection.hidden_at(file.path) for file in listed))
+    folders = {*source.folders, *(place.rpartition("/")[0] for place in hidden)}
+    wanted = {folder for folder in folders if folder and selection.wants(folder)}
+    paths = [file.path for file in files]
+    filled = {above for path in (*paths, *wanted) for above in way_to(path)[:-1]}
+    return sorted(wanted.difference(filled, paths))
 
 
 def _check_weights_taken(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:

@@ -1,6 +1,7 @@
 """Where a version's files can come from. Each kind's libraries are imported only when it is used."""
 
 import re
+from collections.abc import Sequence
 from urllib.parse import unquote, urlsplit
 
 from weightline.origin.bucket import BUCKET_SCHEMES
@@ -8,13 +9,13 @@ from weightline.protocol.config import OriginAccess
 from weightline.publish.selection import Selection
 from weightline.publish.sources.base import Source
 from weightline.publish.sources.folder import Folder
-from weightline.publish.sources.objects import Objects
 from weightline.records.reasons import Code, WeightlineError
 
 _HUB_PAGE = re.compile(r"https://(?:huggingface|hf)\.co/([\w.-]+/[\w.-]+)(?:/(?:tree|blob)/([^?#]+))?/?")
 
 
-def open_source(text: str, selection: Selection, origin: OriginAccess) -> Source:
+def open_source(text: str, selection: Selection, origin: OriginAccess, saved: Sequence[str] = ()) -> Source:
+    """`saved` are the paths of a version that is being published again, whose files are taken as before."""
     if page := _HUB_PAGE.fullmatch(text):
         text = f"hf://{page[1]}@{page[2] or 'main'}"
     scheme = text.partition("://")[0].lower() if "://" in text else None
@@ -27,11 +28,13 @@ def open_source(text: str, selection: Selection, origin: OriginAccess) -> Source
     if scheme == "file":
         return Folder(unquote(urlsplit(text).path), selection)
     if scheme in BUCKET_SCHEMES:
-        return Objects(text, origin)
+        from weightline.publish.sources.objects import Objects
+
+        return Objects(text, origin, as_stored=bool(saved))
     if scheme in ("http", "https"):
         from weightline.publish.sources.web import OneUrl
 
-        return OneUrl(text)
+        return OneUrl(text, saved[0] if saved else None)
     if scheme == "hf":
         from weightline.publish.sources.hub import Hub
 

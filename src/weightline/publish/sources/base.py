@@ -12,6 +12,21 @@ from weightline.records.base import Data
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 
+_COMPRESSIONS = {
+    "gzip",
+    "x-gzip",
+    "deflate",
+    "br",
+    "zstd",
+    "compress",
+    "x-compress",
+    "bzip2",
+    "xz",
+    "lz4",
+    "snappy",
+}
+_COMPRESSED_SUFFIXES = (".gz", ".tgz", ".br", ".zst", ".z", ".bz2", ".xz", ".lz4", ".snappy")
+
 
 class SourceFile(Data):
     path: str
@@ -73,6 +88,17 @@ class Source(ABC):
 
 def bad_file(path: str, problem: str) -> WeightlineError:
     return WeightlineError(Code.BAD_SOURCE, f"{shown(path)} {problem}")
+
+
+def check_encoding(path: str, encoding: str | None) -> None:
+    """Tools disagree on whether to decode such a file, unless its name says that it is compressed."""
+    codings = {coding.strip() for coding in (encoding or "").lower().split(",")}
+    if codings & _COMPRESSIONS and not path.lower().endswith(_COMPRESSED_SUFFIXES):
+        raise bad_file(
+            path,
+            f"comes compressed (Content-Encoding: {encoding}), which no model server would undo; "
+            "store it uncompressed, or download it and publish the file",
+        )
 
 
 def changed(path: str) -> WeightlineError:

@@ -1,28 +1,46 @@
 """A prefix, or one object, in S3, Google Cloud Storage or Azure."""
 
 import os
+import re
+from collections.abc import AsyncGenerator
 from contextlib import suppress
+from functools import partial
+from itertools import compress
 from typing import TYPE_CHECKING
 
 from weightline.chunks import Buffer
-from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.bucket import Bucket
+from weightline.origin.errors import Gone, OddKey
 from weightline.origin.layout import Link
+from weightline.origin.tasks import in_parallel
 from weightline.protocol.config import OriginAccess
-from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.selection import way_to
+from weightline.publish.sources import bucket_requests
+from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
+from weightline.publish.sources.streaming import BrokeOff, Streams
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, ObjectMeta
+    from obstore import GetOptions, GetResult, ObjectMeta
 
 _WHEREABOUTS = {
     "s3": {"AWS_ENDPOINT_URL": "endpoint", "AWS_DEFAULT_REGION": "region", "AWS_REGION": "region"},
-    "az": {"AZURE_STORAGE_ACCOUNT_NAME": "account_name"},
+    "az": {"AZURE_STORAGE_ACCOUNT_NAME": "account_name", "AZURE_STORAGE_ENDPOINT": "endpoint"},
 }
+_ODD_KEY = re.compile(r"(^|/)\.{0,2}(/|$)|[\x00-\x1f\x7f]")
+_ODD = "has a key that cannot be a path, with `//`, `.`, `..` or a control character; rename or exclude it"
+_PIECE_BYTES = 16 * 1024
 
 
 class Objects(Source):
-    def __init__(self, url: str, origin: OriginAccess) -> None:
-        """The provider's environment variables apply, and in the origin's own bucket its options too."""
+    def __init__(self, url: str, origin: OriginAccess, as_stored: bool = False) -> None:
+        """The provider's environment variables apply, and in the origin's own bucket its options too.
+
+        With `as_stored`, an object that has a Content-Encoding is taken as it is stored.
+        """
+        self._as_stored = as_stored
+        self._keeps_versions = False
+        self._streams = Streams()
         self._url = url
         self._bucket_url, self._prefix = _split(url)
         options = origin.options if _split(origin.url)[0] == self._bucket_url else {}
@@ -33,57 +51,107 @@ class Objects(Source):
 
     async def files(self) -> list[SourceFile]:
         folder = f"{self._prefix}/" if self._prefix else ""
-        objects: list[ObjectMeta] = []
-        with suppress(Gone):
-            objects = [meta async for page in self._bucket.pages(self._prefix) for meta in page]
-        # obstore drops the slash of a folder marker, so a file is what answers to its name.
-        self._listed = {
+        listed = {
             meta["path"].removeprefix(folder): meta
-            for meta in objects
-            if meta["path"].startswith(folder)
-            and (meta["size"] or await self._is_file(meta["path"], objects))
+            for meta in await self._list(folder)
+            if meta["path"].startswith(folder) and meta["path"] != folder
         }
+        filled = {above for path in listed for above in way_to(path)[:-1]}
+        empty = [path for path, meta in listed.items() if not meta["size"]]
+        verdicts = await in_parallel(lambda path: self._is_marker(path, listed[path], filled), empty)
+        markers = set(compress(empty, verdicts))
+        self.folders = [path.removesuffix("_$folder$") for path in markers if not _ODD_KEY.search(path)]
+        self._listed = {path: meta for path, meta in listed.items() if path not in markers}
         if not self._listed and self._prefix and not self._url.endswith("/"):
             with suppress(Gone):
                 if (meta := await self._bucket.head(self._prefix))["size"]:
                     self._listed = {os.path.basename(self._prefix): meta}
         if not self._listed:
             raise bad_file(self._url, "holds no files; check the bucket's name and the prefix")
-        return [SourceFile(path, meta["size"], _token(meta)) for path, meta in self._listed.items()]
+        return [
+            SourceFile(path, meta["size"], _token(meta), problem=_ODD if _ODD_KEY.search(path) else None)
+            for path, meta in self._listed.items()
+        ]
 
-    async def _is_file(self, key: str, objects: list["ObjectMeta"]) -> bool:
-        if key.endswith("_$folder$") or any(meta["path"].startswith(f"{key}/") for meta in objects):
-            return False
-        return await self._bucket.is_object(key)
+    async def _list(self, folder: str) -> list["ObjectMeta"]:
+        """Folder markers come without their last slash."""
+        try:
+            return [meta async for page in self._bucket.pages(self._prefix) for meta in page]
+        except Gone:
+            return []
+        except OddKey:
+            if not self._bucket_url.startswith(("s3", "gs")):
+                raise
+        objects = await bucket_requests.list_any_keys(self._bucket.access, folder)
+        for meta in objects:
+            meta["path"] = meta["path"] if meta["size"] else meta["path"].rstrip("/")
+        return objects
+
+    async def _is_marker(self, path: str, meta: "ObjectMeta", filled: set[str]) -> bool:
+        """Whether an empty object stands for a folder. Each provider and tool has its own way to say so."""
+        if path in filled or path.endswith("_$folder$") or _ODD_KEY.search(path):
+            return True
+        try:
+            reply = await self._bucket.open_object(meta["path"], {"head": True})
+        except Gone:
+            return True
+        facts = {name.lower(): value.lower() for name, value in reply.attributes.items()}
+        return "directory" in facts.get("content-type", "") or facts.get("hdi_isfolder") == "true"
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        pieces = self._streams.read(file.path, partial(self._open, file, end), start, end)
+        return b"".join([piece async for piece in pieces])
+
+    async def _open(self, file: SourceFile, end: int, at: int) -> AsyncGenerator[Buffer | None]:
+        try:
+            reply = await self._request(file, {"range": (at, end)})
+        except WeightlineError as error:
+            # Google decompresses such an object on the way, and then states no size and ignores the range.
+            if self._bucket_url.startswith("gs:") and re.search("non-partial|Content-Length", str(error)):
+                check_encoding(file.path, "gzip")
+            raise
+        yield None
+        try:
+            async for piece in self._bucket.pieces(reply, _PIECE_BYTES):
+                if (at := at + len(piece)) > end:
+                    raise Gone("is longer than it was")
+                yield piece
+        except Gone:
+            raise changed(file.path) from None
+        except WeightlineError:
+            raise BrokeOff from None
+
+    async def _request(self, file: SourceFile, options: "GetOptions") -> "GetResult":
+        """Raises unless the reply is of the object as it was listed."""
         meta = self._listed[file.path]
-        options: GetOptions = {"if_match": meta["e_tag"]} if meta["e_tag"] else {}
+        if meta["e_tag"]:
+            options["if_match"] = meta["e_tag"]
         if meta["version"]:
             options["version"] = meta["version"]
         try:
-            data, found = await self._bucket.get_range(meta["path"], start, end, options)
+            reply = await self._bucket.open_object(meta["path"], options)
         except Gone:
             raise changed(file.path) from None
-        if not _same(found, meta) or len(data) != end - start:
+        if not self._as_stored:
+            check_encoding(file.path, reply.attributes.get("Content-Encoding"))
+        if not _same(reply.meta, meta):
             raise changed(file.path)
-        return data
+        return reply
 
     async def fingerprint(self, file: SourceFile) -> str | None:
+        # A file that is recognised is never read, so its encoding is checked here.
+        await self._request(file, {"head": True})
         meta = self._listed[file.path]
         return (
             f"object {self._bucket_url}/{meta['path']} {file.bytes} {file.token}" if meta["e_tag"] else None
         )
 
     async def link(self, file: SourceFile) -> Link:
+        if self._bucket_url.startswith("gs:") and not self._keeps_versions:
+            await bucket_requests.check_google_versioning(self._bucket.access)
+            self._keeps_versions = True
         listed = self._listed[file.path]
-        try:
-            meta = await self._bucket.head(listed["path"])
-        except Gone:
-            raise changed(file.path) from None
-        if not _same(meta, listed):
-            raise changed(file.path)
-        version = meta["version"]
+        version = listed["version"] or (await self._request(file, {"head": True})).meta["version"]
         if not version or version == "null":
             raise bad_file(
                 file.path,

@@ -1,25 +1,31 @@
-"""Files behind HTTP: one URL, or the files of a hub."""
+"""Files behind HTTP: one URL, or the files of a hub or a registry."""
 
 import asyncio
-import random
 import sys
+import time
 from collections.abc import AsyncGenerator, Mapping
-from contextlib import aclosing
+from contextlib import aclosing, suppress
+from email.message import Message
+from email.utils import collapse_rfc2231_value, parsedate_to_datetime
+from functools import partial
 from urllib.parse import unquote, urlsplit
 
 import aiohttp
 from yarl import URL
 
 from weightline.chunks import Buffer
-from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.sources import streaming
+from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
+from weightline.publish.sources.streaming import ATTEMPTS, BrokeOff, Streams
 
-_ATTEMPTS = 8
-"""In a row without a new byte."""
-_FIRST_PAUSE_S = 0.1
-_LONGEST_PAUSE_S = 330.0
-"""The hub counts requests in windows of five minutes."""
-_PASSING_STATUSES = {408, 425, 429, 500, 502, 503, 504}
+PASSING_STATUSES = {408, 425, 429, 500, 502, 503, 504, 520, 521, 522, 523, 524}
 _CONNECTION_ERRORS = (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError)
+_CONNECT_S = 20.0
+"""Includes the look-up of the name, which takes up to 10 s while a name server is down."""
+_ANSWER_S = 30.0
+_MOST_TIMEOUTS = 3
+_MAX_DOCUMENT_BYTES = 16 * 1024 * 1024
+_ERROR_BYTES = 1024
 
 
 class Web(Source):
@@ -27,16 +33,23 @@ class Web(Source):
 
     most_bytes_a_request = sys.maxsize
 
-    def __init__(self, headers: Mapping[str, str]) -> None:
+    def __init__(self, headers: Mapping[str, str], as_stored: bool = False) -> None:
+        """With `as_stored`, bytes that come with a Content-Encoding are taken as they come."""
         self._headers = {**headers, "accept-encoding": "identity"}
-        self._authorization = self._headers.pop("authorization", None)
+        self.authorization = self._headers.pop("authorization", None)
+        self._as_stored = as_stored
+        self._streams = Streams()
         self._session = aiohttp.ClientSession(
-            timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=60),
+            timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_S),
+            connector=aiohttp.TCPConnector(limit=0),
             auto_decompress=False,
             requote_redirect_url=False,
             trust_env=True,
             read_bufsize=1024 * 1024,
         )
+
+    async def files(self) -> list[SourceFile]:
+        raise NotImplementedError
 
     def url_of(self, file: SourceFile) -> str:
         raise NotImplementedError
@@ -44,9 +57,24 @@ class Web(Source):
     def check_reply(self, file: SourceFile, reply: aiohttp.ClientResponse, resumed: bool) -> None:
         """Raises unless the reply is of the file as it was listed."""
 
-    def pause_asked_s(self, reply: aiohttp.ClientResponse) -> float:
-        asked = reply.headers.get("retry-after", "")
-        return float(asked) if asked.isdecimal() else 0.0
+    def pause_asked_s(self, headers: Mapping[str, str]) -> float:
+        asked = headers.get("retry-after", "")
+        with suppress(ValueError):
+            return (
+                float(asked) if asked.isdecimal() else parsedate_to_datetime(asked).timestamp() - time.time()
+            )
+        return 0.0
+
+    def explain(self, status: int, headers: Mapping[str, str], body: str) -> str:
+        """Why a request was refused."""
+        if status == 429:
+            return "the server's rate limit was reached (429); try again later"
+        proxy = status == 407 or any(name in headers for name in ("x-squid-error", "proxy-status"))
+        return f"{'a proxy' if proxy else 'the server'} answered {status}"
+
+    async def log_in(self, reply: aiohttp.ClientResponse) -> bool:
+        """Called on a 401. Returns whether there is a new `authorization` to try."""
+        return False
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
         return b"".join([piece async for piece in self._stream(file, start, end)])
@@ -62,93 +90,124 @@ class Web(Source):
         if part:
             yield part
 
-    async def _stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[bytes]:
-        at, failures = start, 0
-        while at < end:
-            stop = min(end, at + self.most_bytes_a_request)
-            async with await self.request(file.path, self.url_of(file), f"bytes={at}-{stop - 1}") as reply:
-                self.check_reply(file, reply, resumed=at > start)
-                # A server may ignore the range and send the whole file.
-                position, size = extent_of(reply)
-                if position > at or size not in (None, file.bytes):
-                    raise changed(file.path)
-                try:
-                    while at < end and (piece := await reply.content.readany()):
-                        wanted = piece[max(0, at - position) : end - position]
-                        position += len(piece)
-                        if wanted:
-                            at, failures = at + len(wanted), 0
-                            yield wanted
-                except _CONNECTION_ERRORS:
-                    pass
-            if at < stop:
-                failures += 1
-                if failures == _ATTEMPTS:
-                    raise bad_file(file.path, f"keeps breaking off after {at} of {file.bytes} bytes")
-                await _pause(failures)
+    def _stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[Buffer]:
+        return self._streams.read(file.path, partial(self._open, file, start, end), start, end)
+
+    async def _open(self, file: SourceFile, start: int, end: int, at: int) -> AsyncGenerator[Buffer | None]:
+        stop = min(end, at + self.most_bytes_a_request)
+        async with await self.request(file.path, self.url_of(file), f"bytes={at}-{stop - 1}") as reply:
+            self.check_encoding(file.path, reply)
+            self.check_reply(file, reply, resumed=at > start)
+            # A server may ignore the range and send the whole file.
+            position, size = extent_of(reply)
+            if position > at or size not in (None, file.bytes):
+                raise changed(file.path)
+            try:
+                while position < at:
+                    async with asyncio.timeout(_ANSWER_S):
+                        position += len(await reply.content.readexactly(min(at - position, 1024 * 1024)))
+                yield None
+                while position < end and (piece := await reply.content.readany()):
+                    yield piece[: end - position]
+                    position += len(piece)
+            except (*_CONNECTION_ERRORS, asyncio.IncompleteReadError):
+                raise BrokeOff from None
+
+    def check_encoding(self, path: str, reply: aiohttp.ClientResponse) -> None:
+        if not self._as_stored:
+            check_encoding(path, reply.headers.get("content-encoding"))
+
+    async def document(self, name: str, url: str) -> tuple[bytes, Mapping[str, str]]:
+        """A short reply's body and headers."""
+        for failures in range(1, _MOST_TIMEOUTS + 1):
+            async with await self.request(name, url, None) as reply:
+                with suppress(*_CONNECTION_ERRORS):
+                    if len(body := await _beginning(reply, _MAX_DOCUMENT_BYTES + 1)) > _MAX_DOCUMENT_BYTES:
+                        raise bad_file(name, f"answers with over {_MAX_DOCUMENT_BYTES} bytes")
+                    return body, reply.headers
+            await streaming.pause(failures)
+        raise bad_file(name, "cannot be fetched: the reply keeps breaking off, or is far too slow")
 
     async def request(self, name: str, url: str, span: str | None) -> aiohttp.ClientResponse:
         """A reply with data, never an error page. Messages leave the URL out, as it may be signed."""
-        headers = {**self._headers, "range": span} if span else self._headers
-
-        async def authorise(
-            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
-        ) -> aiohttp.ClientResponse:
-            # Among the other headers it would clash with an entry in ~/.netrc. No other host gets it.
-            if self._authorization and request.url.origin() == URL(url).origin():
-                request.headers["authorization"] = self._authorization
-            return await send(request)
-
-        for failures in range(1, _ATTEMPTS + 1):
+        timeouts, logged_in = 0, False
+        for failures in range(1, ATTEMPTS + 1):
             asked_s = 0.0
             try:
-                reply = await self._session.get(
-                    URL(url.replace(" ", "%20"), encoded=url.isascii()),
-                    headers=headers,
-                    middlewares=(authorise,),
-                )
+                async with asyncio.timeout(_ANSWER_S):
+                    reply = await self._send(url, span)
+            except aiohttp.ClientHttpProxyError as error:
+                problem = f"the proxy answered {error.status}; check HTTPS_PROXY and NO_PROXY"
+                if error.status not in PASSING_STATUSES:
+                    break
             except aiohttp.ClientSSLError as error:
                 raise bad_file(name, f"cannot be fetched: {error}") from None
             except _CONNECTION_ERRORS as error:
                 connecting = isinstance(error, aiohttp.ClientConnectorError)
                 problem = str(error) if connecting else "the server does not answer"
+                if (timeouts := timeouts + isinstance(error, TimeoutError)) == _MOST_TIMEOUTS:
+                    break
             except (aiohttp.ClientError, ValueError) as error:
                 raise bad_file(name, f"cannot be fetched ({type(error).__name__}); check the URL") from None
             else:
                 if reply.status in (200, 206):
                     return reply
-                reply.release()
-                problem, asked_s = f"the server answered {reply.status}", self.pause_asked_s(reply)
-                if reply.status not in _PASSING_STATUSES:
+                body = ""
+                async with reply:
+                    with suppress(*_CONNECTION_ERRORS):
+                        body = (await _beginning(reply, _ERROR_BYTES)).decode(errors="replace")
+                problem = self.explain(reply.status, reply.headers, body)
+                if reply.status == 401 and not logged_in and (logged_in := await self.log_in(reply)):
+                    continue
+                if reply.status not in PASSING_STATUSES and "<Code>RequestTimeout<" not in body:
                     break
-            if failures < _ATTEMPTS:
-                await _pause(failures, asked_s)
+                asked_s = self.pause_asked_s(reply.headers) if reply.status in (429, 503) else 0.0
+            if failures < ATTEMPTS:
+                await streaming.pause(failures, max(0.0, asked_s))
         raise bad_file(name, f"cannot be fetched: {problem}")
+
+    async def _send(self, url: str, span: str | None) -> aiohttp.ClientResponse:
+        async def authorise(
+            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+        ) -> aiohttp.ClientResponse:
+            # Among the other headers it would clash with an entry in ~/.netrc. No other host gets it.
+            if self.authorization and request.url.origin() == URL(url).origin():
+                request.headers["authorization"] = self.authorization
+            return await send(request)
+
+        return await self._session.get(
+            URL(url.replace(" ", "%20"), encoded=url.isascii()),
+            headers={**self._headers, "range": span} if span else self._headers,
+            middlewares=(authorise,),
+        )
 
     async def close(self) -> None:
         await self._session.close()
 
 
 class OneUrl(Web):
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, saved_as: str | None = None) -> None:
+        """`saved_as` is the file's name in a version that is being published again."""
+        super().__init__({}, as_stored=saved_as is not None)
         self._url = url
-        self._name = unquote(urlsplit(url).path.rpartition("/")[2])
-        if not self._name:
-            raise bad_file(
-                url.partition("?")[0].rpartition("@")[2], "names no file, and HTTP has no listings"
-            )
-        super().__init__({})
+        self._saved_as = saved_as
         self._file: SourceFile | None = None
 
     async def files(self) -> list[SourceFile]:
         if self._file is None:
+            typed = _last_segment(self._url)
+            called = typed or self._url.partition("?")[0].rpartition("@")[2]
             # Not HEAD: a signed URL is good for one method only.
-            async with await self.request(self._name, self._url, None) as reply:
-                if reply.content_type == "text/html":
-                    raise bad_file(self._name, "is a web page; give the URL that downloads the file")
-                if reply.content_length is None:
-                    raise bad_file(self._name, "comes with no size; download it and publish the file")
-                self._file = SourceFile(self._name, reply.content_length, _validator(reply))
+            async with await self.request(called, self._url, None) as reply:
+                name = typed if typed == self._saved_as else _name_of(reply, typed)
+                if not name:
+                    raise bad_file(called, "names no file, and HTTP has no listings")
+                if reply.content_type in ("text/html", "application/xhtml+xml"):
+                    raise bad_file(name, "is a web page; give the URL that downloads the file")
+                self.check_encoding(name, reply)
+                if (size := extent_of(reply)[1]) is None or size < 0:
+                    raise bad_file(name, "comes with no size; download it and publish the file")
+                self._file = SourceFile(name, size, _validator(reply))
         return [self._file]
 
     def url_of(self, file: SourceFile) -> str:
@@ -159,7 +218,8 @@ class OneUrl(Web):
             raise changed(file.path)
         if resumed and not file.token:
             raise bad_file(
-                file.path, "broke off, and with no ETag or date it cannot be resumed; publish again"
+                file.path,
+                "broke off or was too slow, and with no ETag or date it cannot be resumed; publish again",
             )
 
 
@@ -172,11 +232,32 @@ def extent_of(reply: aiohttp.ClientResponse) -> tuple[int, int | None]:
     return (int(first), int(size) if size.isdecimal() else None) if first.isdecimal() else (0, -1)
 
 
-def _validator(reply: aiohttp.ClientResponse) -> str:
-    return reply.headers.get("etag") or reply.headers.get("last-modified", "")
-
-
-async def _pause(failures: int, at_least_s: float = 0.0) -> None:
-    await asyncio.sleep(
-        min(_LONGEST_PAUSE_S, at_least_s + random.uniform(0.5, 1) * _FIRST_PAUSE_S * 2**failures)
+def _name_of(reply: aiohttp.ClientResponse, typed: str) -> str:
+    """The name that the server states, or else the URL's, or that of a redirect if only it has a suffix."""
+    stated = Message()
+    stated["content-disposition"] = (
+        reply.headers.get("content-disposition", "").encode(errors="replace").decode()
     )
+    # The encoded form, `filename*`, comes as a tuple, and takes precedence.
+    names = [value for key, value in stated.get_params([], "content-disposition") if key == "filename"]
+    best = max(names, key=lambda value: isinstance(value, tuple), default="")
+    name = collapse_rfc2231_value(best).replace("\\", "/").rpartition("/")[2].strip()
+    redirected = _last_segment(str(reply.url))
+    return name if name.strip(".") else redirected if "." in redirected and "." not in typed else typed
+
+
+def _last_segment(url: str) -> str:
+    return unquote(urlsplit(url).path.rpartition("/")[2])
+
+
+async def _beginning(reply: aiohttp.ClientResponse, most_bytes: int) -> bytes:
+    try:
+        async with asyncio.timeout(_ANSWER_S):
+            return await reply.content.readexactly(most_bytes)
+    except asyncio.IncompleteReadError as short:
+        return short.partial
+
+
+def _validator(reply: aiohttp.ClientResponse) -> str:
+    """Some servers call an ETag weak in one reply and not in another."""
+    return (reply.headers.get("etag") or reply.headers.get("last-modified", "")).removeprefix("W/")

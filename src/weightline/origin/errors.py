@@ -1,0 +1,72 @@
+"""Turning obstore's errors into causes that a user can act on."""
+
+import re
+
+from weightline.records.reasons import WeightlineError
+
+_PASSING_CODES = re.compile(
+    r"<Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|OperationAborted"
+    r"|ConditionalRequestConflict|InternalError|SlowDown)</Code>"
+)
+_WRONG_REGION = re.compile(
+    r"status code: 30[17] |PermanentRedirect|IllegalLocationConstraint|configured region|region '.*' is wrong"
+)
+
+
+class Gone(Exception):
+    """The object is missing, or is not the one that was asked for."""
+
+
+class Passing(WeightlineError):
+    """The same request may well succeed, but obstore does not send it again."""
+
+
+class TooSlow(WeightlineError):
+    """An upload took too long each time that it was sent."""
+
+
+class OddKey(WeightlineError):
+    """A listing has a key, such as one with `//`, on which obstore gives up."""
+
+
+def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
+    text = str(error)
+    if re.search(r"EmptySegment|BadSegment", text):
+        return OddKey
+    if _timed_out(error):
+        return TooSlow if uploading else WeightlineError
+    retried = re.search(r"after \d+ retries", text)
+    if not retried and (_PASSING_CODES.search(text) or re.search(r"kind: (Body|Decode|Interrupted)", text)):
+        return Passing
+    return WeightlineError
+
+
+def cause_of(error: Exception) -> str:
+    """One line, without the request's URL, which may be signed."""
+    summary, _, detail = str(error).partition("\n\nDebug source:")
+    if re.search(r"/latest/api/token|/computeMetadata/|/metadata/identity/", summary):
+        return "found no credentials; set the provider's variables, such as AWS_ACCESS_KEY_ID"
+    if "BadScheme" in detail:
+        return "plain HTTP is for loopback only; use https://, or set AWS_ALLOW_HTTP=true"
+    if _WRONG_REGION.search(summary):
+        right = re.search(r"expecting '([\w-]+)'|\.s3[.-]([a-z]{2}-[\w-]+-\d)\.[\w.]+</Endpoint>", summary)
+        region = right[right.lastindex or 0] if right else "the bucket's"
+        return f"the bucket is in another region; set AWS_REGION, or the origin's `region`, to {region}"
+    if re.search(r"TunnelUnsuccessful|ProxyAuthRequired|status code: 407", summary + detail):
+        return "the proxy refused the connection; check HTTPS_PROXY and NO_PROXY"
+    if status := re.search(r"status code: (\d+ [A-Za-z ]+)", summary):
+        said = re.search(r"<Message>([^<\n]{1,200})", summary)
+        if not said and "<html" in summary.lower():
+            return f"a proxy or web server, and not the object store, answered {status[1]}"
+        return f"it answered {status[1]}" + (f" ({said[1]})" if said else "")
+    if system := re.search(r'message: "([^"]+)"', detail):
+        return system[1]
+    if _timed_out(error):
+        return "it does not answer, or is far too slow"
+    if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
+        return f"its certificate was refused ({certificate[1]})"
+    return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
+
+
+def _timed_out(error: Exception) -> bool:
+    return isinstance(error, TimeoutError) or "TimedOut" in str(error)

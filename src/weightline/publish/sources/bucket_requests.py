@@ -1,0 +1,113 @@
+"""The two requests to a bucket for which obstore has no call."""
+
+import asyncio
+from datetime import datetime, timedelta
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote, unquote_plus, urlencode
+from xml.etree import ElementTree
+
+from weightline.origin.providers import Provider
+from weightline.protocol.config import OriginAccess
+from weightline.publish.sources.base import bad_file
+from weightline.publish.sources.web import Web
+from weightline.records.reasons import WeightlineError
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
+
+_GOOGLE = "https://storage.googleapis.com"
+_GOOGLE_SCOPE = "https://www.googleapis.com/auth/devstorage.read_only"
+
+
+async def list_any_keys(access: OriginAccess, folder: str) -> list["ObjectMeta"]:
+    """Lists a folder of an S3 or Google bucket, with the keys that are not valid paths."""
+    query = {"list-type": "2", "encoding-type": "url", "prefix": folder}
+    objects: list[ObjectMeta] = []
+    while True:
+        page = await _get(access, query)
+        decode = unquote_plus if page.findtext("{*}EncodingType") == "url" else str
+        for one in page.iterfind("{*}Contents"):
+            objects.append(
+                {
+                    "path": decode(one.findtext("{*}Key", "")),
+                    "size": int(one.findtext("{*}Size", "0")),
+                    "e_tag": one.findtext("{*}ETag"),
+                    "last_modified": datetime.fromisoformat(one.findtext("{*}LastModified", "")),
+                    "version": None,
+                }
+            )
+        if not (token := page.findtext("{*}NextContinuationToken")):
+            return objects
+        query["continuation-token"] = token
+
+
+async def check_google_versioning(access: OriginAccess) -> None:
+    """Google numbers the generations of every object, but keeps the old ones only with versioning on."""
+    try:
+        status = (await _get(access, {"versioning": ""})).findtext("{*}Status")
+    except WeightlineError as error:
+        raise WeightlineError(
+            error.reason.code,
+            f"--in-place must know that the bucket keeps old versions, but {error}; "
+            "allow storage.buckets.get, or publish without --in-place",
+        ) from None
+    if status != "Enabled":
+        raise bad_file(
+            access.url,
+            "keeps no old versions, so an overwrite would lose the files: turn on its versioning, "
+            "or publish without --in-place",
+        )
+
+
+async def _get(access: OriginAccess, query: dict[str, str]) -> ElementTree.Element:
+    scheme, _, bucket = access.url.partition("://")
+    provider = Provider(scheme, access.options)
+    target, headers = f"{bucket}?{urlencode(query, quote_via=quote)}", {}
+    if scheme != "gs":
+        url = await _signed_for_s3(target, access, provider)
+    else:
+        url = f"{(provider.endpoint or _GOOGLE).rstrip('/')}/{target}"
+        if token := await asyncio.to_thread(_google_token, access.url, provider):
+            headers["authorization"] = f"Bearer {token}"
+    web = Web(headers)
+    try:
+        return ElementTree.fromstring((await web.document(access.url, url))[0])
+    except ElementTree.ParseError:
+        raise bad_file(access.url, "answers with something other than XML") from None
+    finally:
+        await web.close()
+
+
+async def _signed_for_s3(target: str, access: OriginAccess, provider: Provider) -> str:
+    """obstore signs whatever URL it makes of a bucket's name, and adds a slash, which `x-id` takes up."""
+    from obstore import sign_async
+    from obstore.store import S3Store
+
+    options: Any = {key.lower().removeprefix("aws_"): value for key, value in access.options.items()}
+    options.pop("allow_http", None)
+    options["virtual_hosted_style_request"] = False
+    if public := provider.flag("skip_signature"):
+        options |= {"access_key_id": "unused", "secret_access_key": "unused"}
+    url = await sign_async(S3Store(f"{target}&x-id=", config=options), "GET", "", timedelta(hours=1))
+    return url.partition("&X-Amz-")[0] if public else url
+
+
+def _google_token(url: str, provider: Provider) -> str | None:
+    key = provider.google_key
+    if key.get("disable_oauth") or provider.flag("skip_signature"):
+        return None
+    if token := provider.setting("bearer_token"):
+        return token
+    import google.auth
+    from google.auth.transport.requests import Request
+    from google.oauth2.service_account import Credentials
+
+    try:
+        if key:
+            credentials = Credentials.from_service_account_info(key, scopes=[_GOOGLE_SCOPE])
+        else:
+            credentials, _ = google.auth.default([_GOOGLE_SCOPE])
+        credentials.refresh(Request())
+    except (google.auth.exceptions.GoogleAuthError, ValueError) as error:
+        raise bad_file(url, f"cannot be asked: {' '.join(str(error).split())[:200]}") from None
+    return str(credentials.token)
