@@ -41,7 +41,7 @@ def publish(
     version
         NAME:TAG.
     source
-        A folder or file, hf://ORG/REPO@REVISION, s3://, gs://, az://, or the HTTP(S) URL of a file.
+        A folder or file, hf://ORG/REPO@REVISION, oci://HOST/REPO:TAG, s3://, gs://, az://, or a file's URL.
     gpus
         GPUs for each replica, unless a start says otherwise. Default: 1.
     warm

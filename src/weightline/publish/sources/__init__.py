@@ -39,6 +39,11 @@ def open_source(text: str, selection: Selection, origin: OriginAccess, saved: Se
         from weightline.publish.sources.hub import Hub
 
         return Hub(text)
+    if scheme == "oci":
+        from weightline.publish.sources.registry import Registry
+
+        return Registry(text)
     raise WeightlineError(
-        Code.BAD_SOURCE, f"cannot read {scheme}://; give a folder, or an hf, s3, gs, az, http or https URL"
+        Code.BAD_SOURCE,
+        f"cannot read {scheme}://; give a folder, or an hf, oci, s3, gs, az, http or https URL",
     )

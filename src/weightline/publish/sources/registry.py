@@ -1,0 +1,212 @@
+"""A model in an OCI registry: an artifact with one file in each layer, or a folder of a container image."""
+
+import asyncio
+import base64
+import hashlib
+import json
+import os
+import re
+import subprocess
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing
+from pathlib import Path
+from tempfile import TemporaryFile
+from urllib.parse import urlencode, urlsplit
+
+import aiohttp
+import msgspec
+
+from weightline.chunks import Buffer
+from weightline.protocol.config import is_loopback
+from weightline.publish.sources.base import Source, SourceFile, bad_file
+from weightline.publish.sources.layers import Layers
+from weightline.publish.sources.web import Web
+
+_REFERENCE = re.compile(
+    r"oci://(?P<host>[^/@]+)/(?P<repository>[a-z0-9._/-]+?)"
+    r"(?:(?=[:@])(?::(?P<tag>\w[\w.-]*))?(?:@(?P<digest>sha256:[0-9a-f]{64}))?(?:/(?P<path>.*))?)?"
+)
+_MANIFESTS = (
+    "application/vnd.oci.image.manifest.v1+json, application/vnd.oci.image.index.v1+json, "
+    "application/vnd.docker.distribution.manifest.v2+json, "
+    "application/vnd.docker.distribution.manifest.list.v2+json, */*"
+)
+_TITLE, _FILE_PATH = "org.opencontainers.image.title", "org.cncf.model.filepath"
+_MODEL_FOLDER = "models"
+"""Where KServe looks for the model in an image."""
+_PART_BYTES = 8 * 1024 * 1024
+
+
+class _Descriptor(msgspec.Struct, rename="camel"):
+    digest: str
+    size: int
+    media_type: str = ""
+    annotations: dict[str, str] = {}
+    platform: dict[str, object] = {}
+
+    @property
+    def name(self) -> str | None:
+        return self.annotations.get(_FILE_PATH) or self.annotations.get(_TITLE)
+
+    @property
+    def is_archive(self) -> bool:
+        """ORAS gives a plain file the media type of a tar layer, and marks the folders that it packs."""
+        if _TITLE in self.annotations and _FILE_PATH not in self.annotations:
+            return self.annotations.get("io.deis.oras.content.unpack") == "true"
+        return bool(re.search(r"[.+]tar([.+]|$)", self.media_type))
+
+
+class _Manifest(msgspec.Struct):
+    layers: list[_Descriptor] = []
+    manifests: list[_Descriptor] = []
+
+
+class Registry(Web):
+    """Its tag is resolved once, and every layer is checked against its digest."""
+
+    def __init__(self, url: str) -> None:
+        """`oci://HOST/REPOSITORY`, with an optional `:TAG` or `@DIGEST` and then an optional `/FOLDER`."""
+        if not (parts := _REFERENCE.fullmatch(url.rstrip("/"))):
+            raise bad_file(url, "is not of the form oci://HOST/REPOSITORY:TAG")
+        super().__init__({"accept": _MANIFESTS}, as_stored=True)
+        self._url, self._host, repository = url, parts["host"], parts["repository"]
+        self._reference: str = parts["digest"] or parts["tag"] or "latest"
+        self._within: str | None = parts["path"]
+        host = self._host
+        if host == "docker.io":
+            host, repository = (
+                "registry-1.docker.io",
+                repository if "/" in repository else f"library/{repository}",
+            )
+        scheme = "http" if is_loopback(urlsplit(f"//{host}").hostname or "") else "https"
+        self._api, self._scope = f"{scheme}://{host}/v2/{repository}", f"repository:{repository}:pull"
+        self._files: list[SourceFile] | None = None
+        self._unpacked = Layers()
+
+    async def files(self) -> list[SourceFile]:
+        if self._files is None:
+            layers = [
+                layer for layer in await self._layers() if not layer.media_type.endswith("empty.v1+json")
+            ]
+            is_image = not any(layer.name for layer in layers)
+            within = (self._within or (_MODEL_FOLDER if is_image else "")).strip("/")
+            inside = f"{within}/" if within else ""
+            blobs = []
+            for layer in layers:
+                if layer.is_archive:
+                    await self._unpack(layer, inside)
+                elif not layer.name:
+                    raise bad_file(self._url, f"has a layer of the type {layer.media_type} with no file name")
+                elif (path := layer.name.removeprefix("./")).startswith(inside):
+                    blobs.append(_as_file(path.removeprefix(inside), layer))
+            self._files, self.folders = blobs + self._unpacked.files(inside), self._unpacked.folders(inside)
+            if not self._files:
+                raise bad_file(self._url, f"has no files in /{within}; name the folder, as in :TAG/FOLDER")
+        return self._files
+
+    async def _layers(self) -> list[_Descriptor]:
+        manifest = await self._manifest(self._reference)
+        if choices := [each for each in manifest.manifests if each.platform.get("os") != "unknown"]:
+            if len(choices) > 1 and not all(each.platform for each in choices):
+                raise bad_file(self._url, f"holds several artifacts; name one, as in @{choices[0].digest}")
+            # Weights are the same for every processor.
+            chosen = min(choices, key=lambda each: each.platform.get("architecture") != "amd64")
+            manifest = await self._manifest(chosen.digest)
+        return manifest.layers
+
+    async def _manifest(self, reference: str) -> _Manifest:
+        text, _ = await self.document(self._url, f"{self._api}/manifests/{reference}")
+        if ":" in reference and reference != f"sha256:{hashlib.sha256(text).hexdigest()}":
+            raise bad_file(self._url, "came with a manifest that does not match its digest")
+        try:
+            return msgspec.json.decode(text, type=_Manifest)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise bad_file(self._url, "is not in a registry: the reply is no manifest") from None
+
+    async def _unpack(self, layer: _Descriptor, inside: str) -> None:
+        blob, sha256 = _as_file(layer.name or layer.digest, layer), hashlib.sha256()
+        try:
+            with TemporaryFile() as archive:
+                async with aclosing(super().parts(blob, _PART_BYTES, 1)) as parts:
+                    async for part in parts:
+                        await asyncio.gather(
+                            *(asyncio.to_thread(f, part) for f in (sha256.update, archive.write))
+                        )
+                if sha256.hexdigest() != blob.sha256:
+                    raise bad_file(blob.path, "came with other bytes than its digest states")
+                await asyncio.to_thread(self._unpacked.add, blob.path, archive, inside)
+        except OSError as error:
+            raise bad_file(
+                blob.path, f"cannot be unpacked: {error.strerror}; set TMPDIR to a larger disk"
+            ) from None
+
+    def url_of(self, file: SourceFile) -> str:
+        return f"{self._api}/blobs/{file.token}"
+
+    async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        if file.sha256:
+            return await super().read(file, start, end)
+        return await asyncio.to_thread(self._unpacked.read, file, start, end)
+
+    def parts(self, file: SourceFile, part_bytes: int, ahead: int) -> AsyncGenerator[Buffer]:
+        return (Web if file.sha256 else Source).parts(self, file, part_bytes, ahead)
+
+    def explain(self, status: int, headers: Mapping[str, str], body: str) -> str:
+        if status in (401, 403):
+            return f"the registry answered {status}; check the name, and run `docker login {self._host}`"
+        if status == 404:
+            return "the registry answered 404; check the repository and the tag"
+        return super().explain(status, headers, body)
+
+    async def log_in(self, reply: aiohttp.ClientResponse) -> bool:
+        if reply.history:
+            return False  # The challenge is another host's.
+        scheme, _, rest = reply.headers.get("www-authenticate", "").partition(" ")
+        challenge = dict(re.findall(r'(\w+)="([^"]*)"', rest))
+        basic = await asyncio.to_thread(_saved_login, self._host)
+        if scheme.lower() != "bearer":
+            self.authorization = basic
+            return basic is not None
+        realm = urlsplit(challenge.get("realm", ""))
+        if realm.scheme != "https" and not is_loopback(realm.hostname or ""):
+            raise bad_file(self._url, "is in a registry that asks for a login over plain HTTP")
+        query = urlencode({"service": challenge.get("service", ""), "scope": self._scope})
+        issuer = Web({"authorization": basic} if basic else {})
+        try:
+            url = realm._replace(query="&".join(filter(None, (realm.query, query)))).geturl()
+            granted = json.loads((await issuer.document(f"a token for {self._host}", url))[0])
+            self.authorization = f"Bearer {granted.get('token') or granted['access_token']}"
+        except (ValueError, KeyError, AttributeError):
+            raise bad_file(self._url, "is in a registry whose login gives no token") from None
+        finally:
+            await issuer.close()
+        return True
+
+    async def close(self) -> None:
+        self._unpacked.close()
+        await super().close()
+
+
+def _as_file(path: str, layer: _Descriptor) -> SourceFile:
+    if not re.fullmatch("sha256:[0-9a-f]{64}", layer.digest):
+        raise bad_file(path, "has a digest that is not a SHA-256")
+    return SourceFile(path, layer.size, layer.digest, layer.digest.removeprefix("sha256:"))
+
+
+def _saved_login(host: str) -> str | None:
+    """What `docker login` or `oras login` saved, as a header's value."""
+    path = Path(os.environ.get("DOCKER_CONFIG") or Path.home() / ".docker", "config.json")
+    server = "https://index.docker.io/v1/" if host == "docker.io" else host
+    try:
+        config = json.loads(path.read_bytes()) if path.exists() else {}
+        if helper := config.get("credHelpers", {}).get(server) or config.get("credsStore"):
+            command = [f"docker-credential-{helper}", "get"]
+            asked = subprocess.run(command, input=server.encode(), capture_output=True, timeout=60)
+            if asked.returncode == 0:
+                pair = "{Username}:{Secret}".format_map(json.loads(asked.stdout))
+                return f"Basic {base64.b64encode(pair.encode()).decode()}"
+    except (OSError, ValueError, KeyError, subprocess.TimeoutExpired) as error:
+        raise bad_file(str(path), f"gives no login for {host}: {error}") from None
+    logins = config.get("auths", {})
+    saved = (logins.get(server) or logins.get(f"https://{server}") or {}).get("auth")
+    return f"Basic {saved}" if saved else None
