@@ -9,6 +9,7 @@ from weightline.catalog.replica import Replica
 from weightline.catalog.store import Catalog
 from weightline.controller import hub as agents
 from weightline.controller import porters
+from weightline.controller.audit import Audit
 from weightline.controller.balancer import Balancer
 from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
 from weightline.controller.expiry import Expiry
@@ -20,6 +21,7 @@ from weightline.controller.questions import Questions
 from weightline.controller.recovery import Recovery
 from weightline.controller.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
+from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
@@ -65,6 +67,13 @@ class Core:
         self._fitness = Fitness(clock, catalog, mesh)
         self._submitter = Submitter(catalog, mesh, self._fitness)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
+        self.audit = Audit(
+            catalog,
+            Examiner(self.origin.bucket, self.origin.copies),
+            self._submitter.submit,
+            lambda: self.leader() == config.name,
+            clock.now,
+        )
         self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
         self._balancer = Balancer(clock, catalog, mesh, self._fitness, self._hub, self.telemetry)
         self._questions = Questions(mesh, self._hub, self.telemetry)
@@ -88,6 +97,7 @@ class Core:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
             tasks.create_task(self.recovery.run())
+            tasks.create_task(self.audit.run())
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
@@ -120,7 +130,7 @@ class Core:
         return self._leadership.scheduler.planner.explain(start.spec, machines, self.now(), start.deployment)
 
     def notices(self) -> list[str]:
-        notices = self.catalog.notices() + self.recovery.notices()
+        notices = self.catalog.notices() + self.recovery.notices() + self.audit.notices()
         notices += self._expiry.notices(self.now())
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
@@ -208,6 +218,7 @@ class Core:
                 self.telemetry.forget(old.name)
         self._submitter.catalog_changed()
         self.recovery.catalog_changed(transitions)
+        self.audit.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()
         for subscriber in self._subscribers.copy():

@@ -45,7 +45,7 @@ class Examiner:
                 if copy.digest == file.digest:
                     if await self._is_sound(copy, file.sha256 in read):
                         return None
-                    marked &= copy.unfit or await self._mark(copy)
+                    marked &= copy.marked or await self._mark(copy)
             return Damage(file.path, file.sha256, marked)
 
         damage = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)

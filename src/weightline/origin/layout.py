@@ -77,6 +77,7 @@ class Copy(Data):
     """The file's digest. For an inline copy, its whole chunk list."""
     unfit: bool = False
     """It is damaged, or a purge may delete it at any time, so no new version may count on it."""
+    marked: bool = False
 
     @property
     def key(self) -> str:
@@ -104,8 +105,9 @@ def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
             case [kind, copy_id] if kind == _MARK:
                 doomed.add(copy_id)
             case [Kind.INLINE | Kind.LINKED | Kind.STORED as kind, copy_id, size, chunk_bytes, hashed]:
-                unfit = copy_id in doomed or (kind == Kind.INLINE and sizes[key] != int(size))
-                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit)
+                marked = copy_id in doomed
+                unfit = marked or (kind == Kind.INLINE and sizes[key] != int(size))
+                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit, marked)
                 copies.setdefault(sha256, []).append(copy)
     for found in copies.values():
         found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)

@@ -7,6 +7,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec
+from weightline.records.versions import Damage
 
 
 class CreateStarts(Data, tag=True):
@@ -48,6 +49,14 @@ class PurgeVersion(Data, tag=True):
     """Marks a retired version with no live starts as purged. The caller then deletes its bytes."""
 
     version: str
+
+
+class RecordDamage(Data, tag=True):
+    """What an examination of the origin found, and what was on record when it began. Needs format 2."""
+
+    version: str
+    before: tuple[Damage, ...]
+    found: tuple[Damage, ...]
 
 
 class SetDeployment(Data, tag=True):
@@ -121,6 +130,7 @@ Command = (
     | WarmVersion
     | RetireVersion
     | PurgeVersion
+    | RecordDamage
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment

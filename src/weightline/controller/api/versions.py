@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
@@ -20,7 +20,7 @@ from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import shown
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Version
 from weightline.records.views import CopyView, Page, VersionView
 
@@ -116,9 +116,13 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         return api.render.version(saved)
     if body.folders and not saved:
         require_format(api.core.catalog.format, 2, "empty folders, which --exclude can leave out,")
+    await api.core.audit.settle({sha256 for _, _, sha256 in files})
     manifest = await api.core.origin.complete_manifest(version, files, body.folders)
     manifest = await api.core.origin.claim(manifest, body.gpus)
-    await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
+    if saved:
+        await api.core.audit.examine(version)
+    else:
+        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
     return api.render.version(api.version(version))
 
 
@@ -149,7 +153,7 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
 
 @routes("POST /v1/verifications", "admin", Lane.LONG)
 async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified]:
-    """Have machines re-read their copies and repair what is damaged. It returns when all have answered."""
+    """Have machines re-read their copies and repair what is damaged, and check the origin's files too."""
     await api.catch_up()
     if body.version is not None:
         api.version(body.version)
@@ -168,7 +172,28 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
             return views.Verified(machine, (), (), error.reason)
         return views.Verified(machine, answer.checked, answer.damaged, answer.refusal)
 
-    return Page(await asyncio.gather(*map(verify, sorted(machines))))
+    results, origin = await asyncio.gather(
+        asyncio.gather(*map(verify, sorted(machines))), _verify_origin(api, body)
+    )
+    return Page([*results, *origin.items], notice=origin.notice)
+
+
+async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verified]:
+    """It has one item if something is wrong there, and otherwise none."""
+    try:
+        findings, unread = await api.core.audit.verify(body.version, body.machines)
+    except WeightlineError as error:
+        reason = Reason(error.reason.code, f"the origin was not checked: {error}")
+        return Page([views.Verified(views.ORIGIN, (), (), reason)])
+    notice = (
+        f"Of {unread} versions, only the sizes were checked at the origin; "
+        "`weightline verify NAME:TAG` reads all of one."
+    )
+    items = []
+    if damaged := tuple(sorted(name for name, damage in findings.items() if damage)):
+        reason = Reason(Code.ORIGIN_CHANGED, api.core.audit.describe(damaged[0], findings[damaged[0]]))
+        items.append(views.Verified(views.ORIGIN, tuple(sorted(findings)), damaged, reason))
+    return Page(items, notice=notice if unread else UNSET)
 
 
 def _in_order(names: Iterable[str]) -> Iterator[str]:

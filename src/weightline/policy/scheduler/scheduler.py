@@ -202,6 +202,8 @@ class Scheduler:
                 if not command.force:
                     self._deployments.refuse_if_needed(command.version)
                 versions.retire(ledger, command)
+            case commands.RecordDamage():
+                versions.record_damage(ledger, command)
             case commands.PurgeVersion():
                 versions.purge(ledger, command)
             case commands.SetDeployment():

@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.ledger import Ledger
-from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
-from weightline.records.reasons import Code, WeightlineError
-from weightline.records.versions import Version
+from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.names import shown
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.versions import MAX_DAMAGE, Damage, Version
 
 
 def save(ledger: Ledger, command: SaveVersion) -> None:
@@ -19,9 +20,33 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
-    elif saved.origin_broken and not saved.purged:
-        # The publisher has just put the same bytes back at the origin.
-        ledger.write(replace(saved, origin_broken=False))
+
+
+def suspect(ledger: Ledger, name: str, reason: Reason) -> None:
+    """An agent could not get a file from the origin. Its message names the file, in every release."""
+    version = ledger.version(name)
+
+    def is_named(path: str) -> bool:
+        return f"{path} " in reason.message or shown(path) in reason.message
+
+    # With no file on record, all of them are under suspicion already.
+    if version.origin_broken and (not version.damage or any(is_named(each.path) for each in version.damage)):
+        return
+    named = sorted(
+        (file for file in version.manifest.files if is_named(file.path)), key=lambda f: -len(f.path)
+    )
+    damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
+    ledger.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
+
+
+def record_damage(ledger: Ledger, command: RecordDamage) -> None:
+    """What was reported after the examination began is kept, since that did not look into it."""
+    version = ledger.version(command.version)
+    found = {each.sha256 for each in command.found}
+    newer = [each for each in version.damage if each not in command.before and each.sha256 not in found]
+    damage = (*newer, *command.found)[:MAX_DAMAGE]
+    if not version.purged:
+        ledger.write(replace(version, origin_broken=bool(damage), damage=damage))
 
 
 def warm(ledger: Ledger, planner: Planner, command: WarmVersion) -> None:
@@ -46,4 +71,4 @@ def purge(ledger: Ledger, command: PurgeVersion) -> None:
         raise WeightlineError(
             Code.CONFLICT, f"version {version.name} has {live} live starts; stop them first"
         )
-    ledger.write(replace(version, purged=True))
+    ledger.write(replace(version, purged=True, origin_broken=False, damage=()))

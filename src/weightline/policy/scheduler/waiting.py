@@ -3,9 +3,8 @@
 from dataclasses import dataclass, field
 from itertools import islice
 
-from msgspec.structs import replace
-
 from weightline.policy.planner import Spot
+from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
@@ -51,9 +50,8 @@ class Waiting:
         wait = self._queued[start.name]
         wait.rejected_by.append(machine)
         origin_changed = reason.code is Code.ORIGIN_CHANGED
-        version = self._ledger.state.versions[start.spec.version]
-        if origin_changed and not version.origin_broken:
-            self._ledger.write(replace(version, origin_broken=True))
+        if origin_changed:
+            versions.suspect(self._ledger, start.spec.version, reason)
         spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
         hopeless = isinstance(spot, Spot) and origin_changed and spot.fetch
         if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
