@@ -63,6 +63,7 @@ RUNTIMES = {
         "params": {"key": "", "token": ""},
         "ready": {"stdout": "ready"},
     },
+    "caching": shell("echo kept > {cache_dir}/kernel; echo ready; exec sleep 600"),
     "broken": shell("echo out of memory >&2; exit 3"),
     "missing": {"command": ["no-such-server"]},
     "mute": shell("echo not ready >&2; exec sleep 600", ready_timeout=1),
@@ -151,6 +152,12 @@ def test_a_server_can_change_nothing_but_its_scratch_which_is_off_the_disk(clust
     assert [name for name, worked in outcomes.items() if worked] == ["scratch"]
     assert sha256_of_files(start.model_dir) == {f.path: f.sha256 for f in client.get_version(version).files}
     assert used_bytes(config.dir) <= CAP_BYTES
+
+
+def test_a_start_shows_its_cache_which_is_outside_the_capped_directory(cluster, version):
+    (start,) = run_replicas(cluster, version, runtime="caching")
+    assert Path(start.cache_dir, "kernel").read_text() == "kept\n"
+    assert not Path(start.cache_dir).is_relative_to(config_of(cluster).dir)
 
 
 @pytest.mark.parametrize(

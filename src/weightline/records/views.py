@@ -68,6 +68,7 @@ class StartView(View):
     placed_at: float | None
     running_at: float | None
     ended_at: float | None
+    cache_dir: str | None = None
 
 
 class StartsBody(Body):

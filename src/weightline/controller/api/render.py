@@ -57,6 +57,7 @@ class Renderer:
             start.placed_at,
             start.running_at,
             start.ended_at,
+            start.cache_dir,
         )
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:

@@ -124,6 +124,7 @@ class Lifecycle:
                     start,
                     state=State.RUNNING,
                     endpoint=holding.endpoint,
+                    cache_dir=holding.cache_dir,
                     model_dir=holding.model_dir,
                     running_at=ledger.now,
                 )
