@@ -33,8 +33,9 @@ earlier state, the client's tracker drops such events, and agents of 0.3.0 end a
 if it has over 5 s left and nothing else has room. The new replica still has to load.
 
 **Durations.** A stored deadline needs two clocks to agree. Each scheduler instead times a drain or a pause from when it first saw it, on a clock that
-runs while the catalog commits. A standby sees the same records, so a failover changes nothing about a drain. A restarted controller counts again, which
-can only lengthen it. A new leader forgets pauses, which costs one early retry.
+runs while the catalog commits. A standby sees the same records, so a failover changes nothing about a drain. When the clocks jump, a controller
+rebuilds its scheduler and hands the drains on. A restarted controller counts again, which can only lengthen a drain. The first version also forgot the
+rounds of failures with each new leader, which delayed the halt of a crash loop, so they are now in the record. A new leader begins a pause again, for at most 10 s.
 
 **Trouble: committed or derived.** A silent machine or a failing probe is known from reports, so reads derive it and are never late. The leader also
 commits it as the start's reason, at most 250 a step, because a router that follows the event stream sees only commits.

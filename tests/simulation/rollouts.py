@@ -203,8 +203,7 @@ class Run:
 
     def _set_clock(self) -> None:
         self.fleet.now += self.rng.choice([-18_000.0, 18_000.0])
-        # A controller replaces its scheduler when the clocks jump.
-        self._fail_over()
+        self.fleet.fail_over(rebuilt=True)
 
     def _fail_over(self) -> None:
         self.fleet.failed_over_s = self.fleet.elapsed_s

@@ -90,12 +90,15 @@ class Fleet:
             self.submit(commands.SetDeployment("chat", spec, replicas, RollLimits(**limits))).refusal is None
         )
 
-    def fail_over(self) -> None:
-        """A scheduler that knows only the catalog and the agents' next reports takes the lead."""
+    def fail_over(self, rebuilt: bool = False) -> None:
+        """A new scheduler takes the lead: in a new process, or `rebuilt` as after a jump of the clocks."""
+        earlier = self.scheduler
         self.epoch += 1
         self.scheduler = Scheduler(self.settings, Random(self.epoch))
         self.scheduler.committed(1, self.revision, self.now)
         self.scheduler.follow(self.catalog, self.now)
+        if rebuilt:
+            self.scheduler.continue_drains_of(earlier)
         for name in self.catalog.machines:
             self.scheduler.set_presence(
                 name, Presence.SILENT if name in self.silent else Presence.HEARD, self.now

@@ -211,9 +211,10 @@ class Leadership:
 
     def _rebuild(self) -> None:
         catalog, telemetry, now = self._catalog, self._telemetry, self._clock.now()
-        self.scheduler = Scheduler(self._settings, Random())
+        earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random())
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
+        self.scheduler.continue_drains_of(earlier)
         latest: list[Inventory | Report] = [*telemetry.inventories.values(), *telemetry.reports.values()]
         for news in latest:
             self.scheduler.hear(news, now)

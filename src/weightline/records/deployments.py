@@ -50,6 +50,8 @@ class Deployment(Data, tag="deployment"):
     """Servers that ended before they had served, since the count was last served in full."""
     crashes: int = 0
     """Servers that ended soon after they had begun to serve, since the release was last steady."""
+    rounds: int = 0
+    """How many times in a row replacements have had to pause. The pause doubles with each."""
     halted: bool = False
     """The servers of `spec` kept failing, so `last_good` runs instead."""
     reason: Reason | None = None

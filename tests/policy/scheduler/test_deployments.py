@@ -316,9 +316,9 @@ def test_a_replica_that_is_stopped_by_hand_drains_however_often_it_is_told():
     assert fleet.latest(replica).state is State.STOPPED
 
 
-@pytest.mark.parametrize("new_leader", [False, True])
+@pytest.mark.parametrize("rebuilt", [False, True])
 @pytest.mark.parametrize("step_s", [-18_000, 18_000])
-def test_drains_and_pauses_last_as_long_when_the_clock_is_set(step_s, new_leader):
+def test_drains_and_pauses_last_as_long_when_the_clock_is_set(step_s, rebuilt):
     fleet = deployed(2, 2)
     change(fleet, drain_s=20)
     draining, crashing = fleet.running()
@@ -327,14 +327,24 @@ def test_drains_and_pauses_last_as_long_when_the_clock_is_set(step_s, new_leader
     fleet.run(5)
     fleet.breaks = lambda _: False
     fleet.now += step_s
-    if new_leader:
-        fleet.fail_over()
+    if rebuilt:
+        fleet.fail_over(rebuilt=True)
     fleet.run(12)
     assert fleet.latest(draining).state is State.STOPPING
     assert fleet.latest(crashing).state is State.FAILED
     assert len(fleet.running()) == 1
-    fleet.run(12)
+    fleet.run(6)
     assert len(fleet.running()) == 2
+
+
+def test_a_crash_loop_halts_a_roll_however_often_the_leader_changes():
+    fleet = deployed(6, 4)
+    fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > 40
+    fleet.scale("a:2", 4, max_surge=4, drain_s=0)
+    for _ in range(6):
+        fleet.run(25)
+        fleet.fail_over()
+    assert chat(fleet).halted
 
 
 def test_a_start_says_when_it_should_get_no_traffic_and_a_roll_does_not_rely_on_it():

@@ -71,10 +71,17 @@ async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | 
     return api.render.version(api.version(version))
 
 
+class RetireQuery(views.Body):
+    force: bool = False
+
+
 @routes(f"POST {_VERSION}/retire", "admin", Lane.WRITE)
-async def retire_version(api: Api, version: str) -> VersionView:
-    """Refuse new starts of a version. Running ones stay."""
-    await api.core.submit(RetireVersion(version))
+async def retire_version(api: Api, version: str, query: RetireQuery) -> VersionView:
+    """Refuse new starts of a version. Running ones stay.
+
+    It is refused while a deployment needs the version to replace replicas, unless `force` is set.
+    """
+    await api.core.submit(RetireVersion(version, query.force))
     return api.render.version(api.version(version))
 
 

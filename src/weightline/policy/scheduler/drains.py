@@ -27,6 +27,12 @@ class Drains:
     def end(self, start: Start) -> None:
         self._ledger.write(replace(start, stop_at=None))
 
+    def continue_from(self, earlier: "Drains") -> None:
+        shift_s = self._ledger.working_s - earlier._ledger.working_s
+        for name in self._spans:
+            if span := earlier._spans.get(name):
+                self._spans[name] = span[0] + shift_s, span[1] + shift_s
+
     def sweep(self) -> None:
         ledger = self._ledger
         for name in [name for name, (_, end_s) in self._spans.items() if end_s <= ledger.working_s]:

@@ -125,6 +125,10 @@ class Scheduler:
         self.planner.follow()
         self._ledger.reset_to(committed)
 
+    def continue_drains_of(self, earlier: "Scheduler") -> None:
+        """After `follow`, when this replaces another scheduler in the same process."""
+        self._drains.continue_from(earlier._drains)
+
     def hear(self, news: Report | Inventory, now: float) -> None:
         """Each machine's news must come in order; `Telemetry.hear` sees to that."""
         self._ledger.now = now

@@ -128,7 +128,7 @@ class Deployments:
         replicas = self._ledger.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(deployment, halted=False, last_good=None, failures=0, crashes=0, reason=None)
+        return replace(deployment, halted=False, last_good=None, failures=0, crashes=0, rounds=0, reason=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)

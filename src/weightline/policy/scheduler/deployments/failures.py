@@ -13,6 +13,8 @@ from weightline.records.starts import Start
 
 HALT_AFTER_FAILURES = 3
 MAX_PAUSE_S = 60.0
+MAX_RESUMED_PAUSE_S = 10.0
+"""A new scheduler cannot tell how much of a pause is over, so it begins it again, up to this length."""
 STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
@@ -33,7 +35,11 @@ class BackOff:
         if start.name not in self._same_round:
             self.rounds, self._same_round = self.rounds + 1, frozenset(others)
             # One bad machine among many healthy replicas should not slow the repair of the rest.
-            self.until_s = since_s + min(MAX_PAUSE_S, 0.5 * 2 ** min(self.rounds // (1 + healthy), 10))
+            self.until_s = since_s + _pause_s(self.rounds // (1 + healthy))
+
+
+def _pause_s(rounds: int) -> float:
+    return min(MAX_PAUSE_S, 0.5 * 2.0 ** min(rounds, 10))
 
 
 class Failures:
@@ -41,7 +47,9 @@ class Failures:
 
     def __init__(self, ledger: Ledger, deployment: Deployment) -> None:
         self._ledger = ledger
-        self.of_target, self.of_stand_ins = BackOff(), BackOff()
+        self.of_target, self.of_stand_ins = BackOff(deployment.rounds), BackOff()
+        if deployment.failures:
+            self.of_target.until_s = ledger.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
         self.reason = deployment.reason if deployment.failures or deployment.crashes else None
         """The latest failure, while it still matters."""
         self._crashed_s = ledger.working_s
@@ -62,6 +70,7 @@ class Failures:
         back_off.failed(start, others, healthy, since_s)
         if back_off is self.of_stand_ins:
             return deployment
+        deployment = replace(deployment, rounds=back_off.rounds)
         if not self._shows_crash_loop:
             self.reason = reason
             if back_off.rounds >= ROUNDS_TO_SAY_SO and not healthy:
@@ -87,7 +96,12 @@ class Failures:
         if 2 * sum(census.age_s(start) >= STEADY_AFTER_S for start in census.current) > len(census.current):
             previous = None
         return replace(
-            deployment, last_good=deployment.target, previous=previous, failures=0, crashes=crashes
+            deployment,
+            last_good=deployment.target,
+            previous=previous,
+            failures=0,
+            crashes=crashes,
+            rounds=self.of_target.rounds,
         )
 
     @property
@@ -125,5 +139,6 @@ class Failures:
             previous=None,
             failures=0,
             crashes=0,
+            rounds=0,
             reason=Reason(Code.BAD_RELEASE, message),
         )
