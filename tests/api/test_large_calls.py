@@ -15,7 +15,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 from weightline.records.views import MachinesBody
 
-MANY = 2 * STOP_SLICE + 100
+MANY = STOP_SLICE + 100
 
 
 def test_the_scheduler_stops_a_slice_of_a_version_at_a_time():
@@ -24,6 +24,17 @@ def test_the_scheduler_stops_a_slice_of_a_version_at_a_time():
     starts = scripted.submit(CreateStarts("key", StartSpec("m:1", gpus=0), MANY)).starts
     stopped = scripted.submit(StopStarts(version="m:1")).starts
     assert [start.name for start in stopped] == [start.name for start in starts[-STOP_SLICE:]]
+
+
+def test_a_full_queue_that_stalls_is_failed_a_part_at_a_time(monkeypatch):
+    monkeypatch.setattr("weightline.policy.scheduler.waiting.SWEEP_STARTS", 50)
+    scripted = Fleet(2, stall_timeout_s=10)
+    scripted.publish("m:1")
+    scripted.stuck = {"m0", "m1"}
+    scripted.submit(CreateStarts("key", StartSpec("m:1", gpus=0), 200))
+    ended = []
+    scripted.run(15, lambda: ended.append(len(scripted.ended)))
+    assert sorted(set(ended)) == [0, 50, 100, 150, 200]
 
 
 def test_a_large_stop_takes_them_all_and_its_late_copy_takes_none_that_came_since(up):
@@ -40,7 +51,7 @@ def test_a_large_stop_takes_them_all_and_its_late_copy_takes_none_that_came_sinc
         assert {start.state for start in first} == {"queued"}
         eventually(stop)
         assert {start.state for start in client.lookup(start.id for start in first)} == {"stopped"}
-        later = [start.id for start in client.start("slow:1", 2 * MANY, gpus=0, runtime="pin")]
+        later = [start.id for start in client.start("slow:1", MANY, gpus=0, runtime="pin")]
         eventually(stop)
         assert [start.id for start in client.starts(state="live")] == later
         assert sorted(start.id for start in client.stop(version="slow:1")) == later

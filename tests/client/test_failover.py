@@ -138,6 +138,16 @@ def test_a_slow_controller_is_left_although_it_answers(controllers, first_contro
     assert [port for port, *_ in controllers.requests].count(slow) <= 2
 
 
+def test_a_long_call_goes_to_the_controller_that_has_just_answered_however_slowly(
+    controllers, first_controller_first
+):
+    controllers.replies, controllers.delays_s = [EMPTY], dict.fromkeys(controllers.ports, 0.3)
+    with Client(controllers.urls, "token", timeout_s=60) as client:
+        client.start("m:1")
+        client.verify()
+    assert controllers.requests[-1][0] in {port for port, *_ in controllers.requests[:-1]}
+
+
 def test_an_outage_costs_no_new_connections_and_few_tries(controllers):
     controllers.replies = [refusal(503, Code.CATALOG_UNAVAILABLE)]
     with pytest.raises(WeightlineError):

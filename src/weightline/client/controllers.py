@@ -46,6 +46,7 @@ _LOCAL = (
     Code.METHOD_NOT_ALLOWED,
 )
 """These can come from one controller's certificate, tokens, network or release, so the others are asked."""
+_OUTCOME_UNKNOWN = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.INTERNAL)
 
 
 @dataclass(frozen=True)
@@ -85,7 +86,7 @@ class Attempt:
     @property
     def may_have_acted(self) -> bool:
         code = self.error.reason.code if self.error else None
-        return self.sent and code in (None, Code.CATALOG_UNAVAILABLE, Code.INTERNAL)
+        return self.sent and code in (None, *_OUTCOME_UNKNOWN)
 
     def abandon(self) -> None:
         with self._lock:
@@ -172,7 +173,9 @@ class Controllers:
     def ask(self, call: Call, hedge_s: float = HEDGE_S) -> Attempt:
         """Tries the next controller when one fails or is slow, until one answers or the time is up."""
         order = self._all[self._preferred :] + self._all[: self._preferred]
-        order.sort(key=lambda controller: controller.slowness_s)
+        # A call that hedges late goes to the controller that its caller has just seen answering.
+        if hedge_s <= HEDGE_S:
+            order.sort(key=lambda controller: controller.slowness_s)
         first_hedge_s = max(hedge_s, min(2 * self._last_delay_s, MAX_FIRST_HEDGE_S))
         answer = _Race(call, order, hedge_s, first_hedge_s).run()
         self._preferred, self._last_delay_s = self._all.index(answer.controller), answer.delay_s
@@ -270,10 +273,9 @@ class _Race:
     def _give_up(self) -> WeightlineError:
         harmless = self._call.method == "GET" or not any(each.may_have_acted for each in self._attempts)
         if 2 * len(self._refusals) > len(self._order):
-            # An internal error already means that the outcome is unknown.
-            internal = [error for error in self._refusals if error.reason.code is Code.INTERNAL]
-            if harmless or internal:
-                return (internal or self._refusals)[-1]
+            unknown = [error for error in self._refusals if error.reason.code in _OUTCOME_UNKNOWN]
+            if harmless or unknown:
+                return (unknown or self._refusals)[-1]
         errors = list(self._errors.values())
         if harmless and errors and all(error.reason.code is Code.OVERLOADED for error in errors):
             return errors[0]
