@@ -89,7 +89,7 @@ class Node:
 
     def offer(self, file: FileEntry, chunk_list: bytes) -> None:
         self.files[file.digest] = file
-        self.transfers.offer(file, self.folder / file.digest, lambda: chunk_list)
+        self.transfers.offer(file, [str(self.folder / file.digest)], lambda: chunk_list)
 
     def account(self) -> None:
         context = getattr(self.transfers, "context", None)

@@ -190,7 +190,7 @@ class AgentRun(Run):
             transfers = await self._start("source")
             for file in self.model.manifest.files:
                 chunk_list = partial(self.model.chunk_lists.get, file.path)
-                transfers.offer(file, self.model.path("source", file.path), chunk_list)
+                transfers.offer(file, [str(self.model.path("source", file.path))], chunk_list)
             await asyncio.to_thread(self.begin)
             await asyncio.to_thread(self.end)
 

@@ -44,7 +44,7 @@ class Machine:
         for digest, file in model.manifest.distinct_files().items():
             self.path(digest).write_bytes(model.content[digest])
             chunk_list = hash_chunks(model.content[digest], file.chunk_bytes)
-            self.transfers.offer(file, self.path(digest), lambda known=chunk_list: known)
+            self.transfers.offer(file, [str(self.path(digest))], lambda known=chunk_list: known)
 
     def fetch(self, model: Model, plan: FetchPlan | None, urgent: bool = True) -> Fetch:
         return self.transfers.fetch(model.manifest, {d: self.path(d) for d in model.content}, plan, urgent)

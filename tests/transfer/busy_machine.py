@@ -16,7 +16,7 @@ from weightline.transfer.service import Transfers
 
 async def main(config: AgentConfig, manifest: Manifest, plans: list[FetchPlan]) -> None:
     transfers, [file] = Transfers(config, Gate()), manifest.files
-    transfers.offer(file, Path(config.dir, file.digest), bytes)
+    transfers.offer(file, [f"{config.dir}/{file.digest}"], bytes)
     await transfers.start()
     print("serving", flush=True)
     await asyncio.to_thread(input)

@@ -95,7 +95,7 @@ async def test_a_holder_notices_a_file_that_it_cannot_serve(rig: Rig, model: Mod
     elif harm == "missing":
         bad.path(digest).unlink()
     else:
-        bad.transfers.offer(file, bad.path(digest), lambda: bytes(32 * -(-file.bytes // CHUNK)))
+        bad.transfers.offer(file, [str(bad.path(digest))], lambda: bytes(32 * -(-file.bytes // CHUNK)))
     await machine.get(model, via(bad, good))
     await until(lambda: bad.damaged)
     assert bad.damaged == [digest]

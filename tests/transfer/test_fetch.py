@@ -110,7 +110,7 @@ async def test_an_800_gb_version_is_tracked_in_little_memory(rig: Rig) -> None:
         )
         with open(holder.path(file.digest), "wb") as sparse:
             sparse.truncate(file.bytes)
-        holder.transfers.offer(file, holder.path(file.digest), lambda chunks=chunks: zeros * chunks)
+        holder.transfers.offer(file, [str(holder.path(file.digest))], lambda chunks=chunks: zeros * chunks)
         files.append(file)
     tracemalloc.start()
     try:

@@ -47,11 +47,12 @@ async def test_an_origin_that_begins_to_trickle_is_asked_again_or_left(
 ) -> None:
     holder = await rig.machine()
     holder.hold(model)
-    connections = 1 if better == "connection" else 1000
+    bytes_per_s, connections = (200, 1) if better == "connection" else (6000, 1000)
     scheme, _, origin = rig.origin.url.partition("//")
-    async with trickling(origin, model.manifest.bytes // 3, 200, connections) as address:
+    async with trickling(origin, model.manifest.bytes // 3, bytes_per_s, connections) as address:
         machine = await rig.machine(origin=replace(rig.origin.access, url=f"{scheme}//{address}"))
         await machine.get(model, FetchPlan((Route(last_resort=(holder.peer,) * (better == "holder")),)))
+    assert (holder.transfers.sent_bytes > model.manifest.bytes / 4) == (better == "holder")
 
 
 @contextmanager

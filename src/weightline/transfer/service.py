@@ -51,14 +51,12 @@ class Transfers:
         self.context.revoked = frozenset(credentials)
         self._uploads.drop_unwelcome()
 
-    def offer(self, file: FileEntry, paths: Path | Sequence[str], chunk_list: Callable[[], bytes]) -> None:
+    def offer(self, file: FileEntry, paths: Sequence[str], chunk_list: Callable[[], bytes]) -> None:
         """Lets peers read a whole, verified file at the first of `paths` that exists.
 
         `chunk_list` is called from other threads.
         """
-        self.context.served.whole[file.digest] = StoredFile(
-            file, [str(paths)] if isinstance(paths, Path) else paths, chunk_list
-        )
+        self.context.served.whole[file.digest] = StoredFile(file, paths, chunk_list)
 
     def withdraw(self, digest: str) -> None:
         self.context.served.whole.pop(digest, None)
