@@ -141,6 +141,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
+        notices += self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
 
     async def _listen(self) -> None:
