@@ -15,7 +15,7 @@ from weightline.client.catalog import CatalogClient
 from weightline.lab.cluster import LocalCluster
 from weightline.protocol.identity import Credentials
 from weightline.protocol.known import KnownControllers
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 CONTROLLERS = ("c0", "c1", "c2")
 
@@ -98,6 +98,73 @@ def test_another_clusters_backup_gives_no_name_other_bytes(up: Up, tmp_path: Pat
     assert "m:1 with other bytes" in weightline("catalog", "restore", backup, cluster=production).stderr
 
 
+def test_another_clusters_backup_is_refused_although_no_version_is_shared(up: Up, tmp_path: Path) -> None:
+    staging, production = up(machines=1, controllers=1), up(machines=1)
+    publish(staging, "theirs:1")
+    weightline_json("catalog", "backup", backup := tmp_path / "staging.backup", cluster=staging)
+    generation = weightline_json("catalog", "status", cluster=production)["generation"]
+    refused = weightline("catalog", "restore", backup, "--discard", generation, cluster=production)
+    assert "another cluster's" in refused.stderr
+    lose_every_disk(production)
+    assert "another cluster's" in weightline("catalog", "restore", backup, cluster=production).stderr
+
+
+@pytest.mark.parametrize("also_lost", ["the origin, for a while", "the controllers' own lists"])
+def test_a_restore_undoes_no_retirement_or_revocation_and_finishes_by_itself(
+    up: Up, tmp_path: Path, also_lost: str
+) -> None:
+    cluster, backup = up(machines=2), tmp_path / "catalog.backup"
+    publish(cluster, "early:1")
+    run_replicas(cluster, "early:1", 2, gpus=0)
+    weightline_json("catalog", "backup", backup, cluster=cluster)
+    publish(cluster, "late:1")
+    publish(cluster, "live:1")
+    cluster.fault("kill", "m1")
+    for words in (("declare-dead", "m1"), ("forget", "m1"), ("retire", "early:1"), ("retire", "late:1")):
+        weightline_json(*words, cluster=cluster)
+
+    def lists(pattern: str) -> list[Path]:
+        return [path for path in cluster.layout.root.rglob(pattern) if "late:1" in path.read_text()]
+
+    eventually(lambda: len(lists("lasting.json")) == 3 and len(lists("catalogs/*/c?.json*")) >= 3)
+    if also_lost.startswith("the origin"):
+        cluster.fault("kill", "origin")
+    else:
+        cluster.fault("kill", *CONTROLLERS)
+        for path in lists("lasting.json"):
+            path.unlink()
+    lose_every_disk(cluster)
+    restored = weightline_json("catalog", "restore", backup, cluster=cluster)
+
+    with cluster.client() as client:
+        if also_lost.startswith("the origin"):
+            assert "still to be saved again" in restored["notices"][0]
+            assert client.get_version("early:1").retired
+            for call in (lambda: client.get_version("live:1"), lambda: client.start("live:1")):
+                with pytest.raises(WeightlineError, match="has yet to save again"):
+                    call()
+            cluster.fault("restart", "origin", client.cluster().leader)
+            eventually(lambda: weightline("versions", cluster=cluster).returncode == 0)
+        retired = {each.version: each.retired for each in client.versions()}
+        assert retired == {"early:1": True, "late:1": True, "live:1": False}
+        assert [machine.name for machine in client.machines()] == ["m0"]
+        assert all(start.machine == "m0" for start in client.starts(state="live"))
+        weightline("fault", "--dir", cluster.layout.root, "restart", "m1")
+        eventually(lambda: "was forgotten" in (cluster.layout.logs / "m1.log").read_text())
+
+
+def test_a_request_for_starts_that_cannot_fit_one_commit_is_refused(up: Up) -> None:
+    cluster = up(machines=1, controllers=1)
+    publish(cluster, "m:1")
+    labels = {f"k{i}": "x" * 90 for i in range(20)}
+    with cluster.client() as client:
+        with pytest.raises(WeightlineError, match="fit in one request") as refusal:
+            client.start("m:1", 5_000, labels=labels)
+        assert refusal.value.reason.code is Code.TOO_LARGE
+        first, again = (client.start("m:1", 2_000, labels=labels, key="k") for _ in range(2))
+        assert len(first) == 2_000 and [each.id for each in first] == [each.id for each in again]
+
+
 def test_status_names_the_absent_and_one_command_goes_on_without_it(up: Up) -> None:
     cluster = up(machines=1)
     publish(cluster, "m:1")
@@ -166,6 +233,17 @@ def test_a_real_cluster_replaces_a_controller_and_etcd_dies_with_its_supervisor(
         cluster.replace("c0", "c3")
         with cluster.client() as client:
             assert {each.name for each in client.cluster().controllers} == {"c1", "c2", "c3"}
+
+
+def test_a_real_cluster_gains_a_controller() -> None:
+    with real_cluster() as cluster:
+        assert "c3" in cluster.run("catalog", "add", cluster.host("c3"), "--dir", cluster.setup)
+        home = (cluster.setup / "c3").rename(cluster.root / "c3")
+        for secret in [*(cluster.root / "c0").glob("*.token"), cluster.root / "c0/tokens.toml"]:
+            shutil.copy(secret, home)
+        cluster.start("controller", "c3")
+        cluster.await_voters()
+        assert len(ClusterFile.load(cluster.setup).api) == 4
 
 
 def test_a_replaced_controller_is_refused_by_controllers_etcd_and_agents() -> None:

@@ -1,4 +1,5 @@
 import asyncio
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -128,6 +129,25 @@ async def test_every_controller_is_replaced_under_load(replicas: Replicas) -> No
     replicas.wipe("n0")
     replicas.start("n0", "n1", "n2")
     assert acknowledged and acknowledged <= await replicas.notes("n0")
+
+
+async def test_three_controllers_grow_to_five_which_outlast_the_loss_of_two(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    catalog = replicas.catalogs["c0"]
+    for name in ("c3", "c4"):
+        await until(lambda: set(catalog.replica.states().values()) == {"voting"})
+        member = replicas.new_member(name)
+        await retried(partial(operations.add_controller, catalog, member))
+        with pytest.raises(WeightlineError, match=f"{name} is not voting yet"):
+            await retried(partial(operations.add_controller, catalog, replicas.new_member("early")))
+        replicas.configure(name, catalog.replica.describe().membership.members)
+        replicas.start(name)
+        await replicas.settled()
+    await replicas.kill("c0", "c1")
+    await replicas.write(note("later"))
+    await replicas.kill(*replicas.catalogs)
+    replicas.start("c0", "c1", "c2", "c3", "c4")
+    assert await replicas.notes("c0") == {"w", "later"}
 
 
 async def test_a_restore_onto_empty_disks_knows_who_was_replaced(replicas: Replicas) -> None:

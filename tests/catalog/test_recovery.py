@@ -1,9 +1,11 @@
 """Real etcd members that come back with old, empty or damaged disks."""
 
 import asyncio
+import errno
 import os
 import signal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from aetcd import rpc
@@ -118,6 +120,37 @@ async def test_a_learner_with_the_freshest_log_can_found(replicas: Replicas, mon
     replicas.start(*replicas.names)
     assert await replicas.notes("c0") == {"w"}
     assert founders == {"c2"}
+
+
+async def test_members_that_join_from_a_snapshot_do_not_wait_for_etcd_to_announce_them_again(
+    replicas: Replicas,
+) -> None:
+    etcd, request = replicas.catalogs["c0"].connection(), rpc.DeleteRangeRequest(key=b"nothing")
+    for _ in range(22):
+        await asyncio.gather(*(etcd.propose(etcd.kv.DeleteRange, request, 60) for _ in range(100)))
+    await replicas.write(note("w"))
+    for _ in range(2):
+        await replicas.kill(*replicas.names)
+        replicas.start(*replicas.names)
+        await replicas.settled()
+    assert await replicas.notes("c0") == {"w"}
+    logs = "".join((replicas.folder / name / "catalog/etcd.log").read_text() for name in replicas.names)
+    assert "applied incoming Raft snapshot" in logs
+    after_snapshots = [run.partition("etcd Version")[0] for run in logs.split("applied snapshot")[1:]]
+    assert not any("failed to publish" in run.partition("serving client")[0] for run in after_snapshots)
+
+
+async def test_the_others_name_a_replica_whose_disk_is_full(replicas: Replicas, monkeypatch) -> None:
+    def refuse() -> Path:
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    replica = replicas.catalogs["c2"].replica
+    with monkeypatch.context() as patch:
+        patch.setattr(replica.disk, "new_copy", refuse)
+        patch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+        replica.process.kill()
+        await until(lambda: "c2 cannot run: its disk is full" in str(replicas.catalogs["c0"].notices()))
+    await until(lambda: "cannot run" not in str(replicas.catalogs["c0"].notices()))
 
 
 async def test_torn_logs_lose_only_their_torn_ends(replicas: Replicas) -> None:

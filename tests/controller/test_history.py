@@ -3,7 +3,7 @@
 from weightline.controller import history as module
 from weightline.controller.history import DAY_S, History
 from weightline.records.catalog import Change, Deletion, Expiry
-from weightline.records.starts import Request
+from weightline.records.starts import EndedStart, Request, Start, StartSpec, State, start_id
 
 QUOTA_BYTES = 8_000_000
 
@@ -29,7 +29,9 @@ class Store:
     async def commit(self, history: History, *keys: str, after_s: float = 0.0) -> None:
         self.monotonic_s += after_s
         await history.read_ahead()
-        batch: list[Change] = [Request(f"start/{key}", "", ()) for key in keys]
+        await self.write(history, [Request(f"start/{key}", "", ()) for key in keys])
+
+    async def write(self, history: History, batch: list[Change]) -> None:
         for change in batch + history.upkeep(batch):
             if isinstance(change, Deletion):
                 del self.tables[change.kind][change.name]
@@ -47,6 +49,27 @@ async def test_a_key_lasts_a_day_of_leadership_whatever_the_leaders_clocks_say()
     assert list(store.tables[Request]) == ["start/key"]
     await store.commit(history, after_s=0.2 * DAY_S)
     assert not store.tables[Request]
+
+
+async def test_history_is_bounded_in_bytes_however_fast_it_grows():
+    store = Store()
+    store.tables[EndedStart] = {}
+    spec = StartSpec("m:1", labels={"k": "x" * 2_000})
+    for batch in range(12):
+        history = await store.new_term(uptime_s=0)
+        await history.read_ahead()
+        names = (f"{batch}-{i}" for i in range(2_500))
+        await store.write(
+            history, [EndedStart(name, Start(name, spec, State.REFUSED, 0.0)) for name in names]
+        )
+        assert 0 < len(store.tables[EndedStart]) <= 2_500
+
+
+def test_a_key_takes_the_same_room_for_any_number_of_starts():
+    ids = tuple(start_id(1.8e9, 7, number) for number in range(0xFFF00, 0xFFF00 + 5_000))
+    request = Request("k", "", ids).shortened()
+    assert (len(request.start_ids), request.all_start_ids) == (1, ids)
+    assert Request("k", "", ids[::2]).shortened().all_start_ids == ids[::2]
 
 
 async def test_room_for_keys_runs_out_and_returns_as_they_expire(monkeypatch):

@@ -1,13 +1,27 @@
-"""The order in which a leader takes commands."""
+"""Which commands a leader takes, and in what order."""
 
 from types import SimpleNamespace
 
 from weightline.catalog.upkeep import Limits
+from weightline.controller.clock import Clock
 from weightline.controller.messages import Submit
 from weightline.controller.term import MAX_BATCH_COMMANDS, Term
+from weightline.policy.state import CatalogState
 from weightline.records.catalog import Fence
-from weightline.records.commands import CreateStarts
+from weightline.records.commands import CreateStarts, Outcome, StopStarts
+from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
+
+
+async def test_a_nearly_full_catalog_refuses_new_starts_and_takes_stops():
+    catalog = SimpleNamespace(generation=1, format=2, limits=Limits(), shortage="nearly full")
+    scheduler = SimpleNamespace(state=CatalogState(), submit=lambda *_: Outcome())
+    term = Term(Fence("c0", 1, 0), Clock(), catalog, scheduler, lambda _: None)
+    start, stop = (
+        term._apply_once(Submit(0, "key", command), {}, []).refusal
+        for command in (CreateStarts("k", StartSpec("m:1"), 1), StopStarts(("s-1",)))
+    )
+    assert (start.code, start.cause, stop) == (Code.OVERLOADED, "catalog_full", None)
 
 
 async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():

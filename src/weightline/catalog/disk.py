@@ -23,6 +23,12 @@ _LOG_ROOM = 2 * 64_000_000
 log = logging.getLogger(__name__)
 
 
+def has_taken_snapshot(copy: Path) -> bool:
+    """Whether a new member has received the leader's snapshot, and put its database in place."""
+    folder = copy / "member" / "snap"
+    return any(folder.glob("*.snap")) and not any(folder.glob("*.snap.db"))
+
+
 class Label(Data):
     format: int
     copy: str

@@ -34,7 +34,7 @@ class Member:
         """Whether it has been a voter among enough voters. Their number never falls back below that."""
         self._rejoin = rejoin
         self._disk = disk
-        self._copy = copy
+        self.copy = copy
         self._invitation: Invitation | None = None
         self._sight: object = None
         self._rest_until = 0.0
@@ -62,7 +62,7 @@ class Member:
             raise UnavailableError("it has no header yet")
         header = codec.decode_header(stored)
         if header != self.header:
-            await asyncio.to_thread(self._disk.adopt, self._copy, header)
+            await asyncio.to_thread(self._disk.adopt, self.copy, header)
             self.header = header
             rejoin.learn(header.membership)
             rejoin.update(generation=header.generation, era=header.era)

@@ -122,19 +122,36 @@ class EtcdProcess:
         flags[f"{trial}peer-skip-client-san-verification"] = True
         self.log = disk.folder / "etcd.log"
         tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
+        self._command = [
+            *tether,
+            str(binary.absolute()),
+            *(f"--{flag}={value}" for flag, value in flags.items()),
+        ]
+        self._disk = disk
+        self._child = self._spawn()
+
+    def _spawn(self) -> subprocess.Popen[bytes]:
         with open(self.log, "ab") as output:
             # The kernel ties the child to the thread that starts it, so this must be the event loop's.
-            self._child = subprocess.Popen(
-                [*tether, str(binary.absolute()), *(f"--{flag}={value}" for flag, value in flags.items())],
+            return subprocess.Popen(
+                self._command,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                cwd=disk.folder,
-                pass_fds=[disk.lock],
+                cwd=self._disk.folder,
+                pass_fds=[self._disk.lock],
                 process_group=0,
                 env={name: value for name, value in os.environ.items() if name.startswith("GO")},
             )
-        self.pid = self._child.pid
+
+    async def restart(self) -> None:
+        """Only for a learner that has never answered, and so cannot have been given a vote."""
+        await self.stop()
+        self._child = self._spawn()
+
+    @property
+    def pid(self) -> int:
+        return self._child.pid
 
     @property
     def exit_status(self) -> int | None:

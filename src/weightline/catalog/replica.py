@@ -11,7 +11,7 @@ from typing import Literal
 
 from weightline.catalog import codec, lasting, remembered, repair, revocation, wal
 from weightline.catalog.binary import age_notice, find_etcd
-from weightline.catalog.disk import ReplicaDisk
+from weightline.catalog.disk import ReplicaDisk, has_taken_snapshot
 from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled
 from weightline.catalog.founding import Restoration, found
 from weightline.catalog.member import Member, WrongMemberError
@@ -297,7 +297,7 @@ class Replica:
             facts = await asyncio.to_thread(lasting.recall, self.config)
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
-        rotate_at = 0.0
+        rotate_at, restarted = 0.0, False
         while process.exit_status is None:
             began, changed = monotonic(), False
             try:
@@ -308,7 +308,12 @@ class Replica:
                 silent_s = 0.0
                 changed = await member.lead()
             except UnavailableError:
-                pass
+                learning = self.rejoin.own.phase == Phase.LEARNING and not member.etcd.revision
+                if learning and not restarted and await asyncio.to_thread(has_taken_snapshot, member.copy):
+                    # etcd serves only once it has applied the entry that announces it. The snapshot usually
+                    # swallows that entry, and etcd would send another only after 6 s.
+                    restarted = True
+                    await process.restart()
             except WrongMemberError:
                 return "etcd took another member's id"
             if member.opened:
