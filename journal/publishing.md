@@ -115,3 +115,18 @@ Memory is bounded by the parts in flight, not by the model: the command peaked a
 - aiohttp's `iter_chunks` looped for ever on an empty body, which a purge's marks have. The stand-in now reads until a piece is empty.
 - Ctrl-C left parts at the origin. obstore aborts an upload whose input fails, but not one that is dropped, and `asyncio.gather`
   plus our own clean-up cancelled each task twice, cutting short the wait for that abort.
+
+## Broken models
+
+The `gguf` and `onnx` packages would add 96 MB and read only local files, so the headers are read by our own code through
+ranged reads. It was checked against files that `gguf`, `onnx`, `h5py` and `torch` wrote, whole and cut. A GGUF with
+250,000 tokens takes 0.3 s. Refusing every file that lacks the header its name suggests was rejected, since synthetic
+models are random bytes under real names; a header of zeros is refused.
+
+## Retries and odd keys
+
+obstore counts its retry limit from a request's first attempt, so with 15 s any slow part had no second try. It is now 45 s,
+above the 30 s limit on silence. obstore never retries a 400, and offers no call for one part, so `RequestTimeout` sends the whole file again.
+
+obstore fails a whole page of a listing on one key with `//`. Listing folder by folder fails in the same way on the folder
+that holds the key, and botocore is large. So that one listing is sent by us, to a URL that obstore signs.

@@ -174,6 +174,7 @@ async def test_an_unfinished_download_is_refused(tmp_path, name):
 
 async def test_numbers_that_are_no_gap(tmp_path):
     names = ["epoch-1.pt", "epoch-3.pt", "shard-2.bin", "page-7-of-2.txt", "a-1-of-3.bin", "a-3-of-3.bin"]
+    names += ["rank8/adapter.pt", "rank64/adapter.pt", "figure-1-of-3.png"]
     files = dict.fromkeys(names, b"x") | {"a.bin.index.json": index(a="a-1-of-3.bin", b="a-3-of-3.bin")}
     await check(tmp_path, files | {"search.index.json": json.dumps([1]).encode()})
 

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from tests.support.fake_bucket import fake_bucket, refusal
-from tests.support.origin import noise, read_all, write_folder
+from tests.support.origin import noise, read_all, save, write_folder
 from weightline.origin.store import Origin
 from weightline.protocol.config import OriginAccess
 from weightline.publish.upload import upload
@@ -218,6 +218,7 @@ async def test_a_buckets_refusal_names_its_cause(origin, bucket, reply, cause):
         ("/api/", 429, {}, "rate limit"),
         ("/api/", 403, {}, "a proxy or firewall"),
         ("/api/", 503, {}, None),
+        ("/tree/", "silence", {}, None),
     ],
 )
 async def test_the_hubs_refusal_names_its_cause(origin, bucket, monkeypatch, where, status, headers, cause):
@@ -225,11 +226,17 @@ async def test_the_hubs_refusal_names_its_cause(origin, bucket, monkeypatch, whe
     template = bucket.endpoint + "/{repo_id}/resolve/{revision}/{filename}"
     monkeypatch.setattr("huggingface_hub.constants.HUGGINGFACE_CO_URL_TEMPLATE", template)
     refused = []
+    monkeypatch.setattr("weightline.publish.sources.web._ANSWER_S", 3.0)
 
     async def hub(request):
         if where in request.path and (cause or not refused):
             refused.append(request.path)
+            if status == "silence":
+                await asyncio.Event().wait()
             return web.Response(status=status, headers=headers)
+        if "/tree/" in request.path and "cursor" not in request.query:
+            more = {"link": f'<{request.url.with_query(cursor=2)}>; rel="next"'}
+            return web.json_response([{"type": "directory", "path": "d"}], headers=more)
         if "/tree/" in request.path:
             hidden = {"oid": "*" * 64, "size": 1, "pointerSize": 130}
             return web.json_response([{"type": "file", "oid": "a", "size": 1, "path": "w", "lfs": hidden}])
@@ -298,3 +305,9 @@ async def test_in_place_does_not_count_on_another_buckets_object(origin, bucket)
     await upload("s3://b/n", origin.writer(), in_place=True)
     del bucket.objects["m/w"]
     assert await read_all(origin.reader(), [first]) == {"w": noise(2 * MIB)}
+
+
+async def test_a_name_is_safe_at_an_origin_that_ignores_conditions(bucket, tmp_path):
+    await save(as_origin(bucket), "m:1", write_folder(tmp_path / "1", {"w": b"first"}))
+    with pytest.raises(WeightlineError, match="other bytes"):
+        await save(as_origin(bucket), "m:1", write_folder(tmp_path / "2", {"w": b"other"}))

@@ -31,7 +31,8 @@ UNCACHED_A_ROUND = 20
 SCRUB_BYTES_PER_S = 1024 * 1024
 SCRUB_AFTER_S = 3600.0
 """Files that were uploaded more recently have only just been hashed."""
-CALLER_WAITS_S = 5.0
+SAVE_WAITS_S = 5.0
+FORGET_WAITS_S = 2.0
 VERIFY_BYTES = 20 * 1000**3
 VERIFY_UNCACHED = 200
 MOST_NOTICES = 5
@@ -117,7 +118,7 @@ class Audit:
     async def settle(self, hashes: Collection[str]) -> None:
         """Returns once each of these files that is under suspicion is known to be sound, or is marked."""
         try:
-            async with asyncio.timeout(CALLER_WAITS_S):
+            async with asyncio.timeout(SAVE_WAITS_S):
                 for name in sorted(self._broken):
                     version = self._catalog.state.versions.get(name)
                     if version is None or _suspects(version).isdisjoint(hashes):
@@ -156,7 +157,7 @@ class Audit:
         """Examines the versions that only these machines have, as far as a caller can wait."""
         leaving, holders = set(machines), self._catalog.state.holders
         with suppress(TimeoutError, WeightlineError):
-            async with asyncio.timeout(CALLER_WAITS_S):
+            async with asyncio.timeout(FORGET_WAITS_S):
                 for name in self._held_on(leaving):
                     if leaving.issuperset(holders[name]):
                         await self.examine(name)

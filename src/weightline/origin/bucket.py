@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 from weightline.chunks import Buffer
 from weightline.origin.errors import Gone as Gone
-from weightline.origin.errors import Passing, TooSlow, cause_of, kind_of
+from weightline.origin.errors import Passing, TooSlow, cause_of, kind_of, timed_out
 from weightline.origin.providers import Provider
 from weightline.protocol.config import OriginAccess, is_loopback
 from weightline.protocol.gate import POLL_S, Gate
@@ -36,6 +36,8 @@ _CLIENT_SILENCE_S = 30.0
 """For an upload this is the time for a whole part, since nothing is heard until that has been sent."""
 _CONNECT_S = 20.0
 """Includes the look-up of the name, which takes up to 10 s while a name server is down."""
+_PATIENT_S = 300.0
+"""The limit on silence covers the look-up too, so after a timeout a node raises it for this long."""
 _ATTEMPTS = 4
 
 
@@ -60,6 +62,8 @@ class Bucket:
         self._given_token = token
         self._trouble = trouble
         self._store: ObjectStore | None = None
+        self._opened_patient = False
+        self._patient_until = 0.0
         self._token: str | None = None
         self._authorities: bytes | None = None
 
@@ -211,7 +215,9 @@ class Bucket:
 
     async def _open(self) -> "ObjectStore":
         await self._pass_gate()
-        if self._store is None:
+        patient = time.monotonic() < self._patient_until
+        if self._store is None or patient != self._opened_patient:
+            self._opened_patient = patient
             self._token, self._authorities = self._read_token(), self._read_authorities()
             self._store = self._connect()
         return self._store
@@ -237,8 +243,9 @@ class Bucket:
                 "base": 3,
             },
         }
+        node_silence_s = _CONNECT_S if self._opened_patient else _NODE_SILENCE_S
         client: Any = {
-            "read_timeout": timedelta(seconds=_NODE_SILENCE_S if node else _CLIENT_SILENCE_S),
+            "read_timeout": timedelta(seconds=node_silence_s if node else _CLIENT_SILENCE_S),
             "connect_timeout": timedelta(seconds=_CONNECT_S),
             "timeout": timedelta(days=1) if node else timedelta(minutes=10),
             # Each idle connection keeps a buffer of up to 400 kB.
@@ -267,6 +274,16 @@ class Bucket:
         }
         return S3Store(STAND_IN_BUCKET, config=stand_in, client_options=client, retry_config=retries)
 
+    def _is_named(self) -> bool:
+        """Whether a new connection has to ask a name server."""
+        own = (
+            Provider(self._scheme, self.access.options).endpoint
+            if self.is_object_storage
+            else self.access.url
+        )
+        host = urlsplit(own or "").hostname or "the provider's"
+        return not (is_loopback(host) or ":" in host or host.replace(".", "").isdecimal())
+
     @contextmanager
     def _errors(self, uploading: bool = False) -> Iterator[None]:
         from obstore.exceptions import BaseError, NotFoundError, PreconditionError
@@ -280,6 +297,8 @@ class Bucket:
         except PreconditionError:
             raise Gone("has changed") from None
         except (BaseError, OSError, ValueError) as error:
+            if self._gate is not None and timed_out(error) and self._is_named():
+                self._patient_until = time.monotonic() + _PATIENT_S
             with suppress(OSError):
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):
                     self._store = None

@@ -33,7 +33,7 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
     text = str(error)
     if re.search(r"EmptySegment|BadSegment", text):
         return OddKey
-    if _timed_out(error):
+    if timed_out(error):
         return TooSlow if uploading else WeightlineError
     retried = re.search(r"after \d+ retries", text)
     if not retried and (_PASSING_CODES.search(text) or re.search(r"kind: (Body|Decode|Interrupted)", text)):
@@ -61,12 +61,12 @@ def cause_of(error: Exception) -> str:
         return f"it answered {status[1]}" + (f" ({said[1]})" if said else "")
     if system := re.search(r'message: "([^"]+)"', detail):
         return system[1]
-    if _timed_out(error):
+    if timed_out(error):
         return "it does not answer, or is far too slow"
     if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
         return f"its certificate was refused ({certificate[1]})"
     return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
 
 
-def _timed_out(error: Exception) -> bool:
+def timed_out(error: Exception) -> bool:
     return isinstance(error, TimeoutError) or "TimedOut" in str(error)

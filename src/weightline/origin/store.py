@@ -109,9 +109,11 @@ class Origin:
         Returns the manifest with the folders of the first claim.
         """
         key = layout.version_key(manifest.version)
-        if await self.bucket.create(key, msgspec.json.encode(Claim(manifest, gpus))):
-            return manifest
+        # Looking first keeps a name safe on a server that ignores the condition of a write.
         owner = await self._read_claim(key)
+        if owner is None and await self.bucket.create(key, msgspec.json.encode(Claim(manifest, gpus))):
+            return manifest
+        owner = owner or await self._read_claim(key)
         if owner is None:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {manifest.version}, at {key}"

@@ -15,6 +15,7 @@ _NUMBER = re.compile(
     r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
 )
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
+_DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
 
@@ -54,7 +55,7 @@ class Completeness:
         for path in self._sizes:
             folder, slash, name = path.rpartition("/")
             is_weights = any(suffix in name.lower() for suffix in weights)
-            if found := _OF_TOTAL.fullmatch(name):
+            if (found := _OF_TOTAL.fullmatch(name)) and not name.lower().endswith(_DOCUMENTS):
                 rest = found[3] + found[4] + found[5]
                 totalled[folder + slash + found[1], rest, int(found[4])][int(found[2])] = path
             elif is_weights:
@@ -66,9 +67,11 @@ class Completeness:
             if max(parts) <= total and (missing := _first_missing(parts, first)) < first + total:
                 yield from self._gap(before, after, parts, missing)
         for (before, after), parts in numbered.items():
-            first = 0 if 0 in parts or before.endswith("consolidated.") else 1
-            alone = len(parts) == 1 and first == 1
-            if not alone and (missing := _first_missing(parts, first)) < max(parts):
+            consolidated = before.endswith("consolidated.")
+            first = 0 if 0 in parts or consolidated else 1
+            # Numbers that lie far apart are no series: adapters are named rank8 and rank64.
+            is_series = consolidated or (len(parts) > 1 and 2 * len(parts) >= max(parts))
+            if is_series and (missing := _first_missing(parts, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)
 
     def of_downloads(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:

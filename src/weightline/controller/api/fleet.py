@@ -76,6 +76,7 @@ async def declare_dead(api: Api, body: MachinesBody, key: str | None) -> Page[Ma
 @routes("POST /v1/fleet/forget", "admin", Lane.WRITE)
 async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
     """Remove machines that have no live starts, and revoke their credentials."""
+    await api.catch_up()
     await api.core.audit.before_losing(body.machines)
     return await _change(api, ForgetMachines(body.machines), key)
 

@@ -1,19 +1,34 @@
 """A model on the Hugging Face Hub. Its revision is resolved once, so every file is of the same commit."""
 
-import asyncio
 import re
 from collections.abc import Mapping
-from urllib.parse import unquote
+from typing import TypeVar
+from urllib.parse import quote, unquote
 
-from huggingface_hub import HfApi, RepoFile, errors, hf_hub_url
+import msgspec
+from huggingface_hub import constants, hf_hub_url
 from huggingface_hub.utils import build_hf_headers, parse_ratelimit_headers  # type: ignore[attr-defined]
 
-from weightline.publish.sources import streaming
 from weightline.publish.sources.base import SourceFile, bad_file
-from weightline.publish.sources.web import PASSING_STATUSES, Web
+from weightline.publish.sources.web import Web
 
-_LISTING_ATTEMPTS = 7
-_PASSING_ERRORS = re.compile(r"Timeout|ConnectError|ReadError|RemoteProtocolError")
+T = TypeVar("T")
+
+
+class _Model(msgspec.Struct):
+    sha: str | None = None
+
+
+class _Large(msgspec.Struct):
+    oid: str
+
+
+class _Entry(msgspec.Struct):
+    type: str
+    path: str
+    oid: str = ""
+    size: int = 0
+    lfs: _Large | None = None
 
 
 class Hub(Web):
@@ -24,53 +39,48 @@ class Hub(Web):
         """`hf://ORG/REPO`, with an optional `@REVISION` and then an optional `/FOLDER` or `/FILE`."""
         self._url = url
         self._repo, self._revision, self._within = parse(url)
+        if not re.fullmatch(r"\w[\w.-]*(/\w[\w.-]*)?", self._repo, re.ASCII):
+            raise bad_file(url, "is not of the form hf://ORG/REPO")
         super().__init__(build_hf_headers(library_name="weightline"))
         self._remote_paths: dict[str, str] = {}
         self._files: list[SourceFile] | None = None
 
     async def files(self) -> list[SourceFile]:
+        """Not through the hub's own client, which waits for ever and retries only some requests."""
         if self._files is None:
-            self._files = [self._describe(entry) for entry in await self._list_patiently()]
+            api = f"{constants.ENDPOINT}/api/models/{quote(self._repo)}"
+            model, _ = await self._ask(f"{api}/revision/{quote(self._revision, safe='')}", _Model)
+            self._revision = model.sha or self._revision
+            tree, entries = f"{api}/tree/{quote(self._revision, safe='')}", []
+            query: str | None = "recursive=True&expand=False"
+            while query:
+                page, query = await self._ask(f"{tree}?{query}", list[_Entry])
+                entries += page
+            inside = f"{self._within}/" if self._within else ""
+            self._files = [
+                self._describe(each)
+                for each in entries
+                if each.type == "file" and f"{each.path}/".startswith(inside)
+            ]
         return self._files
 
-    async def _list_patiently(self) -> list[RepoFile]:
-        for failures in range(1, _LISTING_ATTEMPTS + 1):
-            asked_s = 0.0
-            try:
-                return await asyncio.to_thread(self._list)
-            except errors.RevisionNotFoundError:
-                raise bad_file(self._url, f"has no revision {self._revision!r}") from None
-            except errors.HfHubHTTPError as error:
-                status, headers = error.response.status_code, error.response.headers
-                problem = self.explain(status, headers, error.response.text)
-                if status not in PASSING_STATUSES:
-                    break
-                asked_s = self.pause_asked_s(headers) if status in (429, 503) else 0.0
-            except Exception as error:  # The hub's client lets its HTTP library's errors through.
-                problem = " ".join(str(error).split())[:200]
-                if type(error).__name__ == "ProxyError":
-                    problem = f"the proxy answered {problem}; check HTTPS_PROXY and NO_PROXY"
-                if not _PASSING_ERRORS.search(type(error).__name__):
-                    break
-            if failures < _LISTING_ATTEMPTS:
-                await streaming.pause(failures + 1, asked_s)
-        raise bad_file(self._url, f"cannot be listed: {problem}")
+    async def _ask(self, url: str, kind: type[T]) -> tuple[T, str | None]:
+        """The reply, and the query that gives its next page."""
+        body, headers = await self.document(self._url, url)
+        following = re.search(r'<[^>?]*\?([^>]*)>\s*;\s*rel="?next', headers.get("link", ""))
+        try:
+            return msgspec.json.decode(body, type=kind), following[1] if following else None
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise bad_file(
+                self._url, "cannot be listed: the reply is not the hub's; check HF_ENDPOINT"
+            ) from None
 
-    def _list(self) -> list[RepoFile]:
-        api = HfApi()
-        self._revision = api.model_info(self._repo, revision=self._revision, timeout=30).sha or self._revision
-        entries = api.list_repo_tree(self._repo, revision=self._revision, recursive=True)
-        inside = f"{self._within}/" if self._within else ""
-        return [
-            entry for entry in entries if isinstance(entry, RepoFile) and f"{entry.path}/".startswith(inside)
-        ]
-
-    def _describe(self, entry: RepoFile) -> SourceFile:
+    def _describe(self, entry: _Entry) -> SourceFile:
         path = entry.path.removeprefix(self._within).lstrip("/") or entry.path.rpartition("/")[2]
         self._remote_paths[path] = entry.path
         # A gated repository shows asterisks in place of its hashes to those who lack access.
-        sha256 = entry.lfs.sha256 if entry.lfs and "*" not in entry.lfs.sha256 else None
-        return SourceFile(path, entry.size, entry.blob_id, sha256)
+        sha256 = entry.lfs.oid if entry.lfs and "*" not in entry.lfs.oid else None
+        return SourceFile(path, entry.size, entry.oid, sha256)
 
     def url_of(self, file: SourceFile) -> str:
         return hf_hub_url(self._repo, self._remote_paths[file.path], revision=self._revision)
@@ -83,6 +93,8 @@ class Hub(Web):
         code, said = headers.get("x-error-code"), headers.get("x-error-message")
         if code == "GatedRepo":
             return "the model is gated; accept its terms on the hub, and set HF_TOKEN"
+        if code == "RevisionNotFound":
+            return f"it has no revision {self._revision!r}"
         if status == 429:
             return "the hub's rate limit was reached (429); try again later, or set HF_TOKEN for a higher one"
         if code == "RepoNotFound" or status == 401:

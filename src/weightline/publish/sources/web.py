@@ -18,7 +18,7 @@ from weightline.publish.sources import streaming
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
 from weightline.publish.sources.streaming import ATTEMPTS, BrokeOff, Streams
 
-PASSING_STATUSES = {408, 425, 429, 500, 502, 503, 504, 520, 521, 522, 523, 524}
+_PASSING_STATUSES = {408, 425, 429, 500, 502, 503, 504, 520, 521, 522, 523, 524}
 _CONNECTION_ERRORS = (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError)
 _CONNECT_S = 20.0
 """Includes the look-up of the name, which takes up to 10 s while a name server is down."""
@@ -138,7 +138,7 @@ class Web(Source):
                     reply = await self._send(url, span)
             except aiohttp.ClientHttpProxyError as error:
                 problem = f"the proxy answered {error.status}; check HTTPS_PROXY and NO_PROXY"
-                if error.status not in PASSING_STATUSES:
+                if error.status not in _PASSING_STATUSES:
                     break
             except aiohttp.ClientSSLError as error:
                 raise bad_file(name, f"cannot be fetched: {error}") from None
@@ -159,7 +159,7 @@ class Web(Source):
                 problem = self.explain(reply.status, reply.headers, body)
                 if reply.status == 401 and not logged_in and (logged_in := await self.log_in(reply)):
                     continue
-                if reply.status not in PASSING_STATUSES and "<Code>RequestTimeout<" not in body:
+                if reply.status not in _PASSING_STATUSES and "<Code>RequestTimeout<" not in body:
                     break
                 asked_s = self.pause_asked_s(reply.headers) if reply.status in (429, 503) else 0.0
             if failures < ATTEMPTS:
