@@ -1,0 +1,42 @@
+"""Flushes of real files."""
+
+import errno
+import os
+
+import pytest
+
+from weightline.agent import flushing
+from weightline.agent.directory import Directory
+from weightline.agent.disk import Disk
+from weightline.policy.agent.actions import BeginFlush
+from weightline.records.manifests import FileEntry
+
+SIZES = {"large": 5 * flushing.STEP_BYTES + 1, "small": 10, "empty": 0}
+
+
+@pytest.fixture
+def flush(tmp_path):
+    disk = Disk(Directory(str(tmp_path)))
+    for name, size in SIZES.items():
+        (tmp_path / "staging" / name).write_bytes(bytes(size))
+    files = tuple(FileEntry(name, size, "", 65_536, "") for name, size in SIZES.items())
+    return flushing.Flush(disk, BeginFlush(1, "staging", files, ("staging",)))
+
+
+def test_a_large_file_is_counted_as_it_goes_and_every_path_is_synced(flush, monkeypatch):
+    counts = {}
+
+    def note(descriptor: int) -> None:
+        counts[os.path.basename(os.readlink(f"/proc/self/fd/{descriptor}"))] = flush.done_bytes
+
+    monkeypatch.setattr(flushing, "THREADS", 1)
+    monkeypatch.setattr(os, "fsync", note)
+    flush.run()
+    assert counts.keys() == {*SIZES, "staging"} and counts["large"] == 5 * flushing.STEP_BYTES
+    assert flush.done_bytes == sum(SIZES.values())
+
+
+def test_a_write_that_failed_on_its_way_to_the_disk_fails_the_flush(flush, monkeypatch):
+    monkeypatch.setattr(flushing, "_sync_file_range", lambda *_: flushing.ctypes.set_errno(errno.EIO) * 0 - 1)
+    with pytest.raises(OSError, match="Input/output"):
+        flush.run()

@@ -1,0 +1,72 @@
+"""A directory that release 0.3.0 wrote is taken over under running servers, with nothing fetched again."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.install.test_upgrade import release, server_ids
+from tests.support.clusters import eventually, sha256_of_files, write_model
+from tests.support.real_cluster import real_cluster
+from weightline.agent.directory import Directory
+from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
+from weightline.lab.disks import used_bytes
+
+__all__ = ["release"]
+
+SHARED = {"weights": 3_000_000, "sub/licence": 2000}
+
+
+def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) -> None:
+    with real_cluster(controllers=1, release=release) as cluster:
+        cluster.join("gpu1", gpus=8)
+        cluster.await_ready("gpu1")
+        store, sources = cluster.root / "gpu1/store", {}
+
+        def start(version: str) -> dict:
+            (started,) = json.loads(cluster.run("start", version, "--json"))["items"]
+            assert sha256_of_files(started["model_dir"]) == sha256_of_files(sources[version])
+            return started
+
+        for version, own in (("served:1", "a"), ("idle:1", "b"), ("onnx:1", "model.onnx"), ("cold:1", "c")):
+            source = sources[version] = write_model(cluster.root / own, SHARED | {own: 100_000})
+            shutil.copy(source / own, source / "again")
+            (source / "serve.sh").write_text("#!/bin/sh\n")
+            cluster.run("publish", version, source, "--warm", 0, "--include", "*")
+        served = Path(start("served:1")["model_dir"])
+        cluster.run("stop", start("idle:1")["id"], start("onnx:1")["id"])
+        with cluster.client() as client:
+            eventually(lambda: [each.state for each in client.starts()].count("stopped") == 2)
+        inodes = {path: path.stat().st_ino for path in served.rglob("*")}
+        servers, size = server_ids(cluster), used_bytes(store)
+        cluster.stop("gpu1")
+        # As an interrupted fetch leaves it. With the origin stopped, these are the only bytes to be had.
+        unfinished = (sources["cold:1"] / "c").read_bytes()
+        digest = digest_of(hash_chunks(unfinished, chunk_bytes_for(len(unfinished))))
+        (store / "blobs" / digest).write_bytes(unfinished)
+        cluster.stop("origin")
+
+        cluster.release = None
+        cluster.start("agent", "gpu1")
+        eventually(lambda: cluster.log("gpu1").count("connected to the controller") > 1)
+        cluster.await_ready("gpu1")
+        assert (store / "format-2").exists() and not {"format-1", "blobs"} & {*os.listdir(store)}
+        assert used_bytes(store) <= size + len(unfinished) + 4096
+        copies = {version: Path(start(version)["model_dir"]) for version in sources}
+        assert {path.stat().st_nlink for path in copies["onnx:1"].rglob("*") if path.is_file()} == {1}
+        assert all(os.access(copy / "serve.sh", os.X_OK) for copy in copies.values())
+        assert {path: path.stat().st_ino for path in served.rglob("*")} == inodes
+        assert servers and servers < server_ids(cluster)
+        with cluster.client() as client:
+            assert client.get_machine("gpu1").fetched_bytes == 0
+
+
+@pytest.mark.parametrize("marker", ["format-1", "format-2"])
+def test_a_migration_that_was_cut_short_is_finished(tmp_path: Path, marker: str) -> None:
+    write_model(tmp_path, {marker: 0, "blobs/linked": 10, "blobs/partial": 10, "copies/m@1/notes": 0})
+    os.link(tmp_path / "blobs/linked", tmp_path / "copies/m@1/weights")
+    Directory(str(tmp_path))
+    left = {"format-2", "copies/m@1/notes", "copies/m@1/weights", "staging/format-1/partial"}
+    assert sha256_of_files(tmp_path).keys() == left
