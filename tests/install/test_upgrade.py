@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -30,9 +31,23 @@ LASTING = {
 def release(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder, commit = tmp_path_factory.mktemp("release"), RELEASES[request.param]
     repository = Path(__file__).parents[2]
-    subprocess.run(["git", "archive", "-o", folder / "src.tar", commit, "src"], cwd=repository, check=True)
-    subprocess.run(["tar", "-xf", "src.tar"], cwd=folder, check=True)
-    return folder / "src"
+    subprocess.run(["git", "archive", "-o", folder / "all.tar", commit], cwd=repository, check=True)
+    subprocess.run(["tar", "-xf", "all.tar"], cwd=folder, check=True)
+    # It is built and not only unpacked, since it has a native module of its own.
+    install = [
+        "uv",
+        "pip",
+        "install",
+        "--quiet",
+        "--no-deps",
+        "--python",
+        sys.executable,
+        "--target",
+        "built",
+        ".",
+    ]
+    subprocess.run([sys.executable, "-m", *install], cwd=folder, check=True)
+    return folder / "built"
 
 
 @pytest.fixture

@@ -13,6 +13,7 @@ from weightline.agent import files
 from weightline.agent.delays import Delays
 from weightline.agent.directory import Directory
 from weightline.agent.leases import lease_largest, release
+from weightline.agent.reclaiming import Reclaimer
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import (
     DiskJob,
@@ -38,10 +39,12 @@ _FULL = (errno.ENOSPC, errno.EDQUOT)
 class Disk:
     """Performs the state machine's jobs. The fake disk of the tests is held to the same contract."""
 
-    def __init__(self, directory: Directory) -> None:
+    def __init__(self, directory: Directory, fill_bytes_per_s: int | None = None) -> None:
+        """`fill_bytes_per_s` is the most that fetches can write, if that is known."""
         self.directory = directory
         self.root = directory.root
         self.delays = Delays()
+        self.reclaimer = Reclaimer(fill_bytes_per_s)
 
     def path(self, relative: str) -> str:
         return f"{self.root}/{relative}"
@@ -58,6 +61,8 @@ class Disk:
                 self.delays.patiently(partial(self._take, step))
         finally:
             after = release(guards)
+            if any(isinstance(step, Remove) for step in job.steps):
+                self.reclaimer.get_ahead()
         return DiskDone(job.job, before, after)
 
     def survey(self, job: int) -> Surveyed:
@@ -99,7 +104,9 @@ class Disk:
         return f"the folder {min(folders)} is gone" if folders else None
 
     def free(self) -> Room | None:
-        """What this process may still write, whatever the cap says. None if the file system has no size."""
+        """What this process may still write, whatever the cap says. None if that cannot be told."""
+        if self.reclaimer.busy:
+            return None
         status = os.statvfs(self.root)
         blocks, inodes = (
             (status.f_bavail, status.f_favail) if os.geteuid() else (status.f_bfree, status.f_ffree)
@@ -117,6 +124,7 @@ class Disk:
             reason = Reason(code, f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}")
         else:
             reason = error.reason
+        self.reclaimer.finish()
         available = None
         with suppress(OSError):
             if reason.code is Code.NO_DISK_SPACE and (available := self.free()) and folder:
@@ -139,12 +147,12 @@ class Disk:
                 files.remove(self.path(step.path))
                 os.link(self.path(step.existing), self.path(step.path), follow_symlinks=False)
             case OwnFile():
-                files.own_file(self.path(step.path), step.bytes)
+                files.own_file(self.path(step.path), step.bytes, before_copying=self.reclaimer.finish)
             case Rename():
                 with suppress(*[OSError] * step.optional), self.delays.timing():
                     os.rename(self.path(step.existing), self.path(step.path))
             case Remove():
-                files.remove(self.path(step.path))
+                files.remove(self.path(step.path), self.reclaimer.unlink)
             case Sync():
                 for path in step.paths:
                     with self.delays.timing():

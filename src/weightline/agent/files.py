@@ -1,7 +1,6 @@
 """Single operations on the store's files. They block, and none follows a symbolic link."""
 
 import os
-import shutil
 import stat
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -54,9 +53,15 @@ def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tup
             yield from walk(root, below=f"{below}{entry.name}/")
 
 
-def remove(path: str) -> None:
-    if status := status_of(path):
-        shutil.rmtree(path) if stat.S_ISDIR(status.st_mode) else os.unlink(path)
+def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
+    """Removes a file or a whole folder, if it is there."""
+    status = status_of(path)
+    if status and stat.S_ISDIR(status.st_mode):
+        for name in os.listdir(path):
+            remove(f"{path}/{name}", unlink)
+        os.rmdir(path)
+    elif status:
+        unlink(path)
 
 
 def make_folder(path: str) -> None:
@@ -82,10 +87,11 @@ def prune(folder: str, files: frozenset[str], folders: frozenset[str]) -> None:
         sync(parent)
 
 
-def own_file(path: str, most_bytes: int) -> None:
+def own_file(path: str, most_bytes: int, before_copying: Callable[[], None]) -> None:
     """Leaves a file with one link. One that had more is copied, since a server may be reading it."""
     status = status_of(path)
     if status and status.st_nlink > 1:
+        before_copying()
         with open_file(path) as shared:
             os.unlink(path)
             with open_file(path, os.O_RDWR | os.O_CREAT) as own:

@@ -16,7 +16,7 @@ from weightline.agent.leases import Lease, lease_largest, release
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import BeginFetch, SteerFetch
 from weightline.policy.agent.events import Fetched, Stamps
-from weightline.policy.footprint import stored_list_bytes
+from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.protocol.threads import in_thread
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.service import Fetch, Transfers
@@ -150,6 +150,8 @@ class Filling:
                 self._copy([self._disk.path(self._paths[file.digest])], target, file.bytes)
 
     def _copy(self, sources: list[str], target: str, size: int) -> None:
+        if size > SMALL_FILE_BYTES:
+            self._disk.reclaimer.finish()
         with files.open_first(sources) as source, files.open_file(target, os.O_RDWR) as copy:
             files.copy_bytes(source, copy, size, self._go_on)
             files.settle_mode(copy.fileno())

@@ -65,12 +65,16 @@ class Lease:
             os.dup2(nothing.fileno(), self._descriptor, inheritable=False)
 
 
+def spare_leases() -> int:
+    """How many one job may take now. Half of what is free is left for the next, whose files may be larger."""
+    free = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // SHARE_OF_DESCRIPTORS - len(_held)
+    return max(0, min(MAX_LEASES, free // 2))
+
+
 def lease_largest(sizes: Mapping[str, int], folder: str, writing: bool) -> dict[str, Lease]:
     """Of the files at these paths under the folder."""
-    spare = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // SHARE_OF_DESCRIPTORS - len(_held)
     leases = {}
-    # Half is left for the next job, whose files may be larger.
-    for path in sorted(sizes, key=sizes.__getitem__, reverse=True)[: max(0, min(MAX_LEASES, spare // 2))]:
+    for path in sorted(sizes, key=sizes.__getitem__, reverse=True)[: spare_leases()]:
         with suppress(OSError):
             leases[path] = Lease(f"{folder}/{path}", writing)
     return leases

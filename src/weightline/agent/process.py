@@ -107,7 +107,9 @@ class Agent:
         gate = Gate(config.gate_file)
         self._transfers = Transfers(config, gate)
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
-        self._storage = Storage(config, Disk(home), self._transfers, tasks, self._emit)
+        # An import is not held to the link's rate.
+        disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)
+        self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
         remembered = self._known.addresses or directory.known_controllers(root)
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
