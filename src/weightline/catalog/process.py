@@ -14,6 +14,7 @@ from pathlib import Path
 from weightline.catalog.binary import etcd_version, mismatch
 from weightline.catalog.disk import ReplicaDisk
 from weightline.catalog.etcd import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
+from weightline.catalog.hosts import HostsFile
 from weightline.catalog.news import Invitation
 from weightline.catalog.roster import peer_url
 from weightline.protocol.channel import split_address
@@ -122,6 +123,8 @@ class EtcdProcess:
         flags[f"{trial}peer-skip-client-san-verification"] = True
         self.log = disk.folder / "etcd.log"
         tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
+        configured = (peer_url(member.etcd_peer) for member in config.members)
+        self._hosts = HostsFile(disk.folder / "hosts", (*peers.values(), *configured))
         self._command = [
             *tether,
             str(binary.absolute()),
@@ -133,8 +136,8 @@ class EtcdProcess:
     def _spawn(self) -> subprocess.Popen[bytes]:
         with open(self.log, "ab") as output:
             # The kernel ties the child to the thread that starts it, so this must be the event loop's.
-            return subprocess.Popen(
-                self._command,
+            child = subprocess.Popen(
+                [*self._hosts.command_prefix(), *self._command],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -143,6 +146,8 @@ class EtcdProcess:
                 process_group=0,
                 env={name: value for name, value in os.environ.items() if name.startswith("GO")},
             )
+        self._hosts.refresh_while(lambda: child.returncode is None)
+        return child
 
     async def restart(self) -> None:
         """Only for a learner that has never answered, and so cannot have been given a vote."""
