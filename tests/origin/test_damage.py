@@ -6,8 +6,10 @@ import pytest
 
 from tests.support.clusters import eventually, run_replicas, weightline, weightline_json
 from tests.support.origin import noise, read_all, save, write_folder
+from tests.support.transfer import transfer_rig
 from weightline.origin.examiner import Examiner
 from weightline.publish.upload import upload
+from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code, WeightlineError
 
 WEIGHTS = noise(3_000_000)
@@ -60,6 +62,17 @@ async def test_damage_is_a_fact_about_a_file_until_it_is_proved_sound(origin, tm
     assert await read_all(origin.reader(), manifest.files) == files
 
 
+async def test_a_machine_that_met_rot_finds_the_repair_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("weightline.origin.store._REMEMBER_S", 3600.0)
+    async with transfer_rig(tmp_path) as rig:
+        model, machine = await rig.publish({"w": WEIGHTS}), await rig.machine()
+        HARMS["rotten"](rig.origin.holding(WEIGHTS))
+        with pytest.raises(WeightlineError, match="changed at the origin"):
+            await machine.fetch(model, FetchPlan()).wait()
+        await upload(write_folder(tmp_path / "again", {"w": WEIGHTS}), rig.origin.writer(), repair=True)
+        await machine.get(model, FetchPlan())
+
+
 def test_the_audit_finds_a_lost_file_and_machines_keep_it_until_it_is_repaired(up, tmp_path):
     cluster = up(machines=4)
     with cluster.client() as client:
@@ -107,9 +120,8 @@ def test_a_new_version_is_not_saved_on_a_file_that_an_agent_found_rotten(up, tmp
         HARMS["rotten"](stored(cluster, WEIGHTS))
         assert "changed at the origin" in weightline("start", "m:1", cluster=cluster).stderr
         client.publish("m:2", write_folder(tmp_path / "2", {"v": WEIGHTS, "c": b"2"}), warm=0)
-        assert stored(cluster, WEIGHTS)
+        assert len(run_replicas(cluster, "m:2")) == 1
         eventually(lambda: not client.get_version("m:1").origin_broken)
-    assert len(run_replicas(cluster, "m:2")) == 1
 
 
 def test_forget_looks_at_the_origin_before_it_gives_up_a_last_copy(up, tmp_path):

@@ -311,3 +311,18 @@ async def test_a_name_is_safe_at_an_origin_that_ignores_conditions(bucket, tmp_p
     await save(as_origin(bucket), "m:1", write_folder(tmp_path / "1", {"w": b"first"}))
     with pytest.raises(WeightlineError, match="other bytes"):
         await save(as_origin(bucket), "m:1", write_folder(tmp_path / "2", {"w": b"other"}))
+
+
+async def test_a_file_whose_parts_keep_timing_out_is_sent_once_more(bucket, tmp_path, monkeypatch):
+    monkeypatch.setattr("weightline.origin.bucket._CLIENT_SILENCE_S", 3.0)
+    begun = []
+
+    async def narrow(request):
+        if "uploads" in request.query:
+            begun.append(request.path)
+        if "partNumber" in request.query and request.path == begun[0]:
+            await asyncio.sleep(60)
+
+    bucket.fault, files = narrow, {"w": noise(20 * MIB)}
+    entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
+    assert await read_all(as_origin(bucket), entries) == files

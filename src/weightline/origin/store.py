@@ -20,7 +20,7 @@ from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 
 _REMEMBER_S = 5.0
-"""Short, so that a fetch which meets rotten bytes soon finds the copy that repairs them."""
+"""How long a listing of a file's copies is used for."""
 
 
 class Origin:
@@ -62,6 +62,10 @@ class Origin:
             except Gone as error:
                 problem = error
         raise _changed(file, problem)
+
+    def forget_copies(self) -> None:
+        """For a reader that got wrong bytes, since a repair may have added a copy. Any thread may call it."""
+        self._known_until = 0.0
 
     async def _candidates(self, file: FileEntry) -> AsyncIterator[Copy]:
         """The copies seen lately, and then any others that a fresh look finds."""

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from random import Random
 
 from weightline.records.plans import Peer, Route
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer import stripe_events as events
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
@@ -140,6 +140,8 @@ class StripeFetcher:
             if isinstance(action.source, Peer):
                 self._source = self._connect(action.source, action.timeout_s)
             else:
+                if self.machine.reason and self.machine.reason.code is Code.ORIGIN_CHANGED:
+                    self._context.origin.forget_copies()
                 self._source = OriginSource(self._context)
         except OSError as error:
             return self._failure(error)

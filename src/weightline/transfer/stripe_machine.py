@@ -275,7 +275,7 @@ class StripeMachine:
             self._leave_peer(Fault.WRONG_BYTES, f"it sent wrong bytes for {path}", now)
             self._actions.append(events.Complain(source, piece, self._connect_timeout_s(now)))
         else:
-            message = f"{path} has changed at the origin; run `weightline publish --repair`"
+            message = f"{path} has changed at the origin; publish the version again to repair it"
             self._leave_origin(Reason(Code.ORIGIN_CHANGED, message), now)
 
     def _leave_peer(self, fault: Fault, problem: str, now: float) -> None:

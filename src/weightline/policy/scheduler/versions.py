@@ -36,7 +36,8 @@ def suspect(ledger: Ledger, name: str, reason: Reason) -> None:
         (file for file in version.manifest.files if is_named(file.path)), key=lambda f: -len(f.path)
     )
     damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
-    ledger.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
+    if named or not version.origin_broken:
+        ledger.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
 
 
 def record_damage(ledger: Ledger, command: RecordDamage) -> None:

@@ -1,0 +1,78 @@
+"""The leader's slow look at the origin, with a real origin and the scheduler's own rules."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from tests.support.origin import noise, save, write_folder
+from tests.support.transfer import until
+from weightline.controller.audit import Audit
+from weightline.origin.examiner import Examiner
+from weightline.policy.scheduler import versions
+from weightline.policy.scheduler.ledger import Ledger
+from weightline.records.commands import RecordDamage
+from weightline.records.machines import Inventory
+from weightline.records.reasons import Code, Reason
+from weightline.records.versions import Version
+
+FILES = {"a": noise(200_000, "a"), "b/a": noise(200_000, "b")}
+
+
+@pytest.fixture
+async def leader(origin, tmp_path, monkeypatch):
+    for name in ("POLL_S", "ROUND_PAUSE_S", "FILE_PAUSE_S"):
+        monkeypatch.setattr(f"weightline.controller.audit.{name}", 0.01)
+    ledger, writer = Ledger(), origin.writer()
+
+    async def submit(command):
+        versions.record_damage(ledger, command)
+
+    catalog = SimpleNamespace(state=ledger.state, loaded=True, format=2)
+    audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time)
+    ledger.listeners.append(lambda old, new: audit.catalog_changed([(old, new)]))
+    manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
+    ledger.write(Version("m:1", manifest, 1, time.time()))
+    ledger.write(Inventory("m0", 1, 1, ("m:1",), ""))
+    running = asyncio.create_task(audit.run())
+    yield ledger
+    running.cancel()
+    await asyncio.wait([running])
+
+
+def report(ledger: Ledger, message: str) -> None:
+    versions.suspect(ledger, "m:1", Reason(Code.ORIGIN_CHANGED, message))
+
+
+def damaged(ledger: Ledger) -> list[str]:
+    return [each.path for each in ledger.version("m:1").damage]
+
+
+async def test_the_scrub_finds_rot_that_no_machine_has_met(origin, leader, monkeypatch):
+    origin.holding(FILES["a"]).write_bytes(bytes(200_000))
+    monkeypatch.setattr("weightline.controller.audit.SCRUB_AFTER_S", -1.0)
+    await until(lambda: damaged(leader) == ["a"])
+
+
+async def test_one_rotten_file_has_the_others_read(origin, leader):
+    for content in FILES.values():
+        origin.holding(content).write_bytes(bytes(200_000))
+    report(leader, "b/a has changed at the origin")
+    assert damaged(leader) == ["b/a"]
+    await until(lambda: damaged(leader) == ["a", "b/a"])
+
+
+@pytest.mark.parametrize("message", ["a has changed at the origin", "names no file"])
+async def test_a_false_report_is_cleared_by_reading(leader, message):
+    report(leader, message)
+    assert leader.version("m:1").origin_broken
+    await until(lambda: not leader.version("m:1").origin_broken)
+
+
+async def test_an_examination_does_not_clear_a_later_report(leader):
+    report(leader, "a has changed at the origin")
+    before = leader.version("m:1").damage
+    report(leader, "'b/a' is gone at the origin")
+    versions.record_damage(leader, RecordDamage("m:1", before, ()))
+    assert damaged(leader) == ["b/a"] and leader.version("m:1").origin_broken
