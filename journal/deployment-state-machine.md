@@ -22,7 +22,7 @@ The simulation found four faults in the first draft, which the hand-written test
 | A silent old replica was stopped because the count was met, and a serving one was stopped for room in the same pass | Silent ones wait until the new release alone meets the count |
 | A replica was stopped for room while silent ones filled `max_surge`, so nothing could start | Room includes the surge limit |
 | A surplus that was trimmed after a machine's return lost its drain to an unrelated shortage | Only a count that has risen shortens a drain |
-| A new leader that had no reports yet trimmed blindly | It goes by the committed state and reason |
+| A new leader that had no reports yet trimmed blindly | It waits for the reports that are due, and otherwise goes by the committed state and reason |
 
 ## Choices
 **A release that can never be placed: refuse or halt.** Refusing gives the quickest answer, but a fleet that scales from no machines, or whose runtimes

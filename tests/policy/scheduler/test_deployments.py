@@ -208,13 +208,15 @@ def test_on_tight_disks_a_roll_empties_whole_machines_or_stops_nothing(unavailab
 
 
 def test_the_room_that_a_roll_makes_goes_to_that_roll():
-    fleet = Fleet(2, gpus=2)
-    fleet.publish("a:1", "a:2", "other:1")
-    fleet.scale("a:1", 4)
+    fleet = Fleet(1, gpus=2, disk_bytes=1_500_000)
+    fleet.publish("a:1", "a:2")
+    fleet.scale("a:1", 2)
     fleet.run(5)
-    fleet.scale("a:2", 4, max_unavailable=2)
-    fleet.run(60, lambda: fleet.start("other:1"))
-    assert len(fleet.running("a:2")) == 4
+    early = fleet.running()[0].name
+    fleet.breaks = lambda start: start.name == early and start.state is State.STOPPING
+    fleet.scale("a:2", 2, max_unavailable=2)
+    fleet.run(30, lambda: fleet.start("a:1"))
+    assert len(fleet.running("a:2")) == 2
 
 
 def test_a_roll_stops_no_replica_of_a_silent_machine_until_others_serve():
