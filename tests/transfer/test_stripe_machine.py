@@ -220,6 +220,15 @@ def test_a_new_plan_is_followed_once_the_piece_on_its_way_is_in() -> None:
     assert world.sent == {A: 4, B: 46}
 
 
+def test_a_new_plan_is_followed_at_once_if_the_source_is_only_catching_up() -> None:
+    world = World(Route((A,), 600), {A: 0, B: LINK}, chunks=50)
+    world.keepalives[A] = Keepalive(advancing=True)
+    steered_at = world.run(2)
+    world.machine.handle(events.Steered(Route((B,), 600)), steered_at)
+    world.run(10)
+    assert world.opened[1:] == [(steered_at, B)]
+
+
 def test_a_shortage_here_is_not_held_against_the_peer() -> None:
     world = World(Route((A, B), 0), {A: LINK, B: LINK, ORIGIN: LINK}, chunks=50)
     world.run(0.1)

@@ -25,8 +25,6 @@ class Requests:
     def __init__(self, stripes: Stripes, stripe: int) -> None:
         self.asked: deque[Piece] = deque()
         self.asked_bytes = 0
-        self.waited_in_vain = False
-        """The last wait ended with no piece answered."""
         self._stripes = stripes
         self._stripe = stripe
         self._chunk_bytes = 0
@@ -59,7 +57,6 @@ class Requests:
 
     def settle(self, kept: Sequence[bool], now: float) -> list[Piece]:
         """Takes the answered pieces off, and returns those that were kept."""
-        self.waited_in_vain = not kept
         pieces = []
         for is_kept in kept:
             piece = self._take_oldest()

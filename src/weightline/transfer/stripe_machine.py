@@ -63,6 +63,7 @@ class StripeMachine:
         self._around = events.Observed()
         self._actions: deque[events.Action] = deque()
         self._advanced_at = self._paused_until = -math.inf
+        self._has_part_of_piece = False
         self._origin_wrongs = 0
         self._source_lag, self._disk_lag = Lag(), Lag()
         self._lagging: Choice = None
@@ -162,8 +163,7 @@ class StripeMachine:
         return 2 * self.router.timeout_s(now)
 
     def _is_mid_piece(self, now: float) -> bool:
-        waiting = self._requests.asked and self._requests.waited_in_vain
-        return bool(waiting) and self._quiet_s == 0 and now < self._advanced_at + FINISH_PIECE_S
+        return self._has_part_of_piece and now < self._advanced_at + FINISH_PIECE_S
 
     def _observed(self, around: events.Observed, now: float) -> None:
         self._around = around
@@ -184,6 +184,7 @@ class StripeMachine:
         source = self.reading
         assert source is not None
         pieces = self._requests.settle(event.kept, now)
+        self._has_part_of_piece = bool(event.arrived_bytes) and not (event.kept or event.keepalive)
         plain_bytes = sum(piece.size for piece in pieces)
         self.meter.add(now, event.wire_bytes, plain_bytes, event.starved_s)
         if event.forwarded:
@@ -302,6 +303,7 @@ class StripeMachine:
             if self.reason is not _YIELDING:
                 self.reason = None
         self.reading, self.last_fault = None, problem or self.last_fault
+        self._has_part_of_piece = False
         self._requests.give_back_all()
         self.meter.reset()
         self._actions = deque(action for action in self._actions if not isinstance(action, events.Pace))
