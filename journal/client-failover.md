@@ -12,7 +12,7 @@ and the standard library keeps a command's start near 100 ms.
 
 Hedging makes duplicates normal. A copy of `scale 5` can sit in a paused controller and be delivered after `scale 10`; a late
 `stop --version` would stop starts made since. That each command is harmless when repeated *at once* is not enough. Closing the losing
-connection helps, but the controller may have passed the command on already. So every write carries a key, which the leader remembers
+connection would not be enough, since the controller may have passed the command on already. So every write carries a key, which the leader remembers
 with its outcome. `verify` and `purge` are too costly to do twice, so a quick read finds a working controller first and they hedge only after a minute.
 
 A wrong first guess: the client reported `overloaded` ("nothing changed") if any controller had said so. If another had dropped the

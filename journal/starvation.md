@@ -46,7 +46,10 @@ real clock, and a controller that has never had a mirror holds no call for long.
 
 **With priority denied and the client unstarved, the run still fails.** The one run after that fix was worse: 903 late answers, and no convergence after a restart of all five.
 One controller answered nothing for 70 s. It looks like a collapse: callers that time out come back with new TLS handshakes, which take all of its 2% of a core.
-The likely cure is to put the API behind the newest-first doorway that agents use. That changes what every client sees in a flood, and has not been tried.
+The API has since gone behind the agents' newest-first queue, and [handshakes cost a seventh as much](reconnect-storms.md). **The run still fails**, in two runs of two
+(`--no-priority`, 3 cores of a shared host). At a host load of 20 to 70 on 32 cores, no answer was late and the lead was steady. But after a kill of all five, the imports
+took 60 s (0.7 s of processor time, with no large part) and reopening took 40 s more, against a limit of 90 s. At a host load of 45 to 190, so with other work on
+the same cores, 1,548 answers were late and the catalog stayed closed. Neither run had a wrong answer. Not tried: counting a call's deadline from when the kernel received it.
 
 Without priority, a controller on 2% of a core is still slow: the median answer took 1.7 s, against 1.3 s before. Its profile is flat, mostly system calls for
 batches that already grow under pressure, so nothing more was tried.
