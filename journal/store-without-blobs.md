@@ -65,3 +65,6 @@ One run each, on ext4, on 32 cores with a load average of 20 to 70.
 | Failed starts of a warm version beside four of 17,000 equal files | 36 of 66 | 0 of 64 |
 | Failed cold starts of 300 files, with 1,024 descriptors | 8 of 8 | 0 of 8 |
 | Wait of a small model that shares a licence, and of one that does not | 26 s, 3 s | 3.1 s, 3.2 s |
+| Warm start beside 60 versions of 5,000 files, over alone | 5 | 1.1 |
+
+Small files cost more than they did. A version whose 5,000 small files are all on the machine already takes about 3.3 s to copy and sync.

@@ -171,6 +171,19 @@ def test_a_launch_gets_room_for_its_log_if_an_idle_copy_can_give_it():
     scene.run(model("warm", 100))
 
 
+def test_the_sound_files_of_a_protected_copy_that_cannot_be_repaired_are_not_evicted():
+    scene, last = Scene(), manifest_of("last:1", good=300 * MB, rotten=100 * MB)
+    scene.cache(last, model("idle", 400))
+    scene.want(protect=("last:1",))
+    scene.agent.corrupt("rotten")
+    scene.agent.fetch_error = Reason(Code.ORIGIN_CHANGED, "the origin has lost it")
+    scene.queue(last)
+    scene.settle()
+    scene.agent.fetch_error = None
+    scene.cache(model("x", 400), last)
+    assert scene.agent.fetched.count("good") == 1
+
+
 def test_a_copy_that_cannot_be_deleted_is_passed_over():
     scene = Scene()
     scene.cache(model("stuck", 400), model("idle", 400))

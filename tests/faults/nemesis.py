@@ -226,14 +226,20 @@ class Lane:
         choices, staging = Random(self.rng.random()), self.local.disks[node] / "staging"
 
         def staged() -> set[Path]:
-            return {Path(parent, name) for parent, _, names in os.walk(staging) for name in names}
+            """Without the files that a fetch has not begun yet, which are empty."""
+            found = set()
+            for path in (Path(parent, name) for parent, _, names in os.walk(staging) for name in names):
+                with contextlib.suppress(FileNotFoundError):
+                    if path.stat().st_size:
+                        found.add(path)
+            return found
 
         with self._noted("flip", node):
             known = staged()
             for _ in range(100):
                 await asyncio.sleep(0.03)
-                for path in sorted(staged() - known):
-                    known.add(path)
+                before, known = known, staged()
+                for path in sorted(known - before):
                     await self._plant("flip", node, path, choices.random() / 4)
 
     async def lie(self, node: str) -> None:

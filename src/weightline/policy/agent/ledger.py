@@ -195,14 +195,14 @@ class Ledger:
         self,
         newcomers: dict[str, Footprint],
         candidates: Iterable[Copy],
-        stuck: Collection[str] = (),
+        kept_leftovers: Collection[str] = (),
         at_least: Room | None = None,
     ) -> Eviction | None:
         """Leftovers first, then as few of `candidates`, in their order, as will do. None if all would not."""
         floor = at_least or Room()
         over_cap = self.used_bytes + self.growth(newcomers) - self.capacity_bytes
         excess = Room(max(over_cap, floor.bytes), floor.inodes)
-        leftovers, kept = [], {*stuck, *map(copy_folder, newcomers)}
+        leftovers, kept = [], {*kept_leftovers, *map(copy_folder, newcomers)}
         for name, room in self.leftovers.items():
             if name not in kept and not excess.fits_in(Room()):
                 leftovers.append(name)

@@ -283,7 +283,7 @@ class Store:
             manifests = [wanted[version] for version in pin.versions]
             if all(self._clear_way(manifest, needs, now) for manifest in manifests):
                 lacking = [manifest for manifest in manifests if manifest.version not in self.ledger.copies]
-                if lacking and pin.id not in self._setbacks:
+                if lacking and self._setbacks.keys().isdisjoint(pin.versions):
                     self._reserve(pin, [self._attempt(manifest) for manifest in lacking], needs, now)
 
     def _clear_way(self, manifest: Manifest, needs: Needs, now: float) -> bool:
@@ -308,7 +308,7 @@ class Store:
         newcomers = {attempt.manifest.version: attempt.needs for attempt in attempts}
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
         victims = (copy for copy in self._victims(needs, urgent) if copy.committed or not lack)
-        if eviction := self.ledger.plan_eviction(newcomers, victims, self._stuck, lack):
+        if eviction := self.ledger.plan_eviction(newcomers, victims, self._kept_leftovers(needs), lack):
             if needs.guided or not eviction.copies:
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
@@ -338,16 +338,19 @@ class Store:
         if not lack and self.ledger.used_bytes <= self.ledger.capacity_bytes:
             return
         victims = list(self._victims(needs, urgent=True)) if needs.guided else []
-        eviction = self.ledger.plan_eviction({}, victims, self._stuck, lack)
+        eviction = self.ledger.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
         if eviction is None and lack:
             self._cramped_until = now + RETRY_FETCH_S
         elif eviction or needs.guided:
-            eviction = eviction or Eviction(
-                [n for n in self.ledger.leftovers if n not in self._stuck], victims
-            )
+            leftovers = sorted(self.ledger.leftovers.keys() - self._kept_leftovers(needs))
+            eviction = eviction or Eviction(leftovers, victims)
             self._release(eviction, needs)
             self._stages.evict(eviction)
             self._launch_job = max(self._stages.removals) if lack else self._launch_job
+
+    def _kept_leftovers(self, needs: Needs) -> set[str]:
+        """A protected version's leftover may hold the last good bytes of a file that the origin has lost."""
+        return {*self._stuck, *map(copy_folder, needs.wants.protect)}
 
     def _victims(self, needs: Needs, urgent: bool) -> Iterator[Copy]:
         wants, copies = needs.wants, self.ledger.copies
