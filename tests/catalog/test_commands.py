@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -10,12 +11,14 @@ import pytest
 from tests.conftest import Up
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline, weightline_json
 from tests.support.real_cluster import real_cluster
+from weightline.catalog.backup import versions_in
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
 from weightline.lab.cluster import LocalCluster
 from weightline.protocol.identity import Credentials
 from weightline.protocol.known import KnownControllers
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import Page, VersionView
 
 CONTROLLERS = ("c0", "c1", "c2")
 
@@ -124,9 +127,13 @@ def test_a_restore_undoes_no_retirement_or_revocation_and_finishes_by_itself(
         weightline_json(*words, cluster=cluster)
 
     def lists(pattern: str) -> list[Path]:
-        return [path for path in cluster.layout.root.rglob(pattern) if "late:1" in path.read_text()]
+        folders = (cluster.layout.root / "lab", cluster.layout.disk("origin"))
+        paths = [path for folder in folders for path in folder.rglob(pattern)]
+        with suppress(FileNotFoundError):
+            return [path for path in paths if "late:1" in path.read_text()]
+        return []
 
-    eventually(lambda: len(lists("lasting.json")) == 3 and len(lists("catalogs/*/c?.json*")) >= 3)
+    eventually(lambda: len(lists("lasting.json")) == 3 and len(lists("*catalogs*.json")) >= 3)
     if also_lost.startswith("the origin"):
         cluster.fault("kill", "origin")
     else:
@@ -151,6 +158,26 @@ def test_a_restore_undoes_no_retirement_or_revocation_and_finishes_by_itself(
         assert all(start.machine == "m0" for start in client.starts(state="live"))
         weightline("fault", "--dir", cluster.layout.root, "restart", "m1")
         eventually(lambda: "was forgotten" in (cluster.layout.logs / "m1.log").read_text())
+
+
+def test_a_purged_version_leaves_the_mirror_and_still_shows_and_guards_its_files(
+    up: Up, tmp_path: Path
+) -> None:
+    cluster, backup = up(machines=1, controllers=1), tmp_path / "catalog.backup"
+    source = publish(cluster, "m:1", warm=0)
+    with cluster.client() as client:
+        before = client.get_version("m:1")
+        for command in ("retire", "purge", "purge", "retire"):
+            weightline_json(command, "m:1", cluster=cluster)
+        weightline_json("catalog", "backup", backup, cluster=cluster)
+        assert [version.manifest.files for version in versions_in(backup)] == [()]
+        cluster.fault("restart", "c0")
+        eventually(lambda: weightline("versions", cluster=cluster).returncode == 0)
+        (listed,) = client.call("GET", "/v1/versions", Page[VersionView]).items
+        for view in (client.get_version("m:1"), listed):
+            assert (view.files, view.bytes, view.purged) == (before.files, before.bytes, True)
+    (source / "notes.txt").write_text("other")
+    assert "other bytes" in weightline("publish", "m:1", source, cluster=cluster).stderr
 
 
 def test_a_request_for_starts_that_cannot_fit_one_commit_is_refused(up: Up) -> None:

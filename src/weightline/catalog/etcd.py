@@ -1,6 +1,7 @@
 """A connection to this controller's own etcd member, for as long as that process lives."""
 
 import asyncio
+import ctypes
 import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
@@ -32,6 +33,7 @@ _SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
 _LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+_trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", int)
 log = logging.getLogger(__name__)
 
 
@@ -192,6 +194,8 @@ class Etcd:
                     for key, value in pairs:
                         codec.check(key, value)
                 yield pairs
+        # Each of gRPC's threads would otherwise keep the memory of the largest page that it received.
+        await asyncio.to_thread(_trim_heap, 0)
 
     @contextmanager
     def noting_damage(self) -> Iterator[Self]:

@@ -56,19 +56,17 @@ class Recovery:
         cause = f" ({self._problem})" if self._problem else ""
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
-    async def known_facts(self, cluster: str) -> Lasting | None:
+    async def known_facts(self, cluster: str, *, need_origin: bool = False) -> Lasting | None:
         """What this controller and the origin know of that cluster, or None if neither has heard of it.
 
-        An empty id stands for this cluster. An origin that cannot be reached adds nothing.
+        An empty id stands for this cluster. Unless it is needed, an origin that is away adds nothing.
         """
         own = self._lasting
         known = own if cluster in ("", own.cluster) else None
         if cluster := cluster or own.cluster:
-            with suppress(WeightlineError, Gone):
+            with suppress(Gone) if need_origin else suppress(Gone, WeightlineError):
                 for key in await self._origin.bucket.sizes(f"{_FOLDER}/{cluster}"):
-                    with suppress(msgspec.DecodeError):
-                        found = msgspec.json.decode(await self._origin.bucket.get(key), type=Lasting)
-                        known = (known or Lasting()).merged(found)
+                    known = (known or Lasting()).merged(await self._download(key))
         return known
 
     @property
@@ -82,7 +80,7 @@ class Recovery:
         try:
             await catalog.barrier()
             generation = catalog.generation
-            retired = (await self.known_facts(catalog.cluster) or Lasting()).retired
+            retired = (await self.known_facts(catalog.cluster, need_origin=True) or Lasting()).retired
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
                     command = SaveVersion(manifest, gpus, 0, purged, retired=manifest.version in retired)
@@ -92,6 +90,24 @@ class Recovery:
             self._problem = str(error)
             raise
         self._problem = ""
+
+    async def _upload(self, cluster: str) -> None:
+        """Under a new key, since the origin replaces no object. The old list may be the longer one."""
+        bucket, prefix = self._origin.bucket, f"{_FOLDER}/{cluster}/{self._config.name}@"
+        old = [key for key in await bucket.sizes(f"{_FOLDER}/{cluster}") if key.startswith(prefix)]
+        stored = Lasting()
+        for key in old:
+            stored = stored.merged(await self._download(key))
+        if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
+            await bucket.put(f"{prefix}{layout.new_id()}.json", msgspec.json.encode(merged))
+            for key in old:
+                await bucket.delete(key)
+
+    async def _download(self, key: str) -> Lasting:
+        try:
+            return msgspec.json.decode(await self._origin.bucket.get(key), type=Lasting)
+        except (Gone, msgspec.DecodeError):
+            return Lasting()
 
     async def _recover_while_leading(self) -> None:
         catalog = self._catalog
@@ -122,8 +138,7 @@ class Recovery:
             self._to_upload.clear()
             if cluster := self._lasting.cluster:
                 try:
-                    key = f"{_FOLDER}/{cluster}/{self._config.name}.json"
-                    await self._origin.bucket.put(key, msgspec.json.encode(self._lasting))
+                    await self._upload(cluster)
                 except (WeightlineError, Gone):
                     self._to_upload.set()
                     await asyncio.sleep(_ORIGIN_RETRY_S)

@@ -7,7 +7,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import EndedStart, Request, Start
-from weightline.records.versions import Version
+from weightline.records.versions import PurgedManifest, Version
 
 CATALOG_FORMAT = LEVEL
 """The newest that this release reads. A catalog keeps an older one while any controller is older."""
@@ -39,7 +39,7 @@ class Expiry(Data, tag="expiry"):
 
 
 MirroredRecord = Version | Machine | Inventory | Enrolment | Start | Deployment | Demand
-Record = MirroredRecord | EndedStart | Request | Expiry
+Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
 
 
 class Deletion(Data):

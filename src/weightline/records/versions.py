@@ -1,5 +1,9 @@
 """A saved model version."""
 
+from hashlib import sha256
+
+from msgspec import msgpack
+
 from weightline.records.base import Data
 from weightline.records.manifests import Manifest
 
@@ -14,6 +18,19 @@ class Damage(Data):
     sha256: str
     marked: bool = False
     """Its bad copies are marked at the origin. Until then, only reading a copy can show that it is sound."""
+
+
+class Archived(Data):
+    """What stays in memory of a purged version's manifest."""
+
+    bytes: int
+    identity: str
+    """A hash of its paths, sizes and SHA-256s."""
+
+    @classmethod
+    def of(cls, manifest: Manifest) -> "Archived":
+        files = msgpack.encode([(file.path, file.bytes, file.sha256) for file in manifest.files])
+        return cls(manifest.bytes, sha256(files).hexdigest())
 
 
 class Version(Data, tag="version"):
@@ -33,7 +50,19 @@ class Version(Data, tag="version"):
     """A file is gone or changed at the origin, so the copies on machines are the last."""
     damage: tuple[Damage, ...] = ()
     """Which files. It is empty if that is not known yet."""
+    archived: Archived | None = None
+    """Set once its manifest has moved to a `PurgedManifest`. `manifest` then lists no files."""
+
+    def has_bytes_of(self, manifest: Manifest) -> bool:
+        return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)
 
     @property
     def model(self) -> str:
         return self.name.rpartition(":")[0]
+
+
+class PurgedManifest(Data, tag="purged"):
+    """The manifest of a purged version that no machine holds. It is kept out of the controllers' memory."""
+
+    name: str
+    manifest: Manifest

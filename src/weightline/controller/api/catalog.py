@@ -166,8 +166,7 @@ def _names_unless_conflicting(backup: Path, saved: dict[str, Manifest]) -> set[s
     names = set()
     for version in versions_in(backup):
         names.add(name := version.name)
-        own, other = saved.get(name), version.manifest
-        if own and own.files and other.files and not own.same_bytes(other):
+        if (own := saved.get(name)) and own.files and not version.has_bytes_of(own):
             message = f"the backup has {name} with other bytes, so it is another cluster's"
             raise WeightlineError(Code.VERSION_CONFLICT, message)
     return names

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Collection, Sequence
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
@@ -19,7 +20,7 @@ from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, EndedStart, Start, State, start_id
-from weightline.records.versions import Version
+from weightline.records.versions import PurgedManifest, Version
 
 READ_BATCH = 500
 SCAN_BATCH = 8_000
@@ -79,6 +80,17 @@ class Api:
         check_could_exist(name)
         self.require_all_versions()
         raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+
+    async def whole_version(self, name: str) -> Version:
+        """With its manifest, even if that has been moved out of the mirror."""
+        version = self.version(name)
+        if version.archived is None:
+            return version
+        if (archived := (await self.core.catalog.read(PurgedManifest, [name])).get(name)) is None:
+            raise WeightlineError(
+                Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry"
+            )
+        return replace(version, manifest=archived.manifest)
 
     def require_all_versions(self) -> None:
         """Just after a restore, a version that the mirror lacks may be saved all the same."""

@@ -167,5 +167,5 @@ class Renderer:
 
     def _size(self, version: Version) -> int:
         if version.name not in self._sizes:
-            self._sizes[version.name] = version.manifest.bytes
+            self._sizes[version.name] = (version.archived or version.manifest).bytes
         return self._sizes[version.name]

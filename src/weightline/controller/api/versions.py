@@ -60,7 +60,14 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
                 return
 
     items = await api.pacer.collect(within_budget())
-    more = next(names, None)
+    more = next(names, None) is not None
+    files = 0
+    for index, view in enumerate(items if query.files else ()):
+        if view.purged and not view.files:
+            items[index] = view = api.render.version(await api.whole_version(view.version))
+        if (files := files + len(view.files)) >= MAX_PAGE_FILES and index + 1 < len(items):
+            items, more = items[: index + 1], True
+            break
     return Page(items, cursor_after(items[-1].version) if more and items else None)
 
 
@@ -82,7 +89,7 @@ async def retire_version(api: Api, version: str, query: RetireQuery) -> VersionV
     It is refused while a deployment needs the version to replace replicas, unless `force` is set.
     """
     await api.core.submit(RetireVersion(version, query.force))
-    return api.render.version(api.version(version))
+    return api.render.version(await api.whole_version(version))
 
 
 @routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
@@ -92,14 +99,15 @@ async def purge_version(api: Api, version: str, key: str | None) -> views.Purged
     if not api.version(version).purged:
         raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
     others = [each.manifest for each in api.state.versions.values() if not each.purged]
-    return views.Purged(version, await api.core.origin.purge(api.version(version).manifest, others=others))
+    manifest = (await api.whole_version(version)).manifest
+    return views.Purged(version, await api.core.origin.purge(manifest, others=others))
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)
 async def get_version(api: Api, version: str) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
-    return api.render.version(api.version(version))
+    return api.render.version(await api.whole_version(version))
 
 
 @routes(f"PUT {_VERSION}", "admin", Lane.LONG)
@@ -113,7 +121,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
             Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}"
         )
     await api.catch_up()
-    if not (saved := api.state.versions.get(version)):
+    saved = await api.whole_version(version) if version in api.state.versions else None
+    if not saved:
         api.require_all_versions()
     if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
         raise name_taken(version)
@@ -130,7 +139,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await api.core.audit.examine(version)
     else:
         await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
-    return api.render.version(api.version(version))
+    return api.render.version(await api.whole_version(version))
 
 
 @routes("GET /v1/copies", "read", Lane.LIST)

@@ -297,6 +297,7 @@ class Scheduler:
         if ledger.working_s >= self._save_demand_s:
             self._save_demand_s = ledger.working_s + SAVE_DEMAND_S
             ledger.write(self.planner.demand(ledger.now))
+            versions.archive_purged(ledger)
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(record := new or old, Machine):

@@ -7,7 +7,9 @@ from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.versions import MAX_DAMAGE, Damage, Version
+from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedManifest, Version
+
+MAX_FILES_ARCHIVED_AT_ONCE = 50_000
 
 
 def save(ledger: Ledger, command: SaveVersion) -> None:
@@ -16,7 +18,8 @@ def save(ledger: Ledger, command: SaveVersion) -> None:
     if saved is None:
         version = Version(manifest.version, manifest, command.gpus, ledger.now, command.warm, ledger.now)
         ledger.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
-    elif not saved.manifest.same_bytes(manifest):
+        _archive(ledger, ledger.version(version.name))
+    elif not saved.has_bytes_of(manifest):
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
@@ -73,3 +76,24 @@ def purge(ledger: Ledger, command: PurgeVersion) -> None:
             Code.CONFLICT, f"version {version.name} has {live} live starts; stop them first"
         )
     ledger.write(replace(version, purged=True, origin_broken=False, damage=()))
+    _archive(ledger, ledger.version(version.name))
+
+
+def archive_purged(ledger: Ledger) -> None:
+    """For versions that still had copies when they were purged, or that an older release purged."""
+    files = 0
+    for version in [each for each in ledger.state.versions.values() if each.purged]:
+        if (files := files + _archive(ledger, version)) > MAX_FILES_ARCHIVED_AT_ONCE:
+            return
+
+
+def _archive(ledger: Ledger, version: Version) -> int:
+    """Moves a purged version's manifest out of the mirror, and returns how many files that had."""
+    manifest = version.manifest
+    # While a machine holds a copy, the planner needs the files' sizes.
+    if ledger.format < 2 or not (version.purged and manifest.files) or ledger.state.holders.get(version.name):
+        return 0
+    ledger.write(PurgedManifest(version.name, manifest))
+    empty = replace(manifest, files=(), folders=())
+    ledger.write(replace(version, manifest=empty, archived=Archived.of(manifest)))
+    return len(manifest.files)
