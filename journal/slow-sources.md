@@ -31,6 +31,16 @@ Making the origin win over silent peers was not enough. Either a retry of the pe
 again, or the machine stays on the origin after a passing partition. So retries moved out of the stripe's thread: a failed peer is
 probed in the background, and the stripe changes over only once it has answered.
 
+With a tenth of 30 machines lost halfway (`bench/fanout.py killed-halfway`, side by side on a busy machine), the survivors' p99 over the floor was:
+
+| Loss | 0.3.0 | Now |
+|---|---|---|
+| Killed; three seeds | 1.14, 1.07, 1.05 | 1.15, 1.08, 1.04 |
+| Frozen, with no planner for 6 s; two seeds | 1.49, 1.30 | 1.30, 1.08 |
+
+An earlier version lost both, with 1.26 against 1.20 and 1.69 against 1.56. It let a replaced source finish its piece, and took the
+keepalives of one that was only catching up for a piece on its way.
+
 ## The last flush
 
 Three ways to show it were possible. A new phase would break clients of 0.3.0. Reporting it as `verifying` would send progress back
