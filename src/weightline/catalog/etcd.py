@@ -194,7 +194,7 @@ class Etcd:
                     for key, value in pairs:
                         codec.check(key, value)
                 yield pairs
-        # Each of gRPC's threads would otherwise keep the memory of the largest page that it received.
+        # The heap would otherwise keep the memory that the pages passed through.
         await asyncio.to_thread(_trim_heap, 0)
 
     @contextmanager

@@ -1,5 +1,6 @@
 """A controller as a process."""
 
+import ctypes
 import gc
 
 from weightline.controller import api, console, enrolment
@@ -10,8 +11,12 @@ from weightline.protocol import processor
 from weightline.protocol.config import ControllerConfig
 from weightline.protocol.node import announce_ready, run_until_stopped
 
+_M_ARENA_MAX = -8
+
 
 def run(config: ControllerConfig, amend: Amendment | None = None) -> None:
+    # With a heap each, gRPC's threads would all keep the memory of the largest reply that they received.
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)

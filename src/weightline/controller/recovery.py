@@ -93,13 +93,13 @@ class Recovery:
 
     async def _upload(self, cluster: str) -> None:
         """Under a new key, since the origin replaces no object. The old list may be the longer one."""
-        bucket, prefix = self._origin.bucket, f"{_FOLDER}/{cluster}/{self._config.name}@"
-        old = [key for key in await bucket.sizes(f"{_FOLDER}/{cluster}") if key.startswith(prefix)]
+        bucket, folder = self._origin.bucket, f"{_FOLDER}/{cluster}/{self._config.name}"
+        old = await bucket.sizes(folder)
         stored = Lasting()
         for key in old:
             stored = stored.merged(await self._download(key))
         if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
-            await bucket.put(f"{prefix}{layout.new_id()}.json", msgspec.json.encode(merged))
+            await bucket.put(f"{folder}/{layout.new_id()}.json", msgspec.json.encode(merged))
             for key in old:
                 await bucket.delete(key)
 
@@ -139,6 +139,7 @@ class Recovery:
             if cluster := self._lasting.cluster:
                 try:
                     await self._upload(cluster)
-                except (WeightlineError, Gone):
+                except (WeightlineError, Gone) as error:
+                    log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
                     self._to_upload.set()
                     await asyncio.sleep(_ORIGIN_RETRY_S)
