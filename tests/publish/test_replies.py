@@ -301,8 +301,9 @@ async def test_in_place_does_not_count_on_another_buckets_object(origin, bucket)
     await upload("s3://b/m", origin.writer(), in_place=True)
     (first,) = await upload("s3://b/m", origin.writer(), in_place=True)
     assert len(origin.objects("files")) == 1
-    bucket.objects["n/w"] = noise(2 * MIB)
-    await upload("s3://b/n", origin.writer(), in_place=True)
+    files = (FileView("w", first.bytes, first.sha256),)
+    saved = VersionView("m:1", first.bytes, 1, files, 0.0, 0, 0, False, False, False)
+    await upload("s3://b/n", origin.writer(), in_place=True, saved=saved)
     del bucket.objects["m/w"]
     assert await read_all(origin.reader(), [first]) == {"w": noise(2 * MIB)}
 
