@@ -169,6 +169,9 @@ class Agent:
             case actions.StopServer():
                 self._servers.stop(action.start_id)
             case actions.AnswerVerify():
+                log.info(
+                    "verified %d copies, of which %d were damaged", len(action.checked), len(action.damaged)
+                )
                 self._link.send(
                     messages.Answer(action.question, "", action.checked, action.damaged, action.refusal)
                 )
