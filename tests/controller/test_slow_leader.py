@@ -1,0 +1,23 @@
+"""Who campaigns while a controller is slow."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from weightline.controller.leadership import Leadership
+from weightline.records.catalog import Fence
+
+
+@pytest.mark.parametrize(
+    ("slow", "fence_still_s", "campaigns"),
+    [((), 0.1, False), (("leader",), 0.1, True), ((), 5.0, True), (("standby",), 5.0, False)],
+)
+def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
+    monkeypatch: pytest.MonkeyPatch, slow: tuple[str, ...], fence_still_s: float, campaigns: bool
+) -> None:
+    monkeypatch.setattr("weightline.controller.leadership.Scheduler", Mock())
+    catalog = Mock(fence=Fence("leader", 1, 0), slow=slow, members=())
+    mesh = Mock(is_isolated=lambda _: False, has_hung_up=lambda _: False)
+    mesh.name = "standby"
+    leadership = Leadership(Mock(), Mock(awake_s=fence_still_s), catalog, mesh, Mock())
+    assert leadership._is_time_to_campaign() == campaigns
