@@ -6,17 +6,19 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
+from typing import Literal
 
 from cyclopts import App
 
 from tests.faults.checks import judge
+from tests.faults.floods import in_processes
 from tests.faults.host import Host, start_witness
 from tests.faults.hosts import Hosts
 from tests.faults.load import Load
 from tests.faults.local import Local
 from tests.faults.models import runtimes_toml
 from tests.faults.nemesis import disturb
-from tests.faults.record import read_record, steady_clock
+from tests.faults.record import Recorder, read_record, steady_clock
 from tests.faults.scenario import play
 from tests.faults.starvation import spare_client, start_busy_loops
 
@@ -40,6 +42,8 @@ def run(
     busy: int = 0,
     nice: int = 0,
     priority: bool = True,
+    crowd: int = 0,
+    quota_mb: int = 0,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, load it under random faults, and judge the record.
@@ -53,10 +57,12 @@ def run(
         upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
-        priority: Whether starved controllers may raise their own priority.
+        priority: Whether controllers may raise their own priority. Denying it implies --hosts.
+        crowd: Also draw `stampede`, with this many more Python clients.
+        quota_mb: Also draw `fill_catalog`, with the catalog's quota cut to this size, such as 64.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
-    hosts = hosts or bool(upgrade_from or busy)
+    hosts = hosts or bool(upgrade_from or busy or not priority)
     if PRIVATE not in os.environ:
         # With process ids of its own, no node outlives the run. The shell is there to reap orphans.
         private = ["--net" if hosts else "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
@@ -71,7 +77,11 @@ def run(
         local.begin_with(upgrade_from)
     if busy:
         spare_client()
+    if busy or not priority:
         local.run_nodes_at(nice, priority)
+    if quota_mb:
+        local.shrink_catalog(quota_mb << 20)
+    local.crowd = crowd
 
     async def faults(load: Load) -> None:
         start_busy_loops(busy)
@@ -80,7 +90,9 @@ def run(
     async def live() -> None:
         try:
             await local.up()
-            await play(local.cluster_file, folder, seed, faults, local.inspect)
+            await play(
+                local.cluster_file, folder, seed, faults, local.inspect, old_release=bool(upgrade_from)
+            )
         finally:
             await local.down()
 
@@ -92,10 +104,32 @@ def run(
 
 
 @app.command
-def load(*, cluster: Path, dir: Path, seed: int = 1, seconds: float = 1200) -> None:
-    """Load a cluster whose faults come from outside and end within SECONDS. Records to DIR/record."""
+def load(*, cluster: Path, dir: Path, seed: int = 1, seconds: float = 1200, crowd: int = 0) -> None:
+    """Load a cluster whose faults come from outside and end within SECONDS. Records to DIR/record.
+
+    Args:
+        crowd: This many more Python clients, each of which reads every two seconds.
+    """
+
+    async def wait(load: Load) -> None:
+        async with load.stock_clients(in_processes(crowd)):
+            await asyncio.sleep(seconds)
+
     (dir / "record").mkdir(parents=True)
-    asyncio.run(play(cluster, dir, seed, lambda _: asyncio.sleep(seconds)))
+    asyncio.run(play(cluster, dir, seed, wait))
+
+
+@app.command
+def imposed(
+    record: Path,
+    action: Literal["delay", "loss", "slow-link", "slow-disk", "trickle", "firewall"],
+    *nodes: str,
+    began: float,
+    ended: float,
+) -> None:
+    """Add to a record that NODES were made slow from outside between two Unix times."""
+    recorder = Recorder(record / "imposed.jsonl", lambda: ended)
+    recorder.note("fault", action=action, nodes=nodes, began=began)
 
 
 @app.command

@@ -32,6 +32,12 @@ async def run_program(*command: object, env: dict[str, str] | None = None) -> tu
     return await process.wait(), output.decode()
 
 
+async def must(*command: object, env: dict[str, str] | None = None) -> None:
+    status, output = await run_program(*command, env=env)
+    if status:
+        raise RuntimeError(f"{' '.join(map(str, command))}: {output}")
+
+
 def is_final(call: Entry) -> bool:
     """Whether the answer settles the call, so that a client would not try again."""
     return call["status"] is not None and call["status"] < 500 and call["status"] != 429

@@ -15,7 +15,8 @@ from random import Random
 import psutil
 
 from tests.faults.caller import WEIGHTLINE
-from tests.faults.nemesis import CLOCK_JUMPS_S, a_while_s, flip_byte
+from tests.faults.local import flip_byte
+from tests.faults.nemesis import CLOCK_JUMPS_S, a_while_s
 from tests.faults.record import Recorder, steady_clock
 
 ORIGIN = {"crash": 2, "pause": 1, "set_clock": 1, "full_disk": 1}

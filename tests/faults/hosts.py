@@ -12,20 +12,27 @@ import shutil
 import signal
 import struct
 import subprocess
+import threading
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
 import psutil
 
-from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.caller import WEIGHTLINE, must, run_program
 from tests.faults.checks.history import DEAD_AFTER_S
+from tests.faults.links import Link
 from tests.faults.load import DISK_BYTES
-from tests.faults.local import Local, must
+from tests.faults.local import Local
 from tests.faults.models import runtimes_toml
 from tests.faults.record import Recorder
 from tests.faults.scenario import RECOVERY_S, until
 from tests.faults.starvation import at_nice
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
+# A slow disk takes writes for a hundredth of the time.
+DISK_PERIOD_S, DISK_SHARE = 0.5, 0.01
 # Slow, and with so short a queue that any burst loses packets.
 BAD_LINK = "tbf rate 8mbit burst 8k limit 16k"
 NOBODY = "02:00:00:00:00:00"
@@ -44,6 +51,8 @@ class Hosts(Local):
         super().__init__(folder, machines, controllers, link)
         nodes = [*self.controllers, "origin", *self.machines]
         self._addresses = {node: f"127.9.0.{index + 2}" for index, node in enumerate(nodes)}
+        self.links: dict[str, Link] = {}
+        self._guests = 0
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._dropped: dict[str, set[tuple[str, str]]] = {}
         self._upgraded_env: dict[str, str] = {}
@@ -80,13 +89,78 @@ class Hosts(Local):
             await self._install(new)
         await self.act("restart", new)
 
+    @contextlib.asynccontextmanager
+    async def slow_disk(self, node: str) -> AsyncIterator[None]:
+        """Only writes are slow. Capping a device's reads too would take a cgroup on the real machine."""
+        disk, mended = self._open_disk(node), threading.Event()
+
+        def stutter() -> None:
+            while not mended.is_set():
+                fcntl.ioctl(disk, FIFREEZE, 0)
+                mended.wait(DISK_PERIOD_S * (1 - DISK_SHARE))
+                fcntl.ioctl(disk, FITHAW, 0)
+                time.sleep(DISK_PERIOD_S * DISK_SHARE)
+
+        stuttering = asyncio.ensure_future(asyncio.to_thread(stutter))
+        try:
+            yield
+        finally:
+            mended.set()
+            await stuttering
+            os.close(disk)
+
+    @contextlib.asynccontextmanager
+    async def cloned(self, machine: str) -> AsyncIterator[tuple[str, Callable[[], bool]]]:
+        """Runs a copy of the machine's folder on one more host. Gives its address, and whether it served."""
+        async with self._guest() as (guest, address):
+            folder, image = self._roots[machine] / "node", self._roots[guest] / "node"
+            await run_program("cp", "-a", folder, image)  # Files come and go meanwhile.
+            # It has the same paths as the original, and processes of its own.
+            script = 'mount --bind "$0" "$1"; shift; "$@"; exit $?'
+            booted = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script, image, folder]
+            self._spawn(guest, ["agent", "--dir", folder, "--host", address], dict(os.environ), booted)
+            gpus = f"gpu-{machine}-{(self._images / f'{guest}.net').stat().st_ino}-*"
+            yield address, lambda: any((self.folder / "record").glob(gpus))
+
+    @contextlib.asynccontextmanager
+    async def spare_machine(self) -> AsyncIterator[tuple[str, Callable[[], Awaitable[None]]]]:
+        """Enrols one more machine, which has no GPUs. Gives its name, and a way to restart its agent."""
+        async with self._guest() as (guest, _):
+            folder = self._roots[guest] / "node"
+            folder.mkdir()
+            shutil.copy(self.home / "join.token", folder)
+            options = f"--join {self._addresses[self.controllers[0]]} --name {guest} --gpus 0 --disk 100kB"
+
+            async def restart() -> None:
+                await self._end(guest, signal.SIGKILL)
+                self._spawn(guest, ["agent", "--dir", folder, *options.split()], dict(os.environ))
+
+            await restart()
+            yield guest, restart
+
+    @contextlib.asynccontextmanager
+    async def _guest(self) -> AsyncIterator[tuple[str, str]]:
+        """A host that lasts for one fault, and suffers no other."""
+        self._guests += 1
+        guest, address = f"x{self._guests}", f"127.9.0.{100 + self._guests % 150}"
+        self._roots[guest] = self._images / guest
+        self._roots[guest].mkdir()
+        await self._connect(guest, address)
+        yield guest, address
+        await self._end_all(guest)
+        await must("ip", "link", "delete", self.links.pop(guest).port)
+        shutil.rmtree(self._roots[guest])
+
     async def up(self) -> None:
         await self._build_clock_library()
         for scratch in (self._images, self._copies):
             scratch.mkdir()
             await must("mount", "-t", "tmpfs", "none", scratch)
-        (self.folder / "runtimes.toml").write_text(runtimes_toml(self.folder / "record"))
-        await must("ip", "link", "add", "wire", "type", "bridge")
+        (self.folder / "runtimes.toml").write_text(
+            runtimes_toml(self.folder / "record", old_release=bool(self.not_upgraded))
+        )
+        # Without an address of its own, a bridge takes one of its ports', which come and go.
+        await must("ip", "link", "add", "wire", "address", "02:00:00:00:00:01", "type", "bridge")
         await must("sh", "-ec", NETWORK, "127.9.0.1")
         sites = [
             "--controller",
@@ -149,13 +223,18 @@ class Hosts(Local):
                 case _:
                     await self._rewire(action, node, nodes)
 
-    async def _install(self, node: str) -> None:
-        root, net = self._roots[node], self._images / f"{node}.net"
-        root.mkdir(parents=True)
+    async def _connect(self, node: str, address: str) -> None:
+        net = self._images / f"{node}.net"
         net.touch()
         await must("unshare", f"--net={net}", "true")
         await must(*f"ip link add to-{node} up master wire type veth peer name wire netns".split(), net)
-        await must(*self._on(node), "sh", "-ec", NETWORK, self._addresses[node])
+        await must(*self._on(node), "sh", "-ec", NETWORK, address)
+        self.links[node] = Link(node, self._on(node), self._images)
+
+    async def _install(self, node: str) -> None:
+        root = self._roots[node]
+        root.mkdir(parents=True)
+        await self._connect(node, self._addresses[node])
         await must("mkfs.ext4", "-q", self._images / node, "2g")
         await must("mount", "-o", "loop,discard", self._images / node, root)
         if node in self.machines:
@@ -179,11 +258,17 @@ class Hosts(Local):
 
     def _start(self, node: str, env: dict[str, str]) -> None:
         role = "agent" if node in self.machines else "origin" if node == "origin" else "controller"
-        command = [*self._prefix, *self._on(node), *WEIGHTLINE, role, "--dir", self._roots[node] / "node"]
+        command = [role, "--dir", self._roots[node] / "node"]
         if role == "agent":
             command += f"--join {self._addresses['c0']} --name {node} --rack r{int(node[1:]) % 2}".split()
             command += f"--gpus 8 --disk {DISK_BYTES} --link {self.link} --default-runtime plain".split()
             command += ["--runtimes", self.folder / "runtimes.toml"]
+        self._spawn(node, command, env)
+
+    def _spawn(
+        self, node: str, arguments: list[str | Path], env: dict[str, str], within: Sequence[str | Path] = ()
+    ) -> None:
+        command = [*self._prefix, *self._on(node), *within, *WEIGHTLINE, *arguments]
         with (self.folder / f"{node}.log").open("a") as log:
             self._processes[node] = subprocess.Popen(command, env=env, stdout=log, stderr=log)
 
@@ -207,12 +292,16 @@ class Hosts(Local):
             await asyncio.sleep(0.05)
         self._processes[node].wait()
 
-    def _drop_unsynced_writes(self, node: str) -> None:
+    def _open_disk(self, node: str) -> int:
         folder = os.open(self._roots[node], os.O_RDONLY)
         if os.fstat(folder).st_dev == self._roots[node].parent.stat().st_dev:
             raise RuntimeError(
                 f"{node} has no disk mounted, so this would stop the machine's own file system"
             )
+        return folder
+
+    def _drop_unsynced_writes(self, node: str) -> None:
+        folder = self._open_disk(node)
         fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
         os.close(folder)
 
@@ -226,7 +315,7 @@ class Hosts(Local):
         os.replace(f"{image}.new", image)
         await must("umount", "--lazy", self._roots[node])
         await must("mount", "-o", "loop,discard", image, self._roots[node])
-        await must("ip", "link", "set", f"to-{node}", "master", "wire")
+        await self.links[node].plug_in()
 
     async def _rewire(self, action: str, node: str, side: tuple[str, ...]) -> None:
         """Packets are dropped by sending them to a hardware address that nobody has."""

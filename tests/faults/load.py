@@ -2,24 +2,32 @@
 
 import asyncio
 import itertools
+import sys
 import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
 
 from tests.faults.caller import Caller
-from tests.faults.models import BEHAVIOURS, Model, make_model
+from tests.faults.models import BEHAVIOURS, NEWER_BEHAVIOURS, Model, make_model
 from tests.faults.record import Entry
+from tests.faults.releases import SharedDeployment
 
 DEPLOYMENTS = ["chat", "code"]
 # Together about five times a disk, so that most starts of an unpopular version evict.
 DISK_BYTES = 8_000_000
 SHARD_BYTES = [300_000, 500_000, 700_000, 900_000, 1_500_000]
 VERSIONS = 24
+# Long enough to see that an unwell server is noticed.
+UNWELL_HELD_S = 16
 
 
 class Load:
-    def __init__(self, caller: Caller, folder: Path, seed: int) -> None:
+    def __init__(self, caller: Caller, folder: Path, seed: int, old_release: bool) -> None:
         self.caller = caller
+        self.old_release = old_release
+        """Some nodes run 0.3.0, so only its calls are made and only its promises are judged."""
         self.models: dict[str, Model] = {}
         self.states: dict[str, str] = {}
         self.running = True
@@ -28,6 +36,7 @@ class Load:
         self.may_have_strays = False
         self._folder = folder
         self._seed = seed
+        self._behaviours = BEHAVIOURS | ({} if old_release else NEWER_BEHAVIOURS)
         self._serial = itertools.count()
         self._recent: list[str] = []
         self._settled: list[Entry] = []
@@ -52,7 +61,37 @@ class Load:
             self._race_publishes(self._random("publishes")),
             self._replay_keys(self._random("keys")),
             self._operate([machine["name"] for machine in machines], self._random("operator")),
+            *([] if self.old_release else [self._share_deployment(), self._use_python_client()]),
         )
+
+    @asynccontextmanager
+    async def stock_clients(self, readers: list[int], *version: str) -> AsyncIterator[None]:
+        """Runs stock_client.py once for each number of readers. At the end each finishes its call."""
+        command = [sys.executable, "-m", "tests.faults.stock_client"]
+        command += [self.caller.recorder.folder, self.caller.cluster_file]
+        processes = [
+            await asyncio.create_subprocess_exec(
+                *command, f"py-{self.new_key()}", str(count), *version, stdin=asyncio.subprocess.PIPE
+            )
+            for count in readers
+        ]
+        try:
+            yield
+            await asyncio.gather(*(process.communicate(b"end") for process in processes))
+        finally:
+            for process in processes:
+                if process.returncode is None:
+                    process.kill()
+
+    async def _use_python_client(self) -> None:
+        async with self.stock_clients([0], next(iter(self.models))):
+            while self.running:
+                await asyncio.sleep(0.2)
+
+    async def _share_deployment(self) -> None:
+        deployment = SharedDeployment(self.caller, list(self.models), self.new_key, lambda: self.running)
+        await deployment.play(self._random("shared deployment"))
+        await deployment.set_again()
 
     async def publish(self, version: str, model: Model, *options: str) -> bool:
         self.caller.recorder.note("offer", version=version, files=model.files)
@@ -104,9 +143,14 @@ class Load:
                 "version": self._popular(rng),
                 "replicas": rng.choices([1, 2, 3, 6, 12], [50, 25, 15, 7, 3])[0],
                 "gpus": rng.choices([1, 2, 4], [85, 12, 3])[0],
-                "runtime": rng.choices(list(BEHAVIOURS), list(BEHAVIOURS.values()))[0],
+                "runtime": rng.choices(list(self._behaviours), list(self._behaviours.values()))[0],
                 "key": self.new_key(),
             }
+            if body["runtime"] == "snooper":
+                body["params"] = {"file": f"../{self._popular(rng).replace(':', '@')}/config.json"}
+            unwell = body["runtime"] in ("hanger", "sickener")
+            if unwell:
+                body["replicas"] = 1
             if rng.random() < 0.15:
                 caller.spawn(caller.call(caller.anyone(), "POST", "/v1/starts", body))
             call = await caller.insist("POST", "/v1/starts", body)
@@ -120,7 +164,8 @@ class Load:
             self.held.update(ids)
             caller.spawn(caller.call(caller.anyone(), "GET", f"/v1/starts/{ids[0]}"))
             await self.wait_until_served(ids, patience_s=rng.choices([0.05, 2, 25], [8, 72, 20])[0])
-            await asyncio.sleep(rng.choices([0.02, 0.3, 1, 12], [45, 40, 13, 2])[0])
+            held_s = rng.choices([0.02, 0.3, 1, 12], [45, 40, 13, 2])[0]
+            await asyncio.sleep(UNWELL_HELD_S if unwell and held_s > 0.1 else held_s)
             if len(ids) == 1:
                 await caller.insist("DELETE", f"/v1/starts/{ids[0]}")
             else:

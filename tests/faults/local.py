@@ -6,13 +6,14 @@ It mounts, so it must run in a private mount namespace.
 import asyncio
 import hashlib
 import json
+import mmap
 import os
 import shutil
 from pathlib import Path
 
 import psutil
 
-from tests.faults.caller import WEIGHTLINE, run_program
+from tests.faults.caller import WEIGHTLINE, must, run_program
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import DISK_BYTES, Load
 from tests.faults.models import runtimes_toml
@@ -20,16 +21,11 @@ from tests.faults.record import Recorder
 from tests.faults.scenario import expecting, until
 
 ROOMY = "8g"
-
-
-async def must(*command: object, env: dict[str, str] | None = None) -> None:
-    status, output = await run_program(*command, env=env)
-    if status:
-        raise RuntimeError(f"{' '.join(map(str, command))}: {output}")
+SLOW_KINDS = ("delay", "loss", "slow_link", "slow_disk", "trickle", "firewall")
 
 
 class Local:
-    CANNOT: tuple[str, ...] = ("sever", "stall_disk", "bad_link", "replace")
+    CANNOT: tuple[str, ...] = ("sever", "stall_disk", "bad_link", "replace", "clone", *SLOW_KINDS)
     """Kinds of fault that this sort of cluster does not have."""
 
     def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
@@ -41,8 +37,17 @@ class Local:
         self.controllers = [f"c{index}" for index in range(controllers)]
         self.disks: dict[str, Path] = {}
         self.not_upgraded: list[str] = []
+        self.crowd = 0
+        """How many more clients call during a `stampede`."""
+        self.quota_bytes = 0
+        """The catalog's quota, if it was made small."""
         self.clock_library = folder / "clock.so"
         self._copies = folder / "old-disks"
+
+    def shrink_catalog(self, quota_bytes: int) -> None:
+        self.quota_bytes = quota_bytes
+        paths = [str(Path(__file__).with_name("small_quota")), *filter(None, [os.getenv("PYTHONPATH")])]
+        os.environ.update(PYTHONPATH=os.pathsep.join(paths), FAULT_QUOTA_BYTES=str(quota_bytes))
 
     async def up(self) -> None:
         await self._build_clock_library()
@@ -114,15 +119,29 @@ class Local:
 
         async def copies_are_whole() -> bool:
             manifests = {one["version"]: one["files"] for one in await caller.list_all("/v1/versions?")}
-            return all(
-                hash_folder(Path(copy["path"]))
-                == {file["path"]: file["sha256"] for file in manifests[copy["version"]]}
-                for copy in await caller.list_all("/v1/copies?")
-            )
+            for copy in await caller.list_all("/v1/copies?"):
+                found = hash_folder(Path(copy["path"]))
+                if found != {file["path"]: file["sha256"] for file in manifests[copy["version"]]}:
+                    caller.recorder.note("broken_copy", copy=copy, found=found)
+                    return False
+            return True
 
         async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
-            await caller.insist("POST", "/v1/verifications", {})
+            # Not through `insist`, whose hedged tries would each read the whole origin.
+            status, output = await caller.command("verify")
+            caller.recorder.note("command", arguments=["verify"], status=status, output=output)
             await until(copies_are_whole)
+
+
+def flip_byte(path: Path, offset: int, quietly: bool) -> str:
+    """Returns the file's new SHA-256. On tmpfs, a write to a page that was mapped by a read moves no time."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        before = os.fstat(file.fileno())
+        data[offset] = (data[offset] + 1) % 256
+        if not quietly:
+            os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+        # Not through the mapping, which would allocate the holes of a file that is being fetched.
+        return hashlib.sha256(file.read()).hexdigest()
 
 
 def hash_folder(folder: Path) -> dict[str, str]:

@@ -10,6 +10,9 @@ from random import Random
 from tests.faults.record import Entry
 
 BEHAVIOURS = {"plain": 85, "lingerer": 5, "forker": 3, "vandal": 3, "quitter": 2, "mute": 1, "deaf": 0.5}
+# 0.3.0 keeps none of the promises that these try.
+NEWER_BEHAVIOURS = {"snooper": 3, "parent": 5, "http": 5, "hanger": 1, "sickener": 1}
+HTTP = ("http", "hanger", "sickener")
 
 
 @dataclass(frozen=True)
@@ -36,13 +39,15 @@ def make_model(folder: Path, rng: Random, shard_bytes: int, sibling: Model | Non
     return Model(folder, files)
 
 
-def runtimes_toml(record: Path) -> str:
+def runtimes_toml(record: Path, old_release: bool = False) -> str:
     """A runtime for each behaviour of server.py, which will write to the folder `record`."""
-    server = Path(__file__).with_name("server.py")
-    return "".join(
-        f"[runtimes.{name}]\n"
-        f"command = {json.dumps([sys.executable, '-IS', str(server), str(record), name])}\n"
-        'ready = { stdout = "ready" }\n'
-        f"ready_timeout = {2 if name == 'mute' else 900}\n"
-        for name in BEHAVIOURS
-    )
+    server, lines = Path(__file__).with_name("server.py"), []
+    for name in BEHAVIOURS | ({} if old_release else NEWER_BEHAVIOURS):
+        command = [sys.executable, "-IS", str(server), str(record), name]
+        command += ["{host}", "{port}"] if name in HTTP else ["{model_dir}/{file}"] * (name == "snooper")
+        lines += [f"[runtimes.{name}]", f"command = {json.dumps(command)}"]
+        lines.append('ready = { http = "/health" }' if name in HTTP else 'ready = { stdout = "ready" }')
+        lines.append(f"ready_timeout = {2 if name == 'mute' else 900}")
+        lines += ['params = { file = "config.json" }'] * (name == "snooper")
+        lines += ["unhealthy_timeout = 6"] * (name == "sickener")
+    return "\n".join(lines) + "\n"

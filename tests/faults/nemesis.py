@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
-import mmap
+import itertools
 import os
 import struct
 import time
@@ -14,23 +13,26 @@ from random import Random
 
 import psutil
 
-from tests.faults import procedures
+from tests.faults import clones, floods, origin_damage, procedures
+from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
-from tests.faults.local import ROOMY, Local, must
+from tests.faults.local import ROOMY, SLOW_KINDS, Local, flip_byte
 from tests.faults.scenario import all_controllers_vote
+from tests.faults.slowness import Slowness
 
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
 # Kinds of fault, and how often each is drawn.
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
-ANY_NODE |= {"stall_disk": 1, "bad_link": 1}
+ANY_NODE |= {"stall_disk": 1, "bad_link": 1, "delay": 2, "loss": 1, "slow_link": 1, "slow_disk": 1}
 NOT_ORIGIN = {"wipe": 1, "old_disk": 1, "clock_jump": 1, "kill_child": 1, "pause_child": 1}
 AGENT = ANY_NODE | NOT_ORIGIN | {"flip": 2, "lie": 2, "flip_arriving": 2}
+AGENT |= {"kill_keeper": 1, "trickle": 1, "firewall": 1, "clone": 1}
 CONTROLLER = (
     ANY_NODE
     | NOT_ORIGIN
     | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2, "depose": 2}
-    | {"replace": 2}
+    | {"replace": 2, "large_commit": 1, "fill_catalog": 4, "stampede": 4}
 )
 # These give up some writes, so they are drawn only on request.
 DISASTERS = {"restore": 8, "accept_loss": 8}
@@ -38,7 +40,9 @@ DISASTERS = {"restore": 8, "accept_loss": 8}
 LASTING = ["cut", "cut_in", "cut_out", "full_disk", "bad_link"]
 MEANWHILE = ["kill", "crash", "wipe", "kill_child", "pause"]
 OVERLAPS = {"overlap": 12, "relapse": 6}
-ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4}
+ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4, "lose_at_origin": 3, "trickle": 2}
+# 0.3.0 does not withstand these.
+NEWER = {*SLOW_KINDS, "kill_keeper", "clone", "large_commit", "fill_catalog", "stampede", "lose_at_origin"}
 
 
 class Lane:
@@ -60,7 +64,9 @@ class Lane:
             await asyncio.sleep(self.rng.uniform(0, 2 * rest_s))
             await self._upgrade_one()
             kind = self.rng.choices(list(self.kinds), list(self.kinds.values()))[0]
-            fault: Callable[[str], Awaitable[None]] = getattr(self, kind)
+            fault: Callable[[str], Awaitable[None]] = (
+                functools.partial(self._slow_down, kind) if kind in SLOW_KINDS else getattr(self, kind)
+            )
             node = self.rng.choice(self.nodes)
             # This raises if the node has exited by itself, which a restart would hide.
             await asyncio.to_thread(self.local.process, node)
@@ -116,6 +122,21 @@ class Lane:
     async def accept_loss(self, _: str) -> None:
         await procedures.accept_loss(self.local, self.load, self.rng)
 
+    async def large_commit(self, _: str) -> None:
+        await floods.large_commit(self.local, self.load)
+
+    async def fill_catalog(self, _: str) -> None:
+        await floods.fill_catalog(self.local, self.load, self.rng)
+
+    async def stampede(self, _: str) -> None:
+        await floods.stampede(self.local, self.load, self.rng)
+
+    async def lose_at_origin(self, _: str) -> None:
+        await origin_damage.lose_at_origin(self.local, self.load, self.rng)
+
+    async def clone(self, node: str) -> None:
+        await clones.clone(self.local, self.load, self.rng, node)
+
     async def sever(self, node: str) -> None:
         """Two controllers lose each other, and both still reach the rest."""
         await self._break("sever", "heal", *self._majority_with(node)[:2])
@@ -152,6 +173,19 @@ class Lane:
         with self._noted("kill_child", node), contextlib.suppress(psutil.NoSuchProcess):
             for child in self._a_child(node):
                 child.kill()
+
+    async def kill_keeper(self, node: str) -> None:
+        """Kills what stands between the agent and a server that has a worker, if one runs within 5 s."""
+        for _ in range(10):
+            if keepers := await asyncio.to_thread(_keepers_of_workers, self.local.process(node)):
+                with self._noted("kill_child", node, keeper=True):
+                    for keeper in Random(self.rng.random()).sample(
+                        keepers, self.rng.randint(1, len(keepers))
+                    ):
+                        with contextlib.suppress(psutil.NoSuchProcess):
+                            keeper.kill()
+                return
+            await asyncio.sleep(0.5)
 
     async def pause_child(self, node: str) -> None:
         with self._noted("pause_child", node), contextlib.suppress(psutil.NoSuchProcess):
@@ -253,17 +287,23 @@ class Lane:
         victims = Random(self.rng.random()).sample(large[:40], 8)
         saved = {path: path.read_bytes() for path in victims}
         with self._noted("change_origin", node, how=how):
-            for path, data in saved.items():
-                if how == "alter":
-                    flip_byte(path, len(data) // 2, quietly=False)
-                else:
-                    os.truncate(path, len(data) // 2) if how == "shorten" else path.unlink()
+            for path in victims:
+                origin_damage.damage(path, how)
             await self._a_while()
             for path, data in saved.items():
                 path.write_bytes(data)
             # Or else a power loss would undo the mending.
             await must("sync", "--file-system", self.local.disks[node])
         await self.load.repair_origin()
+
+    async def _slow_down(self, kind: str, node: str) -> None:
+        """Any minority of the controllers is slow at once. A firewall may stand before all these machines."""
+        others = [other for other in self.nodes if other != node]
+        most = (
+            len(self.nodes) // 2 - 1 if node in self.local.controllers else len(others) * (kind == "firewall")
+        )
+        nodes = [node, *self.rng.sample(others, self.rng.choice([0, most]))]
+        await getattr(Slowness(self.local, self.load, self.rng), kind)(nodes)
 
     async def _upgrade_one(self) -> None:
         """In the manual's order, and slowly, so that faults fall on a cluster of two releases."""
@@ -291,9 +331,11 @@ class Lane:
             self.load.caller.recorder.note("damage", how=how, machine=node, digest=digest[:16])
 
     async def _break(self, action: str, undo: str, *nodes: str) -> None:
-        with self._noted(action, *nodes):
+        with self._noted(action, *nodes) as facts:
             await self.local.act(action, *nodes)
+            facts["in_effect"] = time.time()
             await self._a_while()
+            facts["mending"] = time.time()
             await self.local.act(undo, *nodes)
 
     def _a_child(self, node: str) -> list[psutil.Process]:
@@ -331,6 +373,15 @@ class Lane:
             await self.local.act("restart", node)
 
 
+def _keepers_of_workers(agent: psutil.Process) -> list[psutil.Process]:
+    for process in agent.children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if "worker" in process.cmdline():
+                _, *above_server = process.parents()
+                return list(itertools.takewhile(agent.__ne__, above_server))
+    return []
+
+
 def a_while_s(rng: Random) -> float:
     return rng.choices([0.1, 1.2, 3, DEAD_AFTER_S + 6], [3, 3, 3, 1.5])[0]
 
@@ -339,17 +390,6 @@ def set_clock(file: Path, offset_s: int) -> None:
     file.touch()
     with file.open("r+b") as mapped:  # In place, because the node has it mapped.
         mapped.write(struct.pack("q", offset_s))
-
-
-def flip_byte(path: Path, offset: int, quietly: bool) -> str:
-    """Returns the file's new SHA-256. On tmpfs, a write to a page that was mapped by a read moves no time."""
-    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
-        before = os.fstat(file.fileno())
-        data[offset] = (data[offset] + 1) % 256
-        if not quietly:
-            os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
-        # Not through the mapping, which would allocate the holes of a file that is being fetched.
-        return hashlib.sha256(file.read()).hexdigest()
 
 
 async def disturb(
@@ -363,9 +403,13 @@ async def disturb(
         (local.machines[1::2], AGENT | extra, 1.5),
         (["origin"], ORIGIN, 8.0),
     ]
+    impossible = {*local.CANNOT, *(NEWER if load.old_release else ())}
+    impossible |= {
+        kind for kind, can in (("fill_catalog", local.quota_bytes), ("stampede", local.crowd)) if not can
+    }
     async with asyncio.TaskGroup() as tasks:
         for nodes, kinds, rest_s in lanes:
-            wanted = set(only or kinds) - set(local.CANNOT)
+            wanted = set(only or kinds) - impossible
             if allowed := {kind: share for kind, share in kinds.items() if kind in wanted}:
                 lane = Lane(local, load, nodes, allowed, Random(f"{seed} {nodes}"))
                 tasks.create_task(lane.run(deadline, rest_s))

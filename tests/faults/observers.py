@@ -9,6 +9,7 @@ import time
 import aiohttp
 
 from tests.faults.caller import Caller
+from tests.faults.checks.history import is_flood
 
 POLLED = ["/v1/machines", "/v1/copies", "/v1/cluster", "/v1/deployments"]
 
@@ -52,8 +53,7 @@ async def follow_events(caller: Caller, states: dict[str, str]) -> None:
                     if last_id is None and "id" in fields:
                         caller.recorder.note("stream_began")
                     last_id = fields.get("id", last_id)
-                    if fields.get("event") == "start":
-                        start = json.loads(fields["data"])
+                    if fields.get("event") == "start" and not is_flood(start := json.loads(fields["data"])):
                         caller.recorder.note("event", id=last_id, controller=controller, start=start)
                         states[start["id"]] = start["state"]
                     fields = {}

@@ -5,8 +5,8 @@ import contextlib
 import json
 import math
 import time
-from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass, field
 from random import Random
 
 from tests.faults.checks.history import ADOPTION_S
@@ -51,8 +51,11 @@ async def replace(hosts: Hosts, load: Load, rng: Random) -> None:
 async def restore(local: Local, load: Load, rng: Random) -> None:
     """A backup, more work, and then every disk is lost, or else they are all discarded."""
     caller, backup = load.caller, local.folder / "backup"
-    async with _losing_writes(load, "restore") as loss:
+    async with _spare_machine(local, load) as forget, _losing_writes(load, "restore") as loss:
         await _insist(load, "backup", backup)
+        await forget()
+        saved, retired = await _save_version(load), await _save_version(load)
+        await caller.insist("POST", f"/v1/versions/{retired}/retire")
         await loss.add_servers()
         await asyncio.sleep(rng.uniform(0, 5))
         wiped = rng.random() < 0.7
@@ -68,6 +71,47 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
             discard = ["--discard", (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]]
         loss.closed = time.time()
         await _insist(load, "restore", backup, *discard)
+        loss.later_versions = [saved, retired]
+    body = {"version": retired, "replicas": 1, "runtime": "plain", "key": load.new_key()}
+    await caller.insist("POST", "/v1/starts", body)
+
+
+async def _save_version(load: Load) -> str:
+    """Saves files that the origin has under a new name."""
+    caller, name = load.caller, f"later:{load.new_key()}"
+
+    async def is_saved() -> bool:
+        files = Random().choice(list(load.models.values())).files
+        caller.recorder.note("offer", version=name, files=files)
+        await caller.insist("PUT", f"/v1/versions/{name}", {"files": files})
+        return (await caller.insist("GET", f"/v1/versions/{name}"))["status"] == 200
+
+    await until(is_saved)
+    return name
+
+
+@contextlib.asynccontextmanager
+async def _spare_machine(local: Local, load: Load) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Enrols a machine, and gives a way to forget it. At the end its agent tries to come back."""
+    caller = load.caller
+    if load.old_release or not isinstance(local, Hosts):
+        yield lambda: asyncio.sleep(0)
+        return
+    async with local.spare_machine() as (name, restart):
+
+        async def is_ready() -> bool:
+            return (await caller.insist("GET", f"/v1/machines/{name}"))["reply"].get("state") == "ready"
+
+        async def is_forgotten() -> bool:
+            call = await caller.insist("POST", "/v1/fleet/forget", {"machines": [name]}, key=load.new_key())
+            return call["status"] == 200
+
+        async with expecting(caller.recorder, "a new machine enrols"):
+            await until(is_ready)
+        yield lambda: until(is_forgotten)
+        await restart()
+        await asyncio.sleep(8)
+        caller.recorder.note("forgotten", view=(await caller.insist("GET", f"/v1/machines/{name}"))["reply"])
 
 
 async def accept_loss(local: Local, load: Load, rng: Random) -> None:
@@ -95,6 +139,8 @@ class _Loss:
     servers: list[str]
     closed: float = 0
     """When the command that begins the new generation was first given."""
+    later_versions: list[str] = field(default_factory=list)
+    """Saved since the backup, so they must come back from the origin's records."""
 
     async def add_servers(self) -> None:
         """Starts that no client stops, so that their adoption can be seen."""
@@ -118,10 +164,14 @@ async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
         async with expecting(caller.recorder, f"{name} opens the catalog"):
             yield loss
             reopened = time.time()
-            await _insist(load, "recover-versions")
+            if load.old_release:
+                await _insist(load, "recover-versions")
+            for version in loss.later_versions:
+                await caller.insist("GET", f"/v1/versions/{version}")
     finally:
         caller.recorder.note("loss", began=began, closed=loss.closed, reopened=reopened)
     machines = [machine["name"] for machine in await caller.list_all("/v1/machines?")]
+    machines = [name for name in machines if name.startswith("m")]
     await caller.insist("POST", "/v1/fleet/uncordon", {"machines": machines}, key=load.new_key())
 
     async def running() -> set[str]:

@@ -12,6 +12,7 @@ Entry = dict[str, Any]
 
 class Recorder:
     def __init__(self, path: Path, now: Callable[[], float] = time.time) -> None:
+        self.folder = path.parent
         self._now = now
         self._file = path.open("a", buffering=1)
 
@@ -19,12 +20,15 @@ class Recorder:
         self._file.write(json.dumps({"kind": kind, "at": self._now(), **facts}) + "\n")
 
     @contextmanager
-    def fault(self, action: str, *nodes: str, **details: object) -> Iterator[None]:
-        """The beginning is noted too, because a power loss may end the writer first."""
+    def fault(self, action: str, *nodes: str, **details: object) -> Iterator[Entry]:
+        """The beginning is noted too, because a power loss may end the writer first.
+
+        The caller may add facts, such as the times `in_effect` and `mending`, between which it surely held.
+        """
         facts = {"action": action, "nodes": nodes, "began": self._now(), **details}
         self.note("fault_began", **facts)
         try:
-            yield
+            yield facts
         finally:
             self.note("fault", **facts)
 

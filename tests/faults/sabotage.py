@@ -36,8 +36,8 @@ SAFEGUARDS = {
         {"pinned_copy_changed", "wrong_bytes"},
     ),
     "epoch-guard": Sabotage(
-        "catalog/store.py",
-        {"rpc.TxnRequest(compare=[guard])": "rpc.TxnRequest()"},
+        "catalog/staging.py",
+        {"compare=[_holds(codec.FENCE_KEY, fence), _holds(MARKER_KEY, None)]": "compare=[]"},
         ["depose"],
         {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice", "deployment_reverted"},
     ),
@@ -57,21 +57,21 @@ SAFEGUARDS = {
 }
 
 
-def spoil(source: Path, sabotage: Sabotage) -> None:
-    path = source / "weightline" / sabotage.file
-    text = path.read_text()
+def spoiled(source: Path, sabotage: Sabotage) -> str:
+    """The text of the sabotaged file."""
+    text = (source / "weightline" / sabotage.file).read_text()
     for old, new in sabotage.edits.items():
         if text.count(old) != 1:
             raise ValueError(f"{sabotage.file} no longer has `{old}` once; update {__file__}")
         text = text.replace(old, new)
-    path.write_text(text)
+    return text
 
 
 def is_caught(name: str) -> bool:
     sabotage = SAFEGUARDS[name]
     with tempfile.TemporaryDirectory(prefix="weightline-sabotage-") as scratch:
         source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
-        spoil(source, sabotage)
+        (source / "weightline" / sabotage.file).write_text(spoiled(source, sabotage))
         options = [f"--seconds={SECONDS}", "--machines=4", f"--dir={scratch}/run"]
         options += [f"--only={fault}" for fault in sabotage.faults]
         result = subprocess.run(

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 from tests.faults.caller import Caller
-from tests.faults.load import DEPLOYMENTS, Load
+from tests.faults.load import Load
 from tests.faults.observers import follow_events, note_stalls, poll
 from tests.faults.record import Recorder
 
@@ -98,8 +98,8 @@ async def converge(load: Load) -> None:
     async with expecting(recorder, "deployments are at their count, and nothing else is live"):
         await until(deployments_full)
     async with expecting(recorder, "every version runs"):
-        for name in DEPLOYMENTS:
-            await caller.insist("DELETE", f"/v1/deployments/{name}", key=load.new_key())
+        for deployment in await caller.list_all("/v1/deployments?"):
+            await caller.insist("DELETE", f"/v1/deployments/{deployment['name']}", key=load.new_key())
         waiting = iter(load.models)
         await asyncio.gather(*(serve_each(waiting) for _ in range(3)))
     async with expecting(recorder, "no start, pin or GPU is held"):
@@ -118,11 +118,14 @@ async def play(
     seed: int,
     disturb: Callable[[Load], Awaitable[None]],
     inspect: Callable[[Load], Awaitable[None]] | None = None,
+    old_release: bool = False,
 ) -> None:
     """`disturb` returns when the faults are over. `inspect` looks at the cluster once it has converged."""
     recorder = Recorder(folder / "record" / "clients.jsonl")
     caller = Caller(cluster_file, recorder, Random(seed))
-    load = Load(caller, folder / "models", seed)
+    load = Load(caller, folder / "models", seed, old_release)
+    if old_release:
+        recorder.note("old_release")
     try:
         await load.prepare()
         async with asyncio.TaskGroup() as tasks:

@@ -1,6 +1,7 @@
 """A model server that notes what it reads and on which GPUs.
 
-Usage: server.py RECORD_FOLDER BEHAVIOUR. It imports little, because a run starts tens of thousands.
+Usage: server.py RECORD_FOLDER BEHAVIOUR [ARGUMENT...]
+It imports little, because a run starts tens of thousands.
 """
 
 import contextlib
@@ -13,10 +14,12 @@ import signal
 import sys
 import time
 
-FOLDER, BEHAVIOUR = sys.argv[1:3]
-MODEL = os.environ["WEIGHTLINE_MODEL_DIR"]
-MACHINE = os.environ["WEIGHTLINE_MACHINE"]
-START = os.environ["WEIGHTLINE_START_ID"]
+FOLDER, BEHAVIOUR, *ARGUMENTS = sys.argv[1:]
+NAMES = ("WEIGHTLINE_MODEL_DIR", "WEIGHTLINE_MACHINE", "WEIGHTLINE_START_ID")
+MODEL, MACHINE, START = ARGUMENTS if BEHAVIOUR == "worker" else map(os.environ.__getitem__, NAMES)
+# A clone has its original's name, but GPUs of its own.
+HOST = f"{MACHINE}-{os.stat('/proc/self/ns/net').st_ino}"
+WELL_FOR_S = 2
 LOG = os.open(f"{FOLDER}/servers-{MACHINE}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 with (
     open("/proc/sys/kernel/random/boot_id") as boot,
@@ -39,7 +42,8 @@ def take_gpus(gpus: list[int]) -> list[str]:
     """Locks a file for each GPU until the last descendant exits, and returns the starts in the way."""
     holders = []
     for gpu in gpus:
-        lock = os.open(f"{FOLDER}/gpu-{MACHINE}-{gpu}.lock", os.O_RDWR | os.O_CREAT, 0o644)
+        lock = os.open(f"{FOLDER}/gpu-{HOST}-{gpu}.lock", os.O_RDWR | os.O_CREAT, 0o644)
+        os.set_inheritable(lock, True)
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             os.pwrite(lock, START.ljust(64).encode(), 0)
@@ -72,6 +76,52 @@ def vandalise() -> None:
             file.write(b"scribble")
 
 
+def snoop() -> None:
+    """Notes each other copy that it can read: by its param, beside its own, or through the agent's folder."""
+    import glob
+
+    def contents(path: str) -> bytes | None:
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            return file.read()
+        return None
+
+    store, beside = os.environ["WEIGHTLINE_AGENT_DIR"], f"{os.path.dirname(MODEL)}/*/config.json"
+    tried = [*ARGUMENTS, *glob.glob(beside), *glob.glob(f"{store}/**/config.json", recursive=True)]
+    tried += glob.glob(f"/proc/[0-9]*/root{store}/copies/*/config.json")
+    own = contents(f"{MODEL}/config.json")
+    note("snoop", found=[path for path in tried if contents(path) not in (None, own)][:3])
+
+
+def begin_worker() -> None:
+    """As vLLM's do, it has an empty environment. It holds the GPUs and does the reading."""
+    if not os.fork():
+        os.setsid()
+        os.execve(
+            sys.executable, [sys.executable, "-IS", __file__, FOLDER, "worker", MODEL, MACHINE, START], {}
+        )
+
+
+def answer_probes(host: str, port: str) -> None:
+    """A hanger soon stops answering, and a sickener answers 503."""
+    import socket
+    import threading
+
+    def answer(listener: socket.socket) -> None:
+        well_until, status = now() + WELL_FOR_S, b"200 OK"
+        while True:
+            with contextlib.suppress(OSError), listener.accept()[0] as caller:
+                caller.settimeout(5)
+                caller.recv(4096)
+                if BEHAVIOUR != "http" and now() > well_until and status == b"200 OK":
+                    note("unwell")
+                    status = b"503 Service Unavailable"
+                    if BEHAVIOUR == "hanger":
+                        threading.Event().wait()
+                caller.sendall(b"HTTP/1.1 " + status + b"\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+
+    threading.Thread(target=answer, args=[socket.create_server((host, int(port)))], daemon=True).start()
+
+
 def keep_reading(seconds: float) -> None:
     for _ in range(round(seconds / 0.5)):
         time.sleep(0.5)
@@ -83,6 +133,11 @@ def main() -> None:
     signalled, wake = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(wake)
     signal.signal(signal.SIGTERM, lambda *_: None)
+    if BEHAVIOUR == "worker":
+        while not select.select([signalled], [], [], 0.5)[0]:
+            read()
+        keep_reading(1)
+        return
     gpus = [int(gpu) for gpu in os.environ["CUDA_VISIBLE_DEVICES"].split(",")]
     version = os.environ["WEIGHTLINE_VERSION"]
     note("launch", version=version, behaviour=BEHAVIOUR, gpus=gpus, clashes=take_gpus(gpus))
@@ -91,6 +146,16 @@ def main() -> None:
     read()
     if BEHAVIOUR == "quitter":
         sys.exit(3)
+    if BEHAVIOUR == "snooper":
+        snoop()
+    if BEHAVIOUR in ("http", "hanger", "sickener"):
+        answer_probes(*ARGUMENTS)
+    if BEHAVIOUR == "parent":
+        begin_worker()
+        print("ready", flush=True)
+        select.select([signalled], [], [])
+        note("sigterm")
+        return
     if BEHAVIOUR != "mute":
         print("ready", flush=True)
     while not select.select([signalled], [], [], 2)[0]:

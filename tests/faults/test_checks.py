@@ -80,6 +80,15 @@ def deploy(at: float, replicas: int) -> Entry:
     return call(at, "PUT /v1/deployments/d", body={"version": "v:1", "replicas": replicas}, key=str(at))
 
 
+def patch(at: float, field: str, value: object, **shown: object) -> Entry:
+    reply = {"version": None, "replicas": None, "runtime": None, field: value, **shown}
+    return call(at, "PATCH /v1/deployments/d", body={field: value}, key=str(at), reply=reply)
+
+
+def through_client(at: float, route: str, **changes: object) -> Entry:
+    return call(at, route, kind="client_call", controller="py", **changes)
+
+
 def fault(began: float, at: float, action: str, node: str = "m0") -> Entry:
     return {"kind": "fault", "began": began, "at": at, "action": action, "nodes": [node]}
 
@@ -124,7 +133,70 @@ NO_WRITES = [
     *(error(at, "POST /v1/stops", 503, "catalog_unavailable", body={"ids": []}) for at in range(10, 25)),
 ]
 PLACED_FOR_LONG = [call(at, LIVE, start("placed")) for at in (105, 125)]
+OLD_RELEASE = {"kind": "old_release", "at": 0}
+UNKNOWN_WHILE_RECOVERING = error(3.45, "GET /v1/versions/v:1", 404, "unknown_version")
+VOTING, *_ = NO_WRITES
+NO_STOPS = [
+    VOTING,
+    *(error(at, "POST /v1/stops", 429, "overloaded", body={"ids": []}) for at in range(10, 25)),
+    deploy(17.5, 1),
+]
+NO_READS = [VOTING, *(error(at, LIVE, 503, "catalog_unavailable") for at in range(10, 25))]
+SLOW_C1 = fault(10, 30, "delay", "c1")
+CRAWLING = queued_for(
+    18, lambda second: start("queued", progress={"phase": "fetching", "done_bytes": second})
+)
+SILENCED = fault(131, 139, "cut") | {"in_effect": 131.5, "mending": 138.5}
+STUCK_ROLL = {
+    "kind": "stuck_roll",
+    "began": 10,
+    "stopped": 11,
+    "at": 56,
+    "kept": False,
+    "waiting": [],
+    "view": {},
+}
+ORIGIN_LOSS = {"kind": "origin_loss", "began": 10, "at": 35, "version": "v:1", "notices": ["v:1 is damaged"]}
+DROPPED = [
+    call(13, "GET /v1/copies", {"machine": "m0", "version": "v:1", "pins": []}),
+    call(20, "GET /v1/copies"),
+]
+CLONE = fault(10, 25, "clone") | {"address": "127.9.0.101", "took_over": False, "notices": []}
+FLOOD = {"kind": "flood", "at": 5, "key": "f", "status": 200, "replicas": 9, "count": 9, "ids": "a"}
 BROKEN = [
+    ("saw_other_copy", [server(131, "snoop", found=["../other@v/config.json"])]),
+    ("retirement_ignored", [RETIRED, loss(40, 60)]),
+    ("version_lost", [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING]),
+    ("revocation_undone", [{"kind": "forgotten", "at": 5, "view": {"name": "x1"}}]),
+    ("needless_outage", NO_STOPS),
+    ("needless_outage", NO_READS),
+    ("slow_minority", [VOTING, SLOW_C1, call(20, LIVE, sent=16)]),
+    ("slow_minority", [VOTING, SLOW_C1, through_client(20, "POST /v1/stops", sent=16, body={"ids": []})]),
+    (
+        "slow_minority",
+        [VOTING, SLOW_C1, *(error(at, LIVE, 503, "catalog_unavailable") for at in range(16, 21))],
+    ),
+    ("slow_return", [fault(10, 20, "kill", "c0"), through_client(36, LIVE, sent=11)]),
+    ("slow_return", [through_client(at, LIVE, status=None, sent=at - 9) for at in (20, 30)]),
+    ("slow_fetch", [*CRAWLING, fault(100, 125, "trickle", "m1"), fault(100, 125, "firewall")]),
+    ("silent_start", [*(call(at, LIVE, start("placed")) for at in (105, 111, 117)), fault(100, 130, "cut")]),
+    ("stuck_start", [*PLACED_FOR_LONG, fault(100, 130, "slow-disk")]),
+    ("unwell_offered", [server(127, "unwell")]),
+    ("silent_offered", [SILENCED]),
+    ("deployment_reverted", [patch(5, "version", "v:2"), patch(6, "replicas", 2, version="v:1")]),
+    ("count_not_kept", [STUCK_ROLL]),
+    ("last_copy_lost", [ORIGIN_LOSS, *DROPPED]),
+    ("no_notice", [ORIGIN_LOSS | {"notices": []}]),
+    ("no_notice", [CLONE]),
+    ("no_notice", [fault(10, 35, "firewall") | {"dialled": ["m0"], "notices": []}]),
+    ("no_notice", [fault(10, 35, "fill", "catalog") | {"notices": []}]),
+    ("ended_without_cause", [FAILED, fault(125, 140, "clone")]),
+    ("key_broken", [FLOOD, FLOOD | {"ids": "b"}]),
+    ("key_broken", [FLOOD | {"count": 8}]),
+    (
+        "false_reason",
+        [call(5, LIVE, status=429, reply={"reason": {"code": "overloaded", "cause": "catalog_full"}})],
+    ),
     ("wrong_bytes", [BAD_READ]),
     ("wrong_bytes", [BAD_READ, damage(99, "flip", "m0")]),
     ("wrong_bytes", [BAD_READ, damage(30, "lie", "m0")]),
@@ -193,7 +265,27 @@ SOUND = [
     [*NO_WRITES, fault(9, 30, "cut", "c0"), fault(9, 30, "pause", "c1")],
     [*PLACED_FOR_LONG, fault(105, 120, "cut")],
     [UNPINNED, damage(133, "flip", "m0"), fault(133, 134, "flip"), LATER_BAD_READ],
-    [RETIRED, loss(40, 60)],
+    [RETIRED, loss(40, 60), OLD_RELEASE],
+    [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING, OLD_RELEASE],
+    [*NO_STOPS, fault(9, 30, "kill", "c0"), fault(9, 30, "kill", "c1")],
+    [
+        VOTING,
+        SLOW_C1,
+        call(20, LIVE, sent=17.5),
+        call(14, LIVE, sent=10),
+        call(28, LIVE, sent=22, controller="c1"),
+    ],
+    [VOTING, SLOW_C1, fault(10, 30, "slow-disk", "c2"), call(20, LIVE, sent=16)],
+    [fault(10, 20, "kill", "c0"), through_client(34, LIVE, sent=11)],
+    [*CRAWLING, fault(100, 115, "trickle", "origin")],
+    [*CRAWLING, fault(100, 115, "slow-link")],
+    [server(129, "unwell")],
+    [SILENCED, fault(130, 131, "pause", "c2")],
+    [patch(5, "version", "v:1"), patch(6, "replicas", 2, version="v:1")],
+    [STUCK_ROLL | {"kept": True}],
+    [ORIGIN_LOSS, *DROPPED, fault(14, 15, "wipe")],
+    [fault(150, 160, "fill", "catalog"), error(170, "GET /v1/starts/s", 404, "unknown_start")],
+    [CLONE | {"notices": ["an agent at 127.9.0.101 uses the key of machine m0"]}],
     [fleet(50, "cordon"), fleet(90, "uncordon")],
     [fleet(49, "uncordon") | {"status": None}, fleet(50, "cordon"), fleet(51, "uncordon")],
     [LATER_BAD_READ, damage(130.2, "flip", "m0")],
@@ -232,6 +324,9 @@ def test_a_running_server_must_outlast_its_agent(action, excuses):
         ([fault(130, 131, "crash"), launch(132, start="t")], False),
         ([fault(133, 134, "pause")], False),
         ([fault(120, 135, "full_disk")], False),
+        ([fault(120, 135, "slow-disk")], False),
+        ([fault(120, 135, "delay")], False),
+        ([fault(120, 135, "delay"), fault(121, 122, "kill", "c0")], True),
         ([fault(120, 135, "clock_jump")], False),
     ],
 )

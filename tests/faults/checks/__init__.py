@@ -5,11 +5,22 @@ import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from tests.faults.checks import answers, delays, endings, operations, pins, placements, versions
+from tests.faults.checks import (
+    answers,
+    delays,
+    endings,
+    notices,
+    operations,
+    pins,
+    placements,
+    serving,
+    slowness,
+    versions,
+)
 from tests.faults.checks.history import History, Violation
 from tests.faults.record import Entry
 
-PARTS = (pins, versions, placements, endings, answers, delays, operations)
+PARTS = (pins, versions, placements, endings, answers, delays, slowness, serving, notices, operations)
 CHECKS = [check for part in PARTS for check in part.CHECKS]
 EXAMPLES = 3
 
@@ -48,6 +59,8 @@ def _coverage(history: History) -> Entry:
     ]
     stalls = [stall["seconds"] for stall in history.of["stall"]]
     outages = [seconds for seconds, _ in delays.outages_with_majority(history)]
+    beside_slow = [seconds for seconds, *_ in slowness.waits_beside_slow_minority(history)]
+    returns = [seconds for seconds, _ in slowness.returns(history)]
     recoveries = [goal["at"] - goal["began"] for goal in history.of["goal"]]
     return {
         "faults": len(history.faults),
@@ -58,15 +71,25 @@ def _coverage(history: History) -> Entry:
         "starts in doubt after a loss": len(history.doubtful),
         "servers adopted after a loss": sum(len(one["adopted"]) for one in history.of["adoption"]),
         "servers": len(history.launches),
+        "servers that snooped": len(history.of["snoop"]),
+        "servers that fell ill": len(history.of["unwell"]),
+        "stuck rolls, by whether the count was seen kept": Counter(
+            one["kept"] for one in history.of["stuck_roll"]
+        ),
         "reads": len(history.of["read"]),
         "starts by end": dict(ends.most_common()),
         "starts that fetched": sum(bool(one.start["fetched"]) for one in last),
         "starts that moved": sum(one.start["attempt"] > 1 for one in last),
         "median disk fill": round(statistics.median(fill or [0]), 2),
         "versions": len(versions.saved_contents(history)),
+        "calls through the Python client": len(history.of["client_call"]),
         "calls by status": Counter(str(call["status"]) for call in history.of["call"]),
         "longest silence, s": round(max((one[0] for one in answers.silences(history)), default=0), 1),
         "longest outage with a majority, s": round(max(outages, default=0), 1),
+        "calls timed beside a slow minority": len(beside_slow),
+        "longest wait beside a slow minority, s": round(max(beside_slow, default=0), 1),
+        "longest wait of a Python client after a fault, s": round(max(returns, default=0), 1),
+        "longest reopening, s": round(max(slowness.reopenings(history), default=0), 1),
         "longest stall of the client itself, s": round(max(stalls, default=0), 1),
         "longest recovery, s": round(max(recoveries, default=0), 1),
     }

@@ -6,21 +6,27 @@ from collections.abc import Iterator
 
 from tests.faults.checks.history import RESTARTS, History, Sighting, Violation, route
 from tests.faults.checks.spans import gaps
+from tests.faults.record import Entry
 
 LIMIT_S = 10
 STOPPED = RESTARTS | {"torn_log", "lose_a_write"}
+# A raw call to that controller crosses the same link, so its time is not the controller's alone.
+SLOW_ON_THE_WAY = {"delay", "loss", "slow-link"}
+
+
+def has_deadline(call: Entry) -> bool:
+    return not (
+        call["path"].endswith(("/purge", "/verifications")) or route(call).startswith("PUT /v1/versions")
+    )
 
 
 def slow_answer(history: History) -> Iterator[Violation]:
     """A controller that is running answers in time, even if it is cut off or has no majority."""
     for call in history.of["call"]:
-        exempt = call["path"].endswith(("/purge", "/verifications")) or route(call).startswith(
-            "PUT /v1/versions"
-        )
         node, sent, at = call["controller"], call["sent"], call["at"]
         pauses = [(one["began"], one["at"]) for one in history.troubles[node] if one["action"] == "pause"]
         late = at - sent > LIMIT_S and sum(gaps(sent, at, pauses)) > LIMIT_S
-        if late and not exempt and not history.suffered(node, sent, at, STOPPED):
+        if late and has_deadline(call) and not history.suffered(node, sent, at, STOPPED | SLOW_ON_THE_WAY):
             yield Violation("slow_answer", str(call)[:600])
 
 
@@ -33,6 +39,9 @@ def bad_answer(history: History) -> Iterator[Violation]:
                 reason.get("code") and reason.get("message")
             ):
                 yield Violation("bad_answer", str(call))
+    for call in history.of["flood"]:
+        if call["status"] not in (None, 200, 429, 503):
+            yield Violation("bad_answer", str(call))
     for publish in history.of["publish"]:
         if "Traceback" in publish["output"]:
             yield Violation("bad_answer", str(publish))
@@ -46,7 +55,7 @@ def no_reason(history: History) -> Iterator[Violation]:
 
 
 def silences(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:
-    """For each queued start, the longest time in which it certainly showed neither change nor reason.
+    """For each queued or placed start, the longest time in which it surely showed no change and no reason.
 
     When no controller can answer, the 503 is the reason, and the count begins again.
     """
@@ -57,10 +66,11 @@ def silences(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:
         for before, after in itertools.pairwise(answered)
         if after - before > 3 and (after - before > LIMIT_S or _any_between(refusals, before, after))
     ]
+    waiting = ("queued",) if history.old_release else ("queued", "placed")
     for sightings in history.sightings.values():
         longest, since = None, None
         for one in sightings:
-            if one.state != "queued" or one.sent < 0:
+            if one.state not in waiting or one.sent < 0:
                 continue
             if one.start["reason"]:
                 since = None
@@ -80,7 +90,7 @@ def _any_between(moments: list[float], begin: float, end: float) -> bool:
 
 def _progress(sighting: Sighting) -> object:
     progress = sighting.start["progress"] or {}
-    return progress.get("done_bytes"), progress.get("phase"), sighting.start["machine"]
+    return progress.get("done_bytes"), progress.get("phase"), sighting.start["machine"], sighting.state
 
 
 def silent_start(history: History) -> Iterator[Violation]:

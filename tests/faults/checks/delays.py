@@ -8,26 +8,34 @@ from tests.faults.checks.answers import LIMIT_S
 from tests.faults.checks.history import SETTLING_S, History, Violation, route
 from tests.faults.checks.spans import Span, gaps, merged
 
-WRITES = ("POST /v1/starts", "POST /v1/stops", "DELETE /v1/starts/", "PUT /v1/deployments/")
-HARMLESS = {"cordon", "drain", "clock_jump", "set_clock"}
+STOPS = ("POST /v1/stops", "DELETE /v1/starts/")
+WRITES = ("POST /v1/starts", "PUT /v1/deployments/", *STOPS)
+READS = ("GET /v1/starts", "GET /v1/machines", "GET /v1/copies", "GET /v1/deployments", "POST /v1/lookups")
+# A machine that has only these keeps its starts' states up to date, or gives a reason.
+HARMLESS = {"cordon", "drain", "clock_jump", "set_clock", "slow-disk", "trickle", "firewall"}
 READ_PERIOD_S = 2
 # A drain's notice and a deaf server's grace.
 STOPPING_S = 5 + 10
 
 
-def outages(history: History) -> Iterator[Span]:
-    """Stretches in which writes were answered 503, and none was acknowledged."""
-    writes = [call for call in history.of["call"] if route(call).startswith(WRITES) and call["status"]]
-    for refused, run in itertools.groupby(writes, lambda call: call["status"] == 503):
+def outages(history: History, routes: tuple[str, ...] = WRITES) -> Iterator[Span]:
+    """Stretches in which such calls were turned away, and none was served. A full catalog must still stop."""
+    refusals = (503, 429) if routes is not WRITES else (503,)
+    answered = [call for call in history.of["call"] if route(call).startswith(routes) and call["status"]]
+    for refused, run in itertools.groupby(answered, lambda call: call["status"] in refusals):
         if refused:
             calls = list(run)
             yield calls[0]["at"], max(call["sent"] for call in calls)
 
 
-def _without_majority(history: History) -> list[Span]:
+def closed(history: History) -> list[Span]:
+    """The outages of writes, each with the time before it was seen and the time to catch up after it."""
+    return [(begin - LIMIT_S, end + SETTLING_S) for begin, end in outages(history) if end - begin > 1]
+
+
+def without_majority(history: History) -> list[Span]:
     """A controller counts as out from a fault's beginning until it says that it votes, or is unlisted."""
     views = history.answers("GET /v1/cluster")
-    size = min((len(view["reply"]["controllers"]) for view in views), default=1)
 
     def back_at(node: str, mended_at: float) -> float:
         for view in views:
@@ -39,22 +47,23 @@ def _without_majority(history: History) -> list[Span]:
     steps = [
         step
         for node, faults in history.troubles.items()
-        if node.startswith("c")
+        if node in history.controllers
         for begin, end in merged((fault["began"], back_at(node, fault["at"])) for fault in faults)
         for step in ((begin, 1), (end, -1))
     ]
     out, spans = 0, []
     for (begin, change), (end, _) in itertools.pairwise(sorted(steps)):
         out += change
-        if out > size // 2:
+        if out > history.size // 2:
             spans.append((begin, end))
     return spans + [(loss["began"], loss["reopened"]) for loss in history.of["loss"]]
 
 
 def outages_with_majority(history: History) -> list[tuple[float, Span]]:
-    """Each outage, with its longest part in which most controllers were well."""
-    spared = _without_majority(history)
-    return [(max(gaps(*span, spared)), span) for span in outages(history)]
+    """Each outage of writes, stops or reads, with its longest part in which most controllers were well."""
+    spared = without_majority(history)
+    spans = {span for routes in (WRITES, STOPS, READS) for span in outages(history, routes)}
+    return [(max(gaps(*span, spared)), span) for span in sorted(spans)]
 
 
 def needless_outage(history: History) -> Iterator[Violation]:
@@ -65,7 +74,7 @@ def needless_outage(history: History) -> Iterator[Violation]:
 
 def stuck_start(history: History) -> Iterator[Violation]:
     """While the catalog and its machine are well, a start's state keeps up with its server."""
-    closed = [(begin - LIMIT_S, end + SETTLING_S) for begin, end in outages(history) if end - begin > 1]
+    unavailable = closed(history)
     for name, sightings in history.sightings.items():
         listed = [one for one in sightings if one.sent > 0]
         for state, run in itertools.groupby(listed, lambda one: not one.start["reason"] and one.state):
@@ -76,7 +85,7 @@ def stuck_start(history: History) -> Iterator[Violation]:
             if state == "running" and name in history.reads:
                 due = max(due, history.reads[name][-1]["at"] + READ_PERIOD_S)
             faults = [one for one in history.troubles[last.start["machine"]] if one["action"] not in HARMLESS]
-            troubled = closed + [(one["began"], one["at"] + SETTLING_S) for one in faults]
+            troubled = unavailable + [(one["began"], one["at"] + SETTLING_S) for one in faults]
             if last.sent - due > LIMIT_S and max(gaps(due, last.sent, troubled)) > LIMIT_S:
                 yield Violation("stuck_start", f"due to move on from {due:.2f}, but {last}")
 

@@ -40,10 +40,11 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         elif end.state == "stopped":
             # Only a request stops a queued start; a drain moves it.
             placed = end.start["placed_at"] is not None
+            unwell = any(one["start"] == name for one in history.of["unwell"])
             latest = min(end.at, sigterms.get(name, end.at) + CLOCK_ERROR_S)
             excused = (
                 end.start["deployment"]
-                or history.stop_sent.get(name, end.at) < (end.at if _is_mute(end) else latest)
+                or history.stop_sent.get(name, end.at) < (end.at if _is_mute(end) or unwell else latest)
                 or (placed and history.suffered(machine, known_from - SETTLING_S, end.at, {"drain"}))
             )
         else:
@@ -60,6 +61,8 @@ def _may_fail(history: History, end: Sighting) -> bool:
     name, machine = end.start["id"], end.start["machine"]
     known_from = history.known_from(name)
     if _is_mute(end) or end.start["runtime"] == "quitter":
+        return True
+    if _code(end) == "not_ready" and any(one["start"] == name for one in history.of["unwell"]):
         return True
     asked = name in history.stop_sent or history.suffered(machine, known_from, end.at, {"drain"})
     if name in history.doubtful and (asked or end.start["deployment"]):
@@ -91,6 +94,10 @@ def false_reason(history: History) -> Iterator[Violation]:
             or (code == "origin_changed" and not changed)
         ):
             yield Violation("false_reason", str(end))
+    for call in history.calls("", 429):
+        full = call["reply"]["reason"].get("cause") == "catalog_full"
+        if full and not history.suffered("catalog", 0, call["at"], {"fill"}):
+            yield Violation("false_reason", str(call))
 
 
 CHECKS = [ended_without_cause, false_reason]

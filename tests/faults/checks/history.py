@@ -1,6 +1,7 @@
 """A record, indexed for the checks. It knows the public interface and nothing of Weightline's code."""
 
 import math
+import re
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -15,13 +16,16 @@ CLOCK_ERROR_S = 0.2
 # Hashing within this time counts as verified; a launch may trail its last check a little.
 TRUSTED_FOR_S = 60 + 2
 RESTARTS = {"kill", "crash", "wipe", "old_disk", "upgrade"}
-UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk"}
+UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk", "loss", "slow-link"}
 DEAD_AFTER_S = 8
 # A restarted agent, or a healed link, may take this long to be heard again.
 SETTLING_S = 5
 # A start whose answer was lost with the catalog comes to light within this time, once its agent is heard.
 UNTOLD_FOR_S = 60
 ADOPTION_S = 20
+# A load that was served before a restart or a pause is served again within this time.
+RETURN_S = 15
+UNDEFINED_RUNTIME = "undefined"
 
 
 @dataclass(frozen=True)
@@ -59,10 +63,17 @@ def route(call: Entry) -> str:
     return f"{call['method']} {call['path']}"
 
 
+def is_flood(start: Entry) -> bool:
+    """The starts of floods.py are judged only by their number and their key."""
+    return start["runtime"] == UNDEFINED_RUNTIME and not start["deployment"]
+
+
 def starts_in(call: Entry) -> list[Entry]:
-    if call["status"] != 200 or not call["path"].startswith(("/v1/starts", "/v1/stops", "/v1/lookups")):
+    path = call["path"]
+    has_starts = path.startswith(("/v1/starts", "/v1/stops", "/v1/lookups")) or path.endswith("/endpoints")
+    if call["status"] != 200 or not has_starts:
         return []
-    return call["reply"].get("items", [call["reply"]])
+    return [start for start in call["reply"].get("items", [call["reply"]]) if not is_flood(start)]
 
 
 def ids_named(call: Entry) -> list[str]:
@@ -84,6 +95,10 @@ def by(entries: list[Entry], field: str) -> dict[str, list[Entry]]:
 class History:
     def __init__(self, entries: list[Entry]) -> None:
         self.of = by(entries, "kind")
+        self.exchanges = sorted(self.of["call"] + self.of["client_call"], key=lambda call: call["at"])
+        """Raw HTTP calls, and those through the Python client, which tries any controller."""
+        self.old_release = bool(self.of["old_release"])
+        """Some nodes ran 0.3.0, which promised less."""
         self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])
         self.faults += interrupted_faults(self.of["fault_began"], self.of["fault"], self.of["boot"])
         self.troubles: dict[str, list[Entry]] = defaultdict(list)
@@ -91,11 +106,15 @@ class History:
         for trouble in sorted(self.faults + self.of["operation"], key=lambda one: one["began"]):
             for node in trouble["nodes"]:
                 self.troubles[node].append(trouble)
+        self.controllers = {node for node in self.troubles if re.fullmatch(r"c\d+", node)}
+        """Those that had any fault."""
+        views = self.answers("GET /v1/cluster")
+        self.size = min((len(view["reply"]["controllers"]) for view in views), default=1)
         self.launches = by(self.of["launch"], "start")
         self._launches_on = by(self.of["launch"], "machine")
         self.reads = by(self.of["read"], "start")
         self.sightings: dict[str, list[Sighting]] = defaultdict(list)
-        for call in self.of["call"]:
+        for call in self.exchanges:
             source = f"{call['controller']} {route(call)}"
             for start in starts_in(call):
                 self.sightings[start["id"]].append(Sighting(call["sent"], call["at"], source, start))
@@ -132,6 +151,11 @@ class History:
         ended = next((one.at for one in sightings if one.stage == ENDED), math.inf)
         return any(born < loss["reopened"] and loss["began"] < ended for loss in self.of["loss"])
 
+    def may_have_expired(self, start: str, at: float) -> bool:
+        """A catalog that has been filled keeps few ended starts."""
+        ended = any(one.stage == ENDED for one in self.sightings.get(start, []))
+        return ended and any(fault["began"] < at for fault in self.troubles["catalog"])
+
     def known_from(self, start: str) -> float:
         """When the first call that showed this start was sent, or else its first event came."""
         return min(one.sent if one.sent > 0 else one.at for one in self.sightings[start])
@@ -145,7 +169,7 @@ class History:
     def calls(self, prefix: str, status: int | None = None) -> list[Entry]:
         return [
             call
-            for call in self.of["call"]
+            for call in self.exchanges
             if route(call).startswith(prefix) and status in (None, call["status"])
         ]
 
@@ -163,13 +187,20 @@ class History:
         """Whether an operator's word, or a silence that was long enough, may have had it declared dead."""
         if self.suffered(machine, begin - SETTLING_S, end, {"declare-dead"}):
             return True
-        silences = merged(
-            (fault["began"], self._heard_by(machine, fault))
-            for fault in self.troubles[machine]
-            if fault["action"] in UNHEARD
-        )
-        return self.suffered(machine, begin - SETTLING_S, end, UNHEARD) and any(
+        faults = list(filter(self._may_silence, self.troubles[machine]))
+        silences = merged((fault["began"], self._heard_by(machine, fault)) for fault in faults)
+        return any(fault["began"] <= end and begin - SETTLING_S <= fault["at"] for fault in faults) and any(
             since + DEAD_AFTER_S <= min(until, end) and begin <= until for since, until in silences
+        )
+
+    def _may_silence(self, fault: Entry) -> bool:
+        """Delay does so only if the agent must connect again, which takes several round trips."""
+        if fault["action"] != "delay":
+            return fault["action"] in UNHEARD
+        return any(
+            one["began"] < fault["at"] and fault["began"] < one["at"]
+            for node in self.controllers
+            for one in self.troubles[node]
         )
 
     def _heard_by(self, machine: str, fault: Entry) -> float:

@@ -45,8 +45,15 @@ def retirement_ignored(history: History) -> Iterator[Violation]:
         since = retired_at.get(tries[0]["body"]["version"])
         for call in tries if since and since < tries[0]["sent"] else []:
             accepted = any(start["state"] != "refused" for start in starts_in(call))
-            if accepted and not history.may_be_undone(since, call["at"]):
+            if accepted and not (history.old_release and history.may_be_undone(since, call["at"])):
                 yield Violation("retirement_ignored", f"retired at {since:.2f}, and then {call}")
+
+
+def revocation_undone(history: History) -> Iterator[Violation]:
+    """A machine that was forgotten after the backup is still unknown after the restore."""
+    for machine in history.of["forgotten"]:
+        if "name" in machine["view"]:
+            yield Violation("revocation_undone", str(machine))
 
 
 def cordon_ignored(history: History) -> Iterator[Violation]:
@@ -82,4 +89,4 @@ def _settled_at(tries: list[Entry]) -> float:
     return min((call["at"] for call in tries if call["status"] == 200), default=float("inf"))
 
 
-CHECKS = [server_dropped, retirement_ignored, cordon_ignored]
+CHECKS = [server_dropped, retirement_ignored, revocation_undone, cordon_ignored]

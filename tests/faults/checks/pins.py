@@ -51,6 +51,12 @@ def _could_not_be_known(history: History, launch: Entry, damage: Entry) -> bool:
     return damage["at"] >= checked_after - (TRUSTED_FOR_S if damage["how"] == "lie" else 0)
 
 
+def saw_other_copy(history: History) -> Iterator[Violation]:
+    for snoop in history.of["snoop"]:
+        if snoop["found"]:
+            yield Violation("saw_other_copy", str(snoop))
+
+
 def launch_without_placement(history: History) -> Iterator[Violation]:
     """A server ran where, and on the GPUs that, the catalog placed it, and only after that decision."""
     for start, (launch, *_) in history.launches.items():
@@ -128,6 +134,7 @@ def disk_over_cap(history: History) -> Iterator[Violation]:
 CHECKS = [
     wrong_bytes,
     repaired_under_server,
+    saw_other_copy,
     launch_without_placement,
     running_without_server,
     running_unpinned,

@@ -49,19 +49,25 @@ def went_backwards(history: History) -> Iterator[Violation]:
                 break
 
 
+def _may_be_gone(history: History, start: str, at: float) -> bool:
+    return start in history.doubtful or history.may_have_expired(start, at)
+
+
 def start_lost(history: History) -> Iterator[Violation]:
     """A start that a client was shown is in every later answer that should have it."""
     known_at = {start: sightings[0].at for start, sightings in history.certain.items()}
-    for call in history.of["call"]:
+    for call in history.exchanges:
         if call["status"] == 404 and call["reply"]["reason"]["code"] == "unknown_start":
-            if not history.doubtful.intersection(ids_named(call)):
+            if not any(_may_be_gone(history, start, call["at"]) for start in ids_named(call)):
                 yield Violation("start_lost", str(call))
         elif call["status"] == 200 and call["path"] == "/v1/lookups":
-            for start in set(call["body"]["ids"]) - {one["id"] for one in starts_in(call)} - history.doubtful:
-                yield Violation("start_lost", f"{start} is left out of a lookup at {call['sent']:.2f}")
+            for start in set(call["body"]["ids"]) - {one["id"] for one in starts_in(call)}:
+                if not _may_be_gone(history, start, call["at"]):
+                    yield Violation("start_lost", f"{start} is left out of a lookup at {call['sent']:.2f}")
     for census in history.of["census"]:
         for start in known_at.keys() - set(census["ids"]):
-            yield Violation("start_lost", f"{history.sightings[start][-1]} is not listed at the end")
+            if not history.may_have_expired(start, census["at"]):
+                yield Violation("start_lost", f"{history.sightings[start][-1]} is not listed at the end")
     lists = sorted(history.answers(LIVE), key=lambda call: call["sent"])
     sent = [call["sent"] for call in lists]
     listed = [{one["id"] for one in starts_in(call)} for call in lists]
@@ -86,10 +92,18 @@ def key_broken(history: History) -> Iterator[Violation]:
                 answers.add(ids)
             same = call["body"] == body
             whole = same and len(set(ids)) == body["replicas"]
-            if (call["status"] == 200 and not whole) or (call["status"] in (409, 410) and same):
+            expired = call["status"] == 410 and any(
+                history.may_have_expired(one["id"], call["at"]) for other in tries for one in starts_in(other)
+            )
+            if (call["status"] == 200 and not whole) or (
+                call["status"] in (409, 410) and same and not expired
+            ):
                 yield Violation("key_broken", f"first {body}, and then {call}")
         if len(answers) > 1:
             yield Violation("key_broken", f"{key} gave {sorted(answers)}")
+    for key, tries in by([one for one in history.of["flood"] if one["status"] == 200], "key").items():
+        if {(one["ids"], one["count"]) for one in tries} != {(tries[0]["ids"], tries[0]["replicas"])}:
+            yield Violation("key_broken", f"{key} gave {tries}")
     for _ in history.of["census"]:
         for start, (first, *_) in history.certain.items():
             if start not in history.asked_at and first.start["deployment"] is None:

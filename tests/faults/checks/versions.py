@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator
 
-from tests.faults.checks.history import History, Violation, by, contents
+from tests.faults.checks.history import SETTLING_S, TRUSTED_FOR_S, History, Violation, by, contents
 from tests.faults.record import Entry
+
+# An eviction that had begun before the damage was found may still finish.
+PROTECTED_AFTER_S = 2
 
 
 def _confirmations(history: History) -> list[Entry]:
@@ -37,7 +40,7 @@ def version_lost(history: History) -> Iterator[Violation]:
         if (
             call["reply"]["reason"]["code"] == "unknown_version"
             and saved_at.get(name, call["at"]) < call["sent"]
-            and not _being_recovered(history, saved_at[name], call)
+            and not (history.old_release and _being_recovered(history, saved_at[name], call))
         ):
             yield Violation("version_lost", f"saved at {saved_at[name]:.2f}, and then {call}")
     for census in history.of["census"]:
@@ -48,7 +51,7 @@ def version_lost(history: History) -> Iterator[Violation]:
 
 
 def _being_recovered(history: History, saved_at: float, call: Entry) -> bool:
-    """After a loss, later versions come back from the origin's records, as soon as that can be read."""
+    """After a loss, 0.3.0 calls later versions unknown until it has read the origin's records."""
     return any(
         loss["began"] < saved_at < loss["reopened"]
         and loss["closed"] < call["at"]
@@ -66,4 +69,28 @@ def same_bytes_refused(history: History) -> Iterator[Violation]:
             yield Violation("same_bytes_refused", str(publish))
 
 
-CHECKS = [version_changed, version_lost, same_bytes_refused]
+def last_copy_lost(history: History) -> Iterator[Violation]:
+    """From when the origin is known to lack a version until its repair, some machine keeps a copy."""
+    lists = history.answers("GET /v1/copies")
+    for loss in history.of["origin_loss"]:
+        holders: dict[str, float] = {}
+        for call in lists:
+            if loss["began"] + PROTECTED_AFTER_S < call["sent"] and call["at"] < loss["at"]:
+                now = {one["machine"] for one in call["reply"]["items"] if one["version"] == loss["version"]}
+                spared = [
+                    name for name, at in holders.items() if not _may_lose(history, name, at, call["at"])
+                ]
+                if spared and not now and not history.may_be_undone(loss["began"], call["at"]):
+                    yield Violation("last_copy_lost", f"{spared} had dropped it by {call['at']:.2f}: {loss}")
+                holders = dict.fromkeys(now, call["sent"])
+
+
+def _may_lose(history: History, machine: str, begin: float, end: float) -> bool:
+    return (
+        history.suffered(machine, begin - TRUSTED_FOR_S, end, {"flip", "lie"})
+        or history.suffered(machine, begin - SETTLING_S, end, {"wipe", "old_disk", "clone"})
+        or history.may_be_dead(machine, begin, end)
+    )
+
+
+CHECKS = [version_changed, version_lost, same_bytes_refused, last_copy_lost]

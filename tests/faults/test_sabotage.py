@@ -1,0 +1,12 @@
+"""The sabotages take minutes to run, so here it is only checked that each still fits the source."""
+
+import ast
+
+import pytest
+
+from tests.faults.sabotage import ROOT, SAFEGUARDS, spoiled
+
+
+@pytest.mark.parametrize("name", SAFEGUARDS)
+def test_each_sabotage_still_matches_the_source(name):
+    ast.parse(spoiled(ROOT / "src", SAFEGUARDS[name]))
