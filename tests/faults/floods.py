@@ -23,10 +23,13 @@ READERS_IN_A_PROCESS = 100
 
 async def large_commit(local: Local, load: Load) -> None:
     """Every controller loses power just after the largest request. Its key must give the same starts."""
-    key = load.new_key()
+    key, replicas = load.new_key(), MOST_REPLICAS
 
     async def is_answered() -> bool:
-        return (await _ask(load, MOST_REPLICAS, key))["status"] == 200
+        nonlocal replicas
+        while (status := (await _ask(load, replicas, key))["status"]) == 413:
+            replicas = replicas * 97 // 100
+        return status == 200
 
     async with expecting(load.caller.recorder, "the largest request is answered"):
         await until(is_answered)

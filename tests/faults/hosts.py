@@ -145,23 +145,25 @@ class Hosts(Local):
         guest, address = f"x{self._guests}", f"127.9.0.{100 + self._guests % 150}"
         self._roots[guest] = self._images / guest
         self._roots[guest].mkdir()
-        await self._connect(guest, address)
+        await self.connect(guest, address)
         yield guest, address
         await self._end_all(guest)
         await must("ip", "link", "delete", self.links.pop(guest).port)
         shutil.rmtree(self._roots[guest])
 
-    async def up(self) -> None:
-        await self._build_clock_library()
+    async def make_network(self) -> None:
         for scratch in (self._images, self._copies):
             scratch.mkdir()
             await must("mount", "-t", "tmpfs", "none", scratch)
-        (self.folder / "runtimes.toml").write_text(
-            runtimes_toml(self.folder / "record", old_release=bool(self.not_upgraded))
-        )
         # Without an address of its own, a bridge takes one of its ports', which come and go.
         await must("ip", "link", "add", "wire", "address", "02:00:00:00:00:01", "type", "bridge")
         await must("sh", "-ec", NETWORK, "127.9.0.1")
+
+    async def up(self) -> None:
+        await self._build_clock_library()
+        await self.make_network()
+        runtimes = runtimes_toml(self.folder / "record", old_release=bool(self.not_upgraded))
+        (self.folder / "runtimes.toml").write_text(runtimes)
         sites = [
             "--controller",
             *map(self._addresses.get, self.controllers),
@@ -223,18 +225,19 @@ class Hosts(Local):
                 case _:
                     await self._rewire(action, node, nodes)
 
-    async def _connect(self, node: str, address: str) -> None:
+    async def connect(self, node: str, address: str) -> Link:
         net = self._images / f"{node}.net"
         net.touch()
         await must("unshare", f"--net={net}", "true")
         await must(*f"ip link add to-{node} up master wire type veth peer name wire netns".split(), net)
         await must(*self._on(node), "sh", "-ec", NETWORK, address)
         self.links[node] = Link(node, self._on(node), self._images)
+        return self.links[node]
 
     async def _install(self, node: str) -> None:
         root = self._roots[node]
         root.mkdir(parents=True)
-        await self._connect(node, self._addresses[node])
+        await self.connect(node, self._addresses[node])
         await must("mkfs.ext4", "-q", self._images / node, "2g")
         await must("mount", "-o", "loop,discard", self._images / node, root)
         if node in self.machines:

@@ -24,7 +24,7 @@ class Link:
         self.port = f"to-{node}"
         self.bridge = BRIDGE
         self._node = node
-        self._inside = inside
+        self.inside = inside
         self._scratch = scratch
 
     async def plug_in(self) -> None:
@@ -54,13 +54,13 @@ class Link:
 
     @asynccontextmanager
     async def lossy(self, percent: int) -> AsyncIterator[None]:
-        drop = f"{self.port} numgen random mod 100 < {percent} drop"
+        drop = f"{self.port} numgen random mod 100 <= {percent - 1} drop"
         async with self._rules([], "bridge", prerouting=f"iifname {drop}", postrouting=f"oifname {drop}"):
             yield
 
     @asynccontextmanager
     async def slow(self, bytes_per_s: int) -> AsyncIterator[None]:
-        ends = [([], self.port), (self._inside, "wire")]
+        ends = [([], self.port), (self.inside, "wire")]
         for where, device in ends:
             await _tc(where, f"qdisc add dev {device} root tbf rate {bytes_per_s}bps burst 8k latency 200ms")
         yield
@@ -70,24 +70,24 @@ class Link:
     @asynccontextmanager
     async def trickling(self, after_bytes: int) -> AsyncIterator[None]:
         """Once the host has served that many bytes of weights, it serves 3 kB/s. All else stays fast."""
-        await _tc(self._inside, "qdisc add dev wire root handle 1: htb")
-        await _tc(self._inside, "class add dev wire parent 1: classid 1:1 htb rate 1gbit quantum 60000")
-        await _tc(self._inside, f"qdisc add dev wire parent 1:1 {TRICKLE}")
+        await _tc(self.inside, "qdisc add dev wire root handle 1: htb")
+        await _tc(self.inside, "class add dev wire parent 1: classid 1:1 htb rate 1gbit quantum 60000")
+        await _tc(self.inside, f"qdisc add dev wire parent 1:1 {TRICKLE}")
         served = f"tcp sport {{ {ORIGIN_PORT}, {PEER_PORT} }} quota over {after_bytes} bytes"
-        async with self._rules(self._inside, "inet", output=f"{served} meta priority set 1:1"):
+        async with self._rules(self.inside, "inet", output=f'{served} meta priority set "1:1"'):
             yield
-        await _tc(self._inside, "qdisc del dev wire root")
+        await _tc(self.inside, "qdisc del dev wire root")
 
     @asynccontextmanager
     async def firewalled(self) -> AsyncIterator[None]:
         """Peers' packets are dropped. Controllers and the origin are reached as before."""
         refuse = f"tcp dport {PEER_PORT} tcp flags syn counter; tcp dport {PEER_PORT} drop"
-        async with self._rules(self._inside, "inet", input=refuse):
+        async with self._rules(self.inside, "inet", input=refuse):
             yield
 
     async def dropped_dials(self) -> int:
         """How often peers have tried to connect since `firewalled` began."""
-        _, listing = await run_program(*self._inside, "nft", "--json", "list", "table", "inet", self._node)
+        _, listing = await run_program(*self.inside, "nft", "--json", "list", "table", "inet", self._node)
         rules = [item["rule"]["expr"] for item in json.loads(listing)["nftables"] if "rule" in item]
         return rules[0][-1]["counter"]["packets"]
 

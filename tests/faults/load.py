@@ -10,7 +10,7 @@ from pathlib import Path
 from random import Random
 
 from tests.faults.caller import Caller
-from tests.faults.models import BEHAVIOURS, NEWER_BEHAVIOURS, Model, make_model
+from tests.faults.models import BEHAVIOURS, NEWER_BEHAVIOURS, UNWELL, Model, make_model
 from tests.faults.record import Entry
 from tests.faults.releases import SharedDeployment
 
@@ -20,7 +20,7 @@ DISK_BYTES = 8_000_000
 SHARD_BYTES = [300_000, 500_000, 700_000, 900_000, 1_500_000]
 VERSIONS = 24
 # Long enough to see that an unwell server is noticed.
-UNWELL_HELD_S = 16
+UNWELL_HELD_S = 18
 
 
 class Load:
@@ -61,7 +61,11 @@ class Load:
             self._race_publishes(self._random("publishes")),
             self._replay_keys(self._random("keys")),
             self._operate([machine["name"] for machine in machines], self._random("operator")),
-            *([] if self.old_release else [self._share_deployment(), self._use_python_client()]),
+            *(
+                []
+                if self.old_release
+                else [self._share_deployment(), self._use_python_client(), self._keep_unwell()]
+            ),
         )
 
     @asynccontextmanager
@@ -87,6 +91,20 @@ class Load:
         async with self.stock_clients([0], next(iter(self.models))):
             while self.running:
                 await asyncio.sleep(0.2)
+
+    async def _keep_unwell(self) -> None:
+        """One server after another that soon fails its health check."""
+        rng = self._random("unwell")
+        while self.running:
+            body = {"version": self._popular(rng), "replicas": 1, "runtime": rng.choice(UNWELL)}
+            call = await self.caller.insist("POST", "/v1/starts", body | {"key": self.new_key()})
+            ids = [start["id"] for start in call["reply"].get("items", []) if start["state"] != "refused"]
+            self.held.update(ids)
+            await self.wait_until_served(ids, patience_s=10)
+            await asyncio.sleep(UNWELL_HELD_S if ids else 0.3)
+            for start in ids:
+                await self.caller.insist("DELETE", f"/v1/starts/{start}")
+            self.held.difference_update(ids)
 
     async def _share_deployment(self) -> None:
         deployment = SharedDeployment(self.caller, list(self.models), self.new_key, lambda: self.running)
@@ -148,9 +166,6 @@ class Load:
             }
             if body["runtime"] == "snooper":
                 body["params"] = {"file": f"../{self._popular(rng).replace(':', '@')}/config.json"}
-            unwell = body["runtime"] in ("hanger", "sickener")
-            if unwell:
-                body["replicas"] = 1
             if rng.random() < 0.15:
                 caller.spawn(caller.call(caller.anyone(), "POST", "/v1/starts", body))
             call = await caller.insist("POST", "/v1/starts", body)
@@ -164,8 +179,7 @@ class Load:
             self.held.update(ids)
             caller.spawn(caller.call(caller.anyone(), "GET", f"/v1/starts/{ids[0]}"))
             await self.wait_until_served(ids, patience_s=rng.choices([0.05, 2, 25], [8, 72, 20])[0])
-            held_s = rng.choices([0.02, 0.3, 1, 12], [45, 40, 13, 2])[0]
-            await asyncio.sleep(UNWELL_HELD_S if unwell and held_s > 0.1 else held_s)
+            await asyncio.sleep(rng.choices([0.02, 0.3, 1, 12], [45, 40, 13, 2])[0])
             if len(ids) == 1:
                 await caller.insist("DELETE", f"/v1/starts/{ids[0]}")
             else:

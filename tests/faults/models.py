@@ -11,8 +11,9 @@ from tests.faults.record import Entry
 
 BEHAVIOURS = {"plain": 85, "lingerer": 5, "forker": 3, "vandal": 3, "quitter": 2, "mute": 1, "deaf": 0.5}
 # 0.3.0 keeps none of the promises that these try.
-NEWER_BEHAVIOURS = {"snooper": 3, "parent": 5, "http": 5, "hanger": 1, "sickener": 1}
-HTTP = ("http", "hanger", "sickener")
+NEWER_BEHAVIOURS = {"snooper": 3, "parent": 5, "http": 5}
+UNWELL = ("hanger", "sickener")
+HTTP = ("http", *UNWELL)
 
 
 @dataclass(frozen=True)
@@ -42,7 +43,7 @@ def make_model(folder: Path, rng: Random, shard_bytes: int, sibling: Model | Non
 def runtimes_toml(record: Path, old_release: bool = False) -> str:
     """A runtime for each behaviour of server.py, which will write to the folder `record`."""
     server, lines = Path(__file__).with_name("server.py"), []
-    for name in BEHAVIOURS | ({} if old_release else NEWER_BEHAVIOURS):
+    for name in [*BEHAVIOURS, *(() if old_release else (*NEWER_BEHAVIOURS, *UNWELL))]:
         command = [sys.executable, "-IS", str(server), str(record), name]
         command += ["{host}", "{port}"] if name in HTTP else ["{model_dir}/{file}"] * (name == "snooper")
         lines += [f"[runtimes.{name}]", f"command = {json.dumps(command)}"]

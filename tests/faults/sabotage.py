@@ -13,7 +13,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -23,6 +22,8 @@ class Sabotage:
     faults: list[str]
     reported_as: set[str]
     """The run must report at least one of these."""
+    options: tuple[str, ...] = ()
+    seconds: int = 60
 
 
 SAFEGUARDS = {
@@ -54,6 +55,74 @@ SAFEGUARDS = {
         ["lose_a_write"],
         {"start_lost", "version_lost", "went_backwards"},
     ),
+    "hidden-store": Sabotage(
+        "agent/confinement.py",
+        {"for path in hidden if _hide(path)": "for path in ()"},
+        ["cut"],
+        {"saw_other_copy"},
+    ),
+    "pid-namespace": Sabotage(
+        "agent/confinement.py",
+        {"if libc.unshare(_CLONE_NEWPID) == 0:": "if True:"},
+        ["kill_keeper"],
+        {"freed_while_alive", "gpu_used_twice"},
+    ),
+    "health-check": Sabotage(
+        "agent/supervision.py",
+        {"while self._probe:\n            began": "while False:\n            began"},
+        ["stutter"],
+        {"unwell_offered"},
+    ),
+    "stand-ins": Sabotage(
+        "policy/scheduler/deployments/rollout.py",
+        {"if good and good != self.target and self._ledger": "if False and self._ledger"},
+        ["stutter"],
+        {"count_not_kept"},
+        seconds=120,
+    ),
+    "last-copy": Sabotage(
+        "policy/planner/requests.py",
+        {"_LAST_COPIES * version.origin_broken": "0"},
+        ["lose_at_origin"],
+        {"last_copy_lost"},
+        seconds=120,
+    ),
+    "staged-commit": Sabotage(
+        "catalog/store.py",
+        {"if staging.is_too_large(writes):": "if False:"},
+        ["large_commit"],
+        {"no_convergence", "start_lost"},
+    ),
+    "lasting-facts": Sabotage(
+        "catalog/lasting.py",
+        {"Lasting(cluster, frozenset(retired), frozenset(revoked))": "Lasting(cluster)"},
+        ["restore"],
+        {"retirement_ignored", "revocation_undone"},
+        ("--hosts", "--disasters"),
+    ),
+    "clone-check": Sabotage(
+        "policy/scheduler/registration.py",
+        {"if _is_other_host(known.spec, spec):": "if False:"},
+        ["clone"],
+        {"freed_while_alive", "ended_without_cause"},
+        ("--hosts",),
+    ),
+    "slow-source": Sabotage(
+        "transfer/stripe_machine.py",
+        {"elif lag.behind_s > patience_s and": "elif False and"},
+        ["trickle"],
+        {"slow_fetch"},
+        ("--hosts",),
+        seconds=150,
+    ),
+    "slow-leader": Sabotage(
+        "catalog/slowness.py",
+        {"await self._step_down(heir.member_id)": "pass"},
+        ["delay"],
+        {"slow_minority"},
+        ("--hosts",),
+        seconds=240,
+    ),
 }
 
 
@@ -72,7 +141,7 @@ def is_caught(name: str) -> bool:
     with tempfile.TemporaryDirectory(prefix="weightline-sabotage-") as scratch:
         source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
         (source / "weightline" / sabotage.file).write_text(spoiled(source, sabotage))
-        options = [f"--seconds={SECONDS}", "--machines=4", f"--dir={scratch}/run"]
+        options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
         options += [f"--only={fault}" for fault in sabotage.faults]
         result = subprocess.run(
             [sys.executable, "-m", "tests.faults", "run", *options],

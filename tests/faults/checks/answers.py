@@ -40,7 +40,7 @@ def bad_answer(history: History) -> Iterator[Violation]:
             ):
                 yield Violation("bad_answer", str(call))
     for call in history.of["flood"]:
-        if call["status"] not in (None, 200, 429, 503):
+        if call["status"] not in (None, 200, 413, 429, 503):
             yield Violation("bad_answer", str(call))
     for publish in history.of["publish"]:
         if "Traceback" in publish["output"]:
