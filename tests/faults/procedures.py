@@ -70,10 +70,29 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
             await all_controllers_vote(caller)
             discard = ["--discard", (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]]
         loss.closed = time.time()
+        hindrance = (
+            rng.random() < 0.5 and not load.old_release and caller.spawn(_hinder_recovery(local, load))
+        )
         await _insist(load, "restore", backup, *discard)
         loss.later_versions = [saved, retired]
+    if hindrance:
+        await hindrance
     body = {"version": retired, "replicas": 1, "runtime": "plain", "key": load.new_key()}
     await caller.insist("POST", "/v1/starts", body)
+
+
+async def _hinder_recovery(local: Local, load: Load) -> None:
+    """The origin is away as the catalog opens, and the first leader crashes before it is back."""
+    caller = load.caller
+    with caller.recorder.fault("pause", "origin"):
+        await local.act("pause", "origin")
+        await asyncio.sleep(10)
+        view = await caller.call(caller.anyone(), "GET", "/v1/cluster")
+        if view["status"] == 200 and all(one["state"] == "voting" for one in view["reply"]["controllers"]):
+            leader = view["reply"]["leader"] or local.controllers[0]
+            with caller.recorder.fault("crash", leader):
+                await local.act("restart", leader)
+        await local.act("resume", "origin")
 
 
 async def _save_version(load: Load) -> str:

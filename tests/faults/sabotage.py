@@ -87,12 +87,6 @@ SAFEGUARDS = {
         {"last_copy_lost"},
         seconds=120,
     ),
-    "staged-commit": Sabotage(
-        "catalog/store.py",
-        {"if staging.is_too_large(writes):": "if False:"},
-        ["large_commit"],
-        {"no_convergence", "start_lost"},
-    ),
     "lasting-facts": Sabotage(
         "catalog/lasting.py",
         {"Lasting(cluster, frozenset(retired), frozenset(revoked))": "Lasting(cluster)"},

@@ -29,9 +29,9 @@ def witnessed_faults(boots: list[Entry], pulses: list[Entry]) -> list[Entry]:
         for before, after in itertools.pairwise(life):
             if after["kind"] == "boot":
                 # The node itself takes a moment longer to start than its witness.
-                faults.append(_fault("kill", node, before["at"], after["at"] + 3))
+                faults.append(_fault("kill", node, before["at"], after["at"] + 3) | _surely(before, after))
             elif after["at"] - before["at"] > GAP_S:
-                faults.append(_fault("pause", node, before["at"], after["at"]))
+                faults.append(_fault("pause", node, before["at"], after["at"]) | _surely(before, after))
         seconds = range(int(life[0]["at"]) + 2, int(life[-1]["at"]) - 2)
         for cut, run in itertools.groupby(seconds, lambda second, node=node: cut_off(node, second)):
             if cut and len(stretch := list(run)) > 1:
@@ -49,6 +49,11 @@ def interrupted_faults(begun: list[Entry], finished: list[Entry], boots: list[En
         if later and (node, one["action"], one["began"]) not in ended:
             faults.append(_fault(one["action"], node, one["began"], min(later)))
     return faults
+
+
+def _surely(before: Entry, after: Entry) -> Entry:
+    """When a host was certainly out, between two of its witness's notes."""
+    return {"in_effect": before["at"] + GAP_S, "mending": after["at"] - GAP_S}
 
 
 def _fault(action: str, node: str, began: float, ended: float) -> Entry:
