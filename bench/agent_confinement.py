@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from weightline.agent import confinement
+from weightline.agent.launcher import confinement
 
 DEEDS = {
     "write": "echo x >> store/copy/weights",

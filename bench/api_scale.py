@@ -24,12 +24,12 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from weightline.catalog.replica import allow_bootstrap
 from weightline.client import Client
+from weightline.common import config
 from weightline.controller import api
 from weightline.controller.core import Core
+from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
-from weightline.protocol import config
 from weightline.records.catalog import Fence, Record
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest

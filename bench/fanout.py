@@ -33,6 +33,7 @@ from random import Random, SystemRandom
 
 import fanout_node
 
+from weightline.common import config
 from weightline.install.cluster import Installation
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.synthetic import write_models
@@ -40,7 +41,6 @@ from weightline.lab.workloads.model import FaultEvent, StartEvent, Workload
 from weightline.lab.workloads.named import RECIPES
 from weightline.origin.store import Origin
 from weightline.policy.fanout import Receiver
-from weightline.protocol import config
 from weightline.publish.upload import upload
 from weightline.records.plans import Peer
 from weightline.records.versions import Version

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import uvloop
 
-from weightline.chunks import digest_of, hash_chunks
-from weightline.protocol import config, logs
-from weightline.protocol.gate import Gate
+from weightline.common import config, logs
+from weightline.common.chunks import digest_of, hash_chunks
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 
@@ -31,7 +31,7 @@ class Node:
     """The conductor calls its methods by sending (name, *arguments)."""
 
     def __init__(self, settings: config.AgentConfig, engine: str, pipe: Connection) -> None:
-        self.transfers = pkgutil.resolve_name(engine)(settings, Gate(settings.gate_file))
+        self.transfers = pkgutil.resolve_name(engine)(settings, PartitionSwitch(settings.gate_file))
         self.folder = Path(settings.dir)
         self.pipe = pipe
         self.fetches = {}

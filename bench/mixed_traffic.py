@@ -11,13 +11,13 @@ from statistics import fmean
 from weightline.lab.baseline import Baseline
 from weightline.lab.simulator import simulate
 from weightline.lab.workloads.named import generate
-from weightline.policy.planner import Lever, PlannerSettings
+from weightline.policy.planner import Feature, PlannerSettings
 
 POLICIES = {"weightline": PlannerSettings(), "kubernetes": Baseline()}
-LEVERS = {f"without {lever}": PlannerSettings(without=frozenset({lever})) for lever in Lever} | {
-    "only seconds": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS}),
-    "only seconds, value": PlannerSettings(without=frozenset(Lever) - {Lever.SECONDS, Lever.VALUE}),
-    "without release, standing": PlannerSettings(without=frozenset({Lever.RELEASE, Lever.STANDING})),
+LEVERS = {f"without {lever}": PlannerSettings(without=frozenset({lever})) for lever in Feature} | {
+    "only seconds": PlannerSettings(without=frozenset(Feature) - {Feature.SECONDS}),
+    "only seconds, value": PlannerSettings(without=frozenset(Feature) - {Feature.SECONDS, Feature.VALUE}),
+    "without release, standing": PlannerSettings(without=frozenset({Feature.RELEASE, Feature.STANDING})),
 }
 
 

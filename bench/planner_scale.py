@@ -14,7 +14,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.lab.workloads.summary import percentile
-from weightline.policy.planner import Planner, PlannerSettings, Spot
+from weightline.policy.planner import Assignment, Planner, PlannerSettings
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Inventory, Machine, MachineSpec
@@ -54,7 +54,7 @@ def apply(change):
 
 def place(spec, name):
     spot = planner.place(spec, now)
-    if isinstance(spot, Spot):
+    if isinstance(spot, Assignment):
         apply(Start(name, spec, State.QUEUED, now, spot.machine, 1, spot.gpus))
         live.append(name)
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from bench.play import threads_on_host
 from weightline.client import Client, WeightlineError
+from weightline.common.priority import raise_priority
 from weightline.lab.bench.run import bench_existing_cluster
 from weightline.lab.blueprint import Kind, options_of_fleet
 from weightline.lab.cluster import LocalCluster
@@ -28,7 +29,6 @@ from weightline.lab.scratch import scratch_folder
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import FaultEvent, StartEvent, Workload
 from weightline.lab.workloads.parts import make_model
-from weightline.protocol.processor import take_precedence
 
 LINK_BYTES_PER_S = 1.25e6
 MODEL_BYTES = 50 * 10**6
@@ -95,7 +95,7 @@ def probe(cluster_file: Path, filling: bool, pipe: Connection) -> None:
     """Keeps asking for something that the leader has to commit, and watches the machines' states."""
     # A client that waits for a core among a thousand agents would time itself.
     os.setsid()
-    take_precedence()
+    raise_priority()
     worst = [Counter[str]()]
 
     def note(name: str, value: float) -> None:

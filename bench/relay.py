@@ -36,15 +36,15 @@ import uvloop
 from blake3 import blake3
 from torrent_node import add_torrent, connect, make_torrent, open_session
 
-from weightline.agent.rereading import Pass
-from weightline.chunks import HASH_BYTES, chunk_bytes_for, digest_of
+from weightline.agent.store.rereading import Pass
+from weightline.common.chunks import HASH_BYTES, chunk_bytes_for, digest_of
+from weightline.common.config import AgentConfig, OriginAccess
+from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.scratch import scratch_folder
-from weightline.protocol.authority import Authority
-from weightline.protocol.channel import split_address
-from weightline.protocol.config import AgentConfig, OriginAccess
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Credentials, Role
-from weightline.protocol.limiter import Limiter
+from weightline.net.channel import split_address
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
 from weightline.transfer.frames import RUN_BYTES, Kind
@@ -218,7 +218,10 @@ class AgentRun(Run):
         uvloop.run(relay())
 
     def sink(self) -> None:
-        streams, manifest = Streams(self.model.credentials, Gate(), self.encrypt), self.model.manifest
+        streams, manifest = (
+            Streams(self.model.credentials, PartitionSwitch(), self.encrypt),
+            self.model.manifest,
+        )
         count = stripe_count(manifest.bytes)
 
         def drain(stripe: int) -> None:
@@ -249,7 +252,7 @@ class AgentRun(Run):
             origin=OriginAccess(url=f"http://{self.addresses['sink']}"),
             encrypt_transfers=self.encrypt,
         )
-        transfers = Transfers(config, Gate())
+        transfers = Transfers(config, PartitionSwitch())
         await transfers.start()
         return transfers
 
@@ -401,7 +404,7 @@ class ReadRun(Run):
     def relay(self) -> None:
         async def reread() -> None:
             ticking = asyncio.create_task(self._tick())
-            if len(await asyncio.to_thread(Pass(Limiter(None)).chunk_lists, self.files)) != FILES:
+            if len(await asyncio.to_thread(Pass(RateLimiter(None)).chunk_lists, self.files)) != FILES:
                 raise SystemExit("a sound file failed its re-read")
             ticking.cancel()
 

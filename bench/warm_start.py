@@ -22,8 +22,8 @@ from pathlib import Path
 import tomli_w
 
 from bench.memory import touch_free_memory
-from weightline.agent.processes import light_python
 from weightline.client import Client, State
+from weightline.common.light_python import light_python
 from weightline.lab.cluster import LocalCluster
 from weightline.policy.agent import layout
 from weightline.records.units import parse_bytes, parse_rate
@@ -49,7 +49,7 @@ print("ready", flush=True)
 time.sleep(3600)
 """
 COMMANDS = {
-    "checksum": light_python("weightline.agent.checksum", "blake3"),
+    "checksum": light_python("weightline.agent.launcher.checksum", "blake3"),
     "serial": [sys.executable, "-c", SERIAL_SERVER],
     "mapping": [sys.executable, "-c", MAPPING_SERVER],
 }

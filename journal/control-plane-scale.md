@@ -8,7 +8,7 @@ with a load of 60 to 500, whose figures show shapes and not rates.
 
 | Size | Symptom | Cause | What removed it |
 |---|---|---|---|
-| 7,000 to 8,700 | Agents connecting at once never all got in | A plain listen queue: each handshake was for a caller that had timed out and queued again | Newest caller first, and hang up on those older than 0.4 s (`protocol/doorway.py`) |
+| 7,000 to 8,700 | Agents connecting at once never all got in | A plain listen queue: each handshake was for a caller that had timed out and queued again | Newest caller first, and hang up on those older than 0.4 s (`net/accept_queue.py`) |
 | 10,000 | All got in, but in 40 s, with a thousand going silent on the way (shared) | Handshakes and heartbeats shared one event loop with everything else | Porter processes |
 | 10,000 | 16,271 "Fatal error on SSL protocol" in one run, all in agents | Dials that lost a race were cancelled in the turn in which their handshake ended | The loser becomes the standby connection. Dials that timed out in such a turn still logged it (439 times in one run at 4,000), until the handshake got a time limit of its own in place of being cancelled |
 | 10,000 | Back from a cut of the whole fleet in 25.8 s (quiet) | Each agent had a dial waiting for every controller: up to 50,000 handshakes for 20,000 connections | Two dials at most: 15.5 s |

@@ -21,7 +21,7 @@ Committing the tail is safe: it is what a newly elected leader does. One mechani
 all, restore and `accept-loss`, and **no etcd member is ever started twice**. The price is that replicas join one at a time,
 and that we depend on the log's format. The tests pass on etcd 3.4.16, 3.5.16 and 3.5.30; 3.6 was not available.
 
-The rules, all in `catalog/rejoin.py` and `catalog/roster.py`, which do no I/O:
+The rules, all in `etcd/supervisor/rejoin.py` and `etcd/supervisor/roster.py`, which do no I/O:
 
 1. **Agree that all have stopped.** Each stop begins a *spell* with a random name, during which the disk does not change. Everyone
    announces the spells that it sees, and the freshest founds only when all announce the same. Then every two spells overlapped,

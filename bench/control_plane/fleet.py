@@ -19,17 +19,17 @@ import psutil
 from aetcd import rpc
 
 from bench.control_plane.light_agent import LINK_BYTES_PER_S, Share, run_share
-from weightline.catalog.etcd import Etcd
 from weightline.client import Client, ClusterFile, State
+from weightline.common.config import ControllerConfig, load
 from weightline.controller.mesh import DECODER
 from weightline.controller.messages import Submit
+from weightline.etcd.client import Etcd
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
-from weightline.protocol.authority import Authority
-from weightline.protocol.channel import Channel, connect
-from weightline.protocol.config import ControllerConfig, load
-from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND, Gate
-from weightline.protocol.identity import Role
+from weightline.net.channel import Channel, connect
+from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND, PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
 from weightline.records.commands import SaveVersion
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
@@ -183,7 +183,9 @@ async def _save_versions(fleet: Fleet) -> None:
         address = next(
             node.addresses["nodes"] for node in fleet.cluster.nodes(Kind.CONTROLLER) if node.name == leader
         )
-        channel = await connect(address, credentials.client_context(), lambda: Channel(DECODER, Gate(), None))
+        channel = await connect(
+            address, credentials.client_context(), lambda: Channel(DECODER, PartitionSwitch(), None)
+        )
         batch = list(itertools.islice(unsaved, 2000))
         for name in batch:
             channel.send(

@@ -12,10 +12,10 @@ from random import Random
 
 import uvloop
 
-from weightline.protocol.authority import Authority
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Role
-from weightline.protocol.link import Link
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
+from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import HEARTBEAT_S, Manifests, ToAgent, Welcome
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, MachineSpec
@@ -42,7 +42,7 @@ class Share:
 
 
 class LightAgent:
-    def __init__(self, index: int, share: Share, authority: Authority, gate: Gate) -> None:
+    def __init__(self, index: int, share: Share, authority: Authority, gate: PartitionSwitch) -> None:
         self._name = name = f"m{index}"
         self._sizes = share.sizes
         self._copies = dict.fromkeys(share.copies[index])
@@ -57,7 +57,9 @@ class LightAgent:
         rack = f"r{index // share.rack_size}"
         spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
-        self.link = Link(share.controllers, context, gate, spec, self._hear, Random(), self._advance)
+        self.link = ControllerConnection(
+            share.controllers, context, gate, spec, self._hear, Random(), self._advance
+        )
 
     def _hear(self, message: ToAgent) -> None:
         match message:
@@ -133,8 +135,8 @@ class LightAgent:
 
 def run_share(share: Share, together: Barrier) -> None:
     async def run() -> None:
-        authority, gate = Authority(share.configs / "authorities" / "nodes"), Gate(share.gate_file)
-        first_rack = Gate(share.first_rack_gate_file)
+        authority, gate = Authority(share.configs / "authorities" / "nodes"), PartitionSwitch(share.gate_file)
+        first_rack = PartitionSwitch(share.first_rack_gate_file)
         agents = [
             LightAgent(index, share, authority, gate if index >= share.rack_size else first_rack)
             for index in share.copies

@@ -32,17 +32,17 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
     leader = fleet.client.cluster().leader
     controllers = dict(sorted(fleet.controllers().items(), key=lambda each: each[0] != leader))
     processes = list(controllers.values())
-    porters = [[child for child in each.children() if "etcd" not in child.name()] for each in processes]
-    for process in chain(processes, *porters):
+    proxies = [[child for child in each.children() if "etcd" not in child.name()] for each in processes]
+    for process in chain(processes, *proxies):
         process.cpu_percent()
     usage: Figures = {}
     yield usage
     usage["cpu_percent"] = [round(process.cpu_percent()) for process in processes]
-    usage["porters_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in porters]
+    usage["proxies_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in proxies]
     usage["agents"] = list(map(fleet.agents().get, controllers))
     usage["memory_mb"] = [
         sum(each.memory_info().rss for each in (process, *some)) // 10**6
-        for process, some in zip(processes, porters, strict=True)
+        for process, some in zip(processes, proxies, strict=True)
     ]
 
 

@@ -21,9 +21,9 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from rivals.planners import Planner
-from weightline.protocol.channel import split_address
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
+from weightline.common.config import AgentConfig
+from weightline.net.channel import split_address
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
 from weightline.records.reasons import WeightlineError
@@ -117,7 +117,7 @@ def write(stream: Stream, data: bytes | memoryview) -> None:
 class Swarm:
     """Stands in for Transfers. It serves only what it has fetched."""
 
-    def __init__(self, config: AgentConfig, gate: Gate) -> None:
+    def __init__(self, config: AgentConfig, gate: PartitionSwitch) -> None:
         self.context = TransferContext(config, gate)
         self._fetches: dict[str, Fetch] = {}
 

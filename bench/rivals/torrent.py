@@ -21,8 +21,8 @@ import libtorrent as lt
 from torrent_node import PEERS, add_torrent, connect, make_torrent, open_session, swarm_settings
 
 from rivals.planners import Planner
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
+from weightline.common.config import AgentConfig
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
 from weightline.records.reports import CopyWork, Phase
@@ -116,7 +116,7 @@ class Tracker(Planner):
 class Torrent:
     """Stands in for Transfers, and for the one fetch that a machine makes."""
 
-    def __init__(self, config: AgentConfig, gate: Gate) -> None:
+    def __init__(self, config: AgentConfig, gate: PartitionSwitch) -> None:
         self._config = config
         self._folder = Path(config.dir)
         self._handle = None

@@ -3,7 +3,7 @@
 import shutil
 from types import SimpleNamespace
 
-from weightline.agent.directory import Cap
+from weightline.agent.store.directory import Cap
 
 
 def test_it_follows_a_growing_file_system_up_to_the_cap(tmp_path, monkeypatch, caplog):

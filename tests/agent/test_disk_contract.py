@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from tests.support.fake_disk import FakeDisk
-from weightline.agent.directory import Directory
-from weightline.agent.disk import Disk
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import (
     DiskJob,

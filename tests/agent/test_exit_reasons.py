@@ -2,7 +2,7 @@
 
 import pytest
 
-from weightline.agent.exit_reasons import exit_reason
+from weightline.agent.launcher.exit_reasons import exit_reason
 
 ENGINE = "\x1b[1;36m(EngineCore_DP0 pid=71)\x1b[0;0m ERROR 01-06 08:00:01 [core.py:866] "
 OUTPUTS = {

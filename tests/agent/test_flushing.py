@@ -5,9 +5,9 @@ import os
 
 import pytest
 
-from weightline.agent import flushing
-from weightline.agent.directory import Directory
-from weightline.agent.disk import Disk
+from weightline.agent.store import flushing
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
 from weightline.policy.agent.actions import BeginFlush
 from weightline.records.manifests import FileEntry
 

@@ -10,7 +10,7 @@ from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from tests.support.fake_disk import FakeDisk
 from weightline.policy.agent import actions, events
-from weightline.policy.agent.inspector import FRESH_S
+from weightline.policy.agent.verifier import FRESH_S
 from weightline.policy.footprint import Room
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase

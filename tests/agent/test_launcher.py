@@ -13,8 +13,9 @@ import psutil
 import pytest
 
 from tests.support.launcher import kill_servers, launcher, marked, until
-from weightline.agent import kernel, runtimes, supervision
-from weightline.agent.gpus import parse_gpus
+from weightline.agent import kernel
+from weightline.agent.launcher import runtimes, supervision
+from weightline.agent.launcher.gpus import parse_gpus
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerReady
 from weightline.records.reasons import Code, WeightlineError
 
@@ -363,15 +364,18 @@ async def test_a_start_keeps_the_digest_of_the_definition_that_it_runs(home):
 
 
 async def test_servers_that_the_last_release_launched_are_adopted(home):
-    archive = subprocess.run(["git", "archive", "2a279bf", "src"], cwd=REPOSITORY, capture_output=True)
-    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=home, check=True)
+    # The second is the last form of the test harness that imports that release's modules.
+    for commit, path in (("2a279bf", "src"), ("496bcc2", "tests/support/launcher.py")):
+        archive = subprocess.run(["git", "archive", commit, path], cwd=REPOSITORY, capture_output=True)
+        subprocess.run(["tar", "-x"], input=archive.stdout, cwd=home, check=True)
     (home / "store/scratch").mkdir(parents=True)
     defined = {"web": web(home), "family": shell("env -i sleep 600 & true")}
     async with launcher(home, defined):
         pass
     old = subprocess.run(
         [sys.executable, "-c", OLD_AGENT, home, "web", "family", "family", "pin"],
-        env=os.environ | {"PYTHONPATH": f"{home / 'src'}:{REPOSITORY}"},
+        env=os.environ | {"PYTHONPATH": str(home / "src")},
+        cwd=home,
         capture_output=True,
         text=True,
     )

@@ -4,9 +4,9 @@ import os
 
 import pytest
 
-from weightline.agent.directory import Directory
-from weightline.agent.disk import Disk
-from weightline.agent.leases import Lease
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.leases import Lease
 from weightline.policy.agent.actions import DiskJob, Link
 
 

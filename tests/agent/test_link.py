@@ -7,13 +7,13 @@ import pytest
 from msgspec import msgpack
 
 from tests.agent.scene import SPEC
-from weightline.protocol import link
-from weightline.protocol.authority import Authority
-from weightline.protocol.channel import Channel
-from weightline.protocol.doorway import Doorway
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Role
-from weightline.protocol.listening import listening_socket
+from weightline.net.accept_queue import AcceptQueue
+from weightline.net.channel import Channel
+from weightline.net.listening import listening_socket
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
+from weightline.protocol import controller_connection
 from weightline.protocol.messages import FromAgent, Heartbeat, Hello, Rejection, Welcome
 from weightline.records.reasons import Code, Reason, WeightlineError
 
@@ -57,14 +57,16 @@ async def joined(tmp_path):
             def opened(channel: Channel) -> None:
                 cluster.accept(channel, cluster.addresses[index])
 
-            return Channel(msgpack.Decoder(FromAgent), Gate(), Role.AGENT, opened)
+            return Channel(msgpack.Decoder(FromAgent), PartitionSwitch(), Role.AGENT, opened)
 
         listener = listening_socket("127.0.0.1", 0)
-        servers.append(Doorway(listener, context, make))
+        servers.append(AcceptQueue(listener, context, make))
         cluster.addresses.append(f"127.0.0.1:{listener.getsockname()[1]}")
     context = authority.issue(tmp_path / "m", Role.AGENT, "m0").client_context()
     running = asyncio.create_task(
-        link.Link(cluster.addresses[:1], context, Gate(), SPEC, lambda _: None, Random(0)).run()
+        controller_connection.ControllerConnection(
+            cluster.addresses[:1], context, PartitionSwitch(), SPEC, lambda _: None, Random(0)
+        ).run()
     )
     yield cluster, running
     running.cancel()
@@ -115,7 +117,7 @@ async def test_it_moves_where_it_is_asked_to_and_stays_if_it_cannot_get_there(jo
 
 async def test_it_makes_no_standby_connection_while_its_controller_is_crowded(joined, monkeypatch):
     cluster, _ = joined
-    monkeypatch.setattr(link, "STANDBY_DELAY_S", (0.6, 0.7))
+    monkeypatch.setattr(controller_connection, "STANDBY_DELAY_S", (0.6, 0.7))
     cluster.crowded = True
     first = await cluster.connections.get()
     for _ in range(3):

@@ -10,8 +10,8 @@ import pytest
 from tests.install.test_upgrade import release, server_ids
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import real_cluster
-from weightline.agent.directory import Directory
-from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
+from weightline.agent.store.directory import Directory
+from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.disks import used_bytes
 
 __all__ = ["release"]

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, sha256_of_files
 from weightline.client import State
+from weightline.common import config
 from weightline.lab.disks import flip_byte, used_bytes
-from weightline.protocol import config
 from weightline.records.reasons import Code
 
 SIZE = 4_000_000

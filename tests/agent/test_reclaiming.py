@@ -3,7 +3,7 @@
 import os
 
 from tests.support.clusters import eventually
-from weightline.agent.reclaiming import Reclaimer
+from weightline.agent.store.reclaiming import Reclaimer
 
 MIB = 2**20
 

@@ -9,12 +9,12 @@ from random import Random
 import pytest
 
 from tests.support.threads import no_new_threads
-from weightline.agent import rereading
-from weightline.agent.files import uncache
-from weightline.chunks import chunk_bytes_for, digest_of, hash_chunks
+from weightline.agent.store import rereading
+from weightline.agent.store.files import uncache
+from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
+from weightline.common.files import sync
+from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.disks import flip_byte
-from weightline.protocol.files import sync
-from weightline.protocol.limiter import Limiter
 from weightline.records.manifests import FileEntry
 
 SIZES = [0, 1, 65_536, 65_537, 4 * 2**20, 9_000_001, 9_000_002, 9_000_003, 5]
@@ -39,7 +39,7 @@ def test_exactly_the_sound_files_pass(files, tmp_path, monkeypatch, workers, fro
     flip_byte(tmp_path / "9000002")
     (tmp_path / "9000003").write_bytes((tmp_path / "9000003").read_bytes()[:-1])
     (tmp_path / "5").unlink()
-    found = rereading.Pass(Limiter(None), from_disk).chunk_lists(files)
+    found = rereading.Pass(RateLimiter(None), from_disk).chunk_lists(files)
     assert list(found) == [path for path, _ in files[:-3]]
 
 
@@ -65,13 +65,13 @@ def test_a_verification_reads_the_disk_under_a_server_that_maps_the_file(cached)
     path, entry = cached
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
         assert len(pages[:]) == entry.bytes
-        verification = rereading.Pass(Limiter(None), from_disk=True)
+        verification = rereading.Pass(RateLimiter(None), from_disk=True)
         assert bytes_from_the_disk(lambda: verification.chunk_lists([cached])) >= entry.bytes
 
 
 def test_a_verification_reads_the_disk_where_direct_reads_use_the_cache(cached, monkeypatch):
     monkeypatch.setattr(os, "O_DIRECT", 0)
-    verification = rereading.Pass(Limiter(None), from_disk=True)
+    verification = rereading.Pass(RateLimiter(None), from_disk=True)
     assert bytes_from_the_disk(lambda: verification.chunk_lists([cached])) >= cached[1].bytes
 
 
@@ -85,7 +85,7 @@ def test_a_repair_reads_what_the_disk_holds(cached, tmp_path):
 
 def test_the_disk_rate_is_never_beaten(files):
     began = time.monotonic()
-    assert len(rereading.Pass(Limiter(100e6)).chunk_lists(files)) == len(SIZES)
+    assert len(rereading.Pass(RateLimiter(100e6)).chunk_lists(files)) == len(SIZES)
     assert time.monotonic() - began >= sum(SIZES) / 100e6 - 0.02
 
 
@@ -97,4 +97,4 @@ def test_it_needs_neither_a_new_thread_nor_a_new_process(files, monkeypatch):
     monkeypatch.setattr(rereading, "BYTES_PER_WORKER", 1)
     monkeypatch.setattr(rereading.subprocess, "Popen", refuse)
     with no_new_threads():
-        assert len(rereading.Pass(Limiter(None)).chunk_lists(files)) == len(SIZES)
+        assert len(rereading.Pass(RateLimiter(None)).chunk_lists(files)) == len(SIZES)

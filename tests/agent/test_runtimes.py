@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from weightline.agent.processes import light_python
-from weightline.agent.runtimes import fill, load_runtimes
-from weightline.chunks import digest_of, hash_chunks
+from weightline.agent.launcher.runtimes import fill, load_runtimes
+from weightline.common.chunks import digest_of, hash_chunks
+from weightline.common.light_python import light_python
 from weightline.records.reasons import WeightlineError
 
 
@@ -85,7 +85,7 @@ def test_the_shipped_vllm_keeps_its_name_through_a_roll_and_finishes_its_request
 def test_the_checksum_server_is_ready_only_on_the_right_bytes(tmp_path, found):
     if found is not None:
         (tmp_path / "w").write_bytes(found)
-    command = light_python("weightline.agent.checksum", "blake3")
+    command = light_python("weightline.agent.launcher.checksum", "blake3")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(command, env={"WEIGHTLINE_MODEL_DIR": str(tmp_path)}, **pipes) as server:
         server.stdin.write(marshal.dumps([("w", 5, 2, digest_of(hash_chunks(b"right", 2)))]))

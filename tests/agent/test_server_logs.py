@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from weightline.agent.keeper import BoundedLog
-from weightline.agent.keeper_record import EXIT
-from weightline.agent.server_logs import ServerLogs
+from weightline.agent.launcher.keeper import BoundedLog
+from weightline.agent.launcher.keeper_record import EXIT
+from weightline.agent.launcher.server_logs import ServerLogs
 
 
 @pytest.mark.parametrize("budget_bytes", [0, 62_500, 1_000_000])

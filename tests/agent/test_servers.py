@@ -12,15 +12,15 @@ import tomli_w
 
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, sha256_of_files
 from weightline.client import State
+from weightline.common.config import AgentConfig, load
 from weightline.lab.addresses import is_listening
 from weightline.lab.disks import used_bytes
-from weightline.protocol.config import AgentConfig, load
 from weightline.records.reasons import Code
 
 CAP_BYTES = 20_000_000
 DIE_AT_LAUNCH = """
 import os
-from weightline.agent.servers import Servers
+from weightline.agent.launcher.servers import Servers
 Servers.launch = lambda *_: os._exit(9)
 """
 VANDAL = """

@@ -5,7 +5,7 @@ import pytest
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent.events import CapRaised, Failed, Welcomed
-from weightline.policy.agent.layout import Budget
+from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.footprint import Room, footprint
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -228,7 +228,7 @@ def test_a_cap_that_rose_is_used_before_anything_is_evicted():
 
 def test_all_the_room_that_is_advertised_can_be_used():
     cap = 160 * 2**20
-    room = Budget.of_cap(cap).store_bytes
+    room = DiskBudget.of_cap(cap).store_bytes
     assert room > 0.99 * cap
     small = {f"f{index}": 1000 for index in range(300)}
     weights = room - footprint(manifest_of("m:1", w=MB, **small)).total.bytes

@@ -5,10 +5,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from weightline.controller.api.admission import REFUSALS_A_TURN, Caller, Places, Turnstile
+from weightline.controller.api.admission import REFUSALS_A_TURN, Caller, ConcurrencyLimiter, RejectionPacer
 
 
-def flood(places: Places, calls: ExitStack, callers: list[Caller]) -> list[tuple[Caller, int]]:
+def flood(places: ConcurrencyLimiter, calls: ExitStack, callers: list[Caller]) -> list[tuple[Caller, int]]:
     """Those that got a place, each with its backlog."""
     return [
         (each, calls.enter_context(places.held_by(each))) for each in callers if places.has_room_for(each)
@@ -16,7 +16,7 @@ def flood(places: Places, calls: ExitStack, callers: list[Caller]) -> list[tuple
 
 
 def test_flooding_sources_share_alike_and_leave_room_for_a_newcomer():
-    places, callers = Places(120), [Caller(source, "curl") for source in "abc"]
+    places, callers = ConcurrencyLimiter(120), [Caller(source, "curl") for source in "abc"]
     with ExitStack() as calls:
         admitted = [caller for caller, _ in flood(places, calls, callers * 200)]
         assert list(map(admitted.count, callers)) == [30, 30, 30]
@@ -26,7 +26,7 @@ def test_flooding_sources_share_alike_and_leave_room_for_a_newcomer():
 
 @pytest.mark.parametrize("programs", [1, 7, 30, 600])
 def test_posing_as_many_programs_gains_no_places_and_no_precedence(programs):
-    places = Places(120)
+    places = ConcurrencyLimiter(120)
     with ExitStack() as calls:
         admitted = flood(places, calls, [Caller("a", number % programs) for number in range(600)])
         assert 50 <= len(admitted) <= 60
@@ -35,7 +35,7 @@ def test_posing_as_many_programs_gains_no_places_and_no_precedence(programs):
 
 
 def test_small_neighbours_cost_a_busy_program_only_the_places_that_they_hold():
-    places = Places(120)
+    places = ConcurrencyLimiter(120)
     with ExitStack() as calls:
         flood(places, calls, [Caller("a", number) for number in range(20)])
         assert [backlog for _, backlog in flood(places, calls, [Caller("a", "busy")] * 600)] == [
@@ -44,17 +44,17 @@ def test_small_neighbours_cost_a_busy_program_only_the_places_that_they_hold():
 
 
 def test_a_modest_program_passes_a_flood_from_its_own_source():
-    places, modest = Places(120), Caller("a", "modest")
+    places, modest = ConcurrencyLimiter(120), Caller("a", "modest")
     with ExitStack() as calls:
         flood(places, calls, [Caller("a", "runaway")] * 600)
         assert flood(places, calls, [modest]) == [(modest, 1)]
 
 
 async def test_refusals_pass_in_order_a_few_in_each_turn_also_when_callers_hang_up():
-    turnstile, passed = Turnstile(), []
+    rejections, passed = RejectionPacer(), []
 
     async def refuse(number: int) -> None:
-        await turnstile.pass_through()
+        await rejections.pass_through()
         passed.append(number)
 
     refusals = [asyncio.create_task(refuse(number)) for number in range(5 * REFUSALS_A_TURN)]

@@ -9,10 +9,10 @@ from contextlib import ExitStack
 import pytest
 
 from tests.support.clusters import PATIENCE_S
-from weightline.catalog.replica import allow_bootstrap
 from weightline.client import Client, ClusterFile, WeightlineError
+from weightline.common import config
+from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
-from weightline.protocol import config
 
 
 @pytest.fixture(scope="module")

@@ -9,9 +9,9 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.support.api import Http
 from tests.support.clusters import eventually, publish
 from weightline.client import ClusterFile
+from weightline.common import config
 from weightline.controller.api.routes import Lane
 from weightline.controller.api.server import MAX_IN_PROGRESS, ROUTES
-from weightline.protocol import config
 from weightline.records.limits import MAX_REQUEST_BYTES
 
 FILE = {"path": "a.bin", "bytes": 1, "sha256": "0" * 64}

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from weightline.catalog.binary import age_notice, find_etcd, mismatch, reads_soundly
+from weightline.etcd.supervisor.binary import age_notice, find_etcd, mismatch, reads_soundly
 from weightline.records.reasons import WeightlineError
 
 

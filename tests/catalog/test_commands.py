@@ -11,12 +11,12 @@ import pytest
 from tests.conftest import Up
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline, weightline_json
 from tests.support.real_cluster import real_cluster
-from weightline.catalog.backup import versions_in
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
+from weightline.etcd.backup import versions_in
 from weightline.lab.cluster import LocalCluster
-from weightline.protocol.identity import Credentials
-from weightline.protocol.known import KnownControllers
+from weightline.net.pki.identity import Credentials
+from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Page, VersionView
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters import eventually
-from weightline.catalog.hosts import HostsFile
+from weightline.etcd.supervisor.hosts import HostsFile
 
 
 def test_members_that_are_known_by_address_need_no_file(tmp_path):
@@ -19,7 +19,7 @@ def test_members_that_are_known_by_address_need_no_file(tmp_path):
 def test_the_command_alone_sees_the_names_as_they_are_now(tmp_path, monkeypatch):
     before, real, address, running = Path("/etc/hosts").read_text(), socket.getaddrinfo, "127.0.0.7", True
     monkeypatch.setattr(socket, "getaddrinfo", lambda _, *args, **kwargs: real(address, *args, **kwargs))
-    monkeypatch.setattr("weightline.protocol.lookup.FRESH_S", 0)
+    monkeypatch.setattr("weightline.net.lookup.FRESH_S", 0)
     hosts = HostsFile(tmp_path / "hosts", ["https://peer.test:7404"])
     command = [
         *hosts.command_prefix(),

@@ -6,24 +6,24 @@ import pytest
 from aetcd import rpc
 
 from tests.support.catalog_model import Model
-from weightline.catalog.member import Member
-from weightline.catalog.news import Lead, Phase
-from weightline.catalog.rejoin import Rejoin
-from weightline.catalog.roster import Seat, peer_url
+from weightline.etcd.gossip import Lead, ReplicaPhase
+from weightline.etcd.supervisor.member import MemberSupervisor
+from weightline.etcd.supervisor.rejoin import Rejoin
+from weightline.etcd.supervisor.roster import EtcdMember, peer_url
 
 
 class LaggingEtcd:
     """Its log may hold a promotion of member 4 that it has yet to apply."""
 
     def __init__(self, promotion_in_log: bool) -> None:
-        self.seats = [Seat(i, peer_url(f"c{i - 1}:1"), learner=i == 4) for i in (1, 2, 3, 4)]
+        self.seats = [EtcdMember(i, peer_url(f"c{i - 1}:1"), learner=i == 4) for i in (1, 2, 3, 4)]
         self.cluster = SimpleNamespace(MemberList="list", MemberRemove="remove")
         self.removed: list[int] = []
         self._promotion_in_log = promotion_in_log
 
     async def flush(self, timeout_s: float) -> None:
         if self._promotion_in_log:
-            self.seats = [Seat(seat.id, seat.url) for seat in self.seats]
+            self.seats = [EtcdMember(seat.id, seat.url) for seat in self.seats]
 
     async def call(self, method: str, request: rpc.MemberRemoveRequest) -> SimpleNamespace:
         if method == "remove":
@@ -34,10 +34,13 @@ class LaggingEtcd:
 
 @pytest.mark.parametrize(("promotion_in_log", "removed"), [(False, [4]), (True, [])])
 async def test_a_silent_learner_is_removed_unless_it_has_become_a_voter(promotion_in_log, removed):
-    etcd, rejoin = LaggingEtcd(promotion_in_log), Rejoin("c0", Model(0, 5).membership, False, lambda: "spell")
-    rejoin.update(phase=Phase.VOTING, member_id=1, lead=Lead((1, 2, 3, 4), None))
+    etcd, rejoin = (
+        LaggingEtcd(promotion_in_log),
+        Rejoin("c0", Model(0, 5).membership, False, lambda: "run_id"),
+    )
+    rejoin.update(phase=ReplicaPhase.VOTING, member_id=1, lead=Lead((1, 2, 3, 4), None))
     rejoin.seats = etcd.seats
-    member = Member(etcd, rejoin, Mock(), Path())
+    member = MemberSupervisor(etcd, rejoin, Mock(), Path())
     member.header = Mock(voters_needed=4)
     await member.lead()
     assert etcd.removed == removed

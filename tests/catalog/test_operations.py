@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, retried, until
 from weightline.catalog import operations
-from weightline.catalog.backup import check_backup
+from weightline.etcd.backup import check_backup
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 

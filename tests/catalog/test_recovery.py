@@ -12,9 +12,9 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, running_replicas, until
-from weightline.catalog import roster, wal
-from weightline.catalog.news import Phase
-from weightline.catalog.replica import Replica
+from weightline.etcd.gossip import ReplicaPhase
+from weightline.etcd.supervisor import roster, wal
+from weightline.etcd.supervisor.replica import Replica
 from weightline.records.reasons import WeightlineError
 
 
@@ -76,8 +76,8 @@ async def test_an_etcd_that_dies_comes_back_as_a_new_member(replicas: Replicas) 
     assert await replicas.notes(replica.config.name) == {"before", "during"}
 
 
-@pytest.mark.parametrize("phase", [Phase.FOUNDING, Phase.LEARNING, Phase.CAUGHT_UP])
-async def test_a_crash_during_recovery_loses_nothing(replicas: Replicas, phase: Phase) -> None:
+@pytest.mark.parametrize("phase", [ReplicaPhase.FOUNDING, ReplicaPhase.LEARNING, ReplicaPhase.CAUGHT_UP])
+async def test_a_crash_during_recovery_loses_nothing(replicas: Replicas, phase: ReplicaPhase) -> None:
     await replicas.write(note("w"))
     await replicas.kill(*replicas.names)
     replicas.start(*replicas.names)
@@ -102,7 +102,7 @@ async def test_a_learner_with_the_freshest_log_can_found(replicas: Replicas, mon
         patch.setattr(roster, "next_change", never_promote)
         await replicas.kill("c2")
         replicas.start("c2")
-        await until(lambda: replicas.catalogs["c2"].replica.describe().phase == Phase.CAUGHT_UP)
+        await until(lambda: replicas.catalogs["c2"].replica.describe().phase == ReplicaPhase.CAUGHT_UP)
         # Enough entries for a snapshot, which then lists it as a learner.
         etcd = replicas.catalogs["c0"].connection()
         for _ in range(22):
@@ -116,7 +116,7 @@ async def test_a_learner_with_the_freshest_log_can_found(replicas: Replicas, mon
         await replicas.kill(*replicas.names)
     wal.commit_tail(wal.read_tail(copy_of(replicas, "c2")), 1_000)
     founders = set()
-    replicas.on_news = lambda name, news: news.phase == Phase.FOUNDING and founders.add(name)
+    replicas.on_news = lambda name, news: news.phase == ReplicaPhase.FOUNDING and founders.add(name)
     replicas.start(*replicas.names)
     assert await replicas.notes("c0") == {"w"}
     assert founders == {"c2"}

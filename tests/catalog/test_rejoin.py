@@ -4,9 +4,9 @@ from itertools import count
 import pytest
 
 from tests.support.catalog_model import Model
-from weightline.catalog.news import EMPTY, Membership, Phase, Position
-from weightline.catalog.rejoin import LEADERLESS_S, Action, Found, Promise, Rejoin, Stop, Survey
-from weightline.catalog.roster import Seat
+from weightline.etcd.gossip import EMPTY, LogPosition, Membership, ReplicaPhase
+from weightline.etcd.supervisor.rejoin import LEADERLESS_S, Action, Bootstrap, Promise, Rejoin, Stop, Survey
+from weightline.etcd.supervisor.roster import EtcdMember
 
 SEEDS = int(os.environ.get("WEIGHTLINE_SEEDS", "40"))
 
@@ -25,18 +25,18 @@ def test_no_acknowledged_write_is_lost_and_the_cluster_ends_whole(size: int) -> 
             assert model.is_whole() and len(model.acknowledged) > before, "it did not recover"
         except AssertionError as error:
             raise AssertionError(f"seed {seed}: {error}") from error
-        foundings += model.seen["Found"]
+        foundings += model.seen["Bootstrap"]
     assert foundings > 2 * SEEDS, "the faults hardly ever cost the quorum"
 
 
 class Stopped:
     """Three stopped supervisors that hear each other at once."""
 
-    def __init__(self, *positions: Position, may_bootstrap: tuple[bool, ...] = (False,) * 3) -> None:
+    def __init__(self, *positions: LogPosition, may_bootstrap: tuple[bool, ...] = (False,) * 3) -> None:
         membership: Membership = Model(0, 3).membership
-        spells = map(str, count())
+        run_ids = map(str, count())
         self.nodes = {
-            f"c{i}": Rejoin(f"c{i}", membership, may_bootstrap[i], lambda: next(spells))
+            f"c{i}": Rejoin(f"c{i}", membership, may_bootstrap[i], lambda: next(run_ids))
             for i in range(len(positions))
         }
         self.positions = dict(zip(self.nodes, positions, strict=True))
@@ -61,8 +61,8 @@ class Stopped:
 def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
     nodes = Stopped(EMPTY, EMPTY, EMPTY).nodes
     for id, node in enumerate(nodes.values(), 1):
-        node.update(phase=Phase.VOTING, member_id=id)
-        node.seats = [Seat(id, "") for id in (1, 2, 3)]
+        node.update(phase=ReplicaPhase.VOTING, member_id=id)
+        node.seats = [EtcdMember(id, "") for id in (1, 2, 3)]
 
     def step(now: float, heard: bool) -> Action | None:
         for name in nodes if heard else ():
@@ -74,19 +74,19 @@ def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
 
 
 def test_a_later_term_beats_a_longer_log() -> None:
-    cluster = Stopped(Position(1, 4, 900, 4), Position(1, 5, 20, 5), Position(1, 4, 10, 9))
-    assert cluster.settle() == {"c1": Found(era=2, generation=7, voters_needed=2, term=6)}
+    cluster = Stopped(LogPosition(1, 4, 900, 4), LogPosition(1, 5, 20, 5), LogPosition(1, 4, 10, 9))
+    assert cluster.settle() == {"c1": Bootstrap(era=2, generation=7, voters_needed=2, term=6)}
 
 
 def test_a_disk_of_an_abandoned_era_never_wins() -> None:
-    assert list(Stopped(Position(1, 99, 900), Position(2, 5, 20), EMPTY).settle()) == ["c1"]
+    assert list(Stopped(LogPosition(1, 99, 900), LogPosition(2, 5, 20), EMPTY).settle()) == ["c1"]
 
 
 @pytest.mark.parametrize("kept_running", [True, False])
 def test_a_founder_that_vanished_with_its_disk_is_outranked_by_the_next(kept_running: bool) -> None:
-    before = Stopped(Position(1, 2, 35), Position(1, 2, 56), Position(1, 2, 59))
+    before = Stopped(LogPosition(1, 2, 35), LogPosition(1, 2, 56), LogPosition(1, 2, 59))
     vanished = before.settle()["c2"]
-    after = Stopped(Position(1, 2, 35), Position(1, 2, 56), EMPTY)
+    after = Stopped(LogPosition(1, 2, 35), LogPosition(1, 2, 56), EMPTY)
     after.nodes["c2"].stopped()
     for name in ("c0", "c1"):
         after.nodes[name].promised = before.nodes[name].promised
@@ -96,15 +96,17 @@ def test_a_founder_that_vanished_with_its_disk_is_outranked_by_the_next(kept_run
 
 
 def test_a_majority_waits_for_the_absent_until_an_operator_accepts_the_loss() -> None:
-    cluster = Stopped(Position(1, 4, 9), Position(1, 4, 8))
+    cluster = Stopped(LogPosition(1, 4, 9), LogPosition(1, 4, 8))
     assert cluster.settle() == {}
     assert cluster.nodes["c1"].waiting_for == ("c2",)
     cluster.nodes["c1"].order(("c2",), restore=False, now=0.0, wall_s=0.0)
-    assert cluster.settle() == {"c0": Found(era=2, generation=8, voters_needed=2, term=5, after_loss=True)}
+    assert cluster.settle() == {
+        "c0": Bootstrap(era=2, generation=8, voters_needed=2, term=5, after_loss=True)
+    }
 
 
 def test_a_majority_of_empty_disks_needs_an_operator() -> None:
-    cluster = Stopped(Position(1, 4, 9), EMPTY, EMPTY)
+    cluster = Stopped(LogPosition(1, 4, 9), EMPTY, EMPTY)
     assert cluster.settle() == {}
     assert cluster.nodes["c0"].lost_disks == ("c1", "c2")
 
@@ -113,4 +115,4 @@ def test_a_majority_of_empty_disks_needs_an_operator() -> None:
 def test_empty_disks_make_a_catalog_only_if_every_controller_allows_it(allowed: tuple[bool, ...]) -> None:
     cluster = Stopped(EMPTY, EMPTY, EMPTY, may_bootstrap=allowed)
     cluster.settle()
-    assert sum(node.own.phase == Phase.FOUNDING for node in cluster.nodes.values()) == all(allowed)
+    assert sum(node.own.phase == ReplicaPhase.FOUNDING for node in cluster.nodes.values()) == all(allowed)

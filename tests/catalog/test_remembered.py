@@ -3,9 +3,9 @@
 import threading
 from types import SimpleNamespace
 
-from weightline.catalog import remembered
-from weightline.catalog.news import Membership
-from weightline.protocol import files
+from weightline.common import files
+from weightline.etcd.gossip import Membership
+from weightline.etcd.supervisor import remembered
 
 
 def test_a_stalled_disk_holds_up_no_caller_and_the_newest_list_wins(tmp_path, monkeypatch):

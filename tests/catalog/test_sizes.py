@@ -8,10 +8,12 @@ import pytest
 from aetcd import rpc
 
 from tests.support.catalog import Replicas, note, retried, running_replicas, until
-from weightline.catalog import codec, operations, staging, wal
-from weightline.catalog.backup import check_backup
-from weightline.catalog.etcd import Etcd, UnavailableError
-from weightline.catalog.upkeep import Limits
+from weightline.catalog import operations
+from weightline.etcd import codec, staging
+from weightline.etcd.backup import check_backup
+from weightline.etcd.client import Etcd, UnavailableError
+from weightline.etcd.supervisor import wal
+from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Fence
 from weightline.records.demand import Demand
 from weightline.records.manifests import Manifest

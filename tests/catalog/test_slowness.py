@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, until
-from weightline.catalog.news import Membership, Phase, ReplicaNews
-from weightline.catalog.slowness import choose_heir, slow_minority
-from weightline.protocol.channel import split_address
+from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
+from weightline.etcd.supervisor.slowness import choose_heir, slow_minority
+from weightline.net.channel import split_address
 
 
 class DelayedReplicas(Replicas):
@@ -91,7 +91,7 @@ async def test_a_catalog_whose_members_are_all_slow_still_works(delayed: Delayed
 
 
 def heard(*lags_s: float) -> dict[str, ReplicaNews]:
-    news = partial(ReplicaNews, Phase.VOTING, "spell", Membership(0, ()))
+    news = partial(ReplicaNews, ReplicaPhase.VOTING, "run_id", Membership(0, ()))
     return {f"c{i}": news(member_id=i, lag_s=lag_s) for i, lag_s in enumerate(lags_s)}
 
 

@@ -9,10 +9,10 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, retried, running_replicas, until
-from weightline.catalog import codec
-from weightline.catalog.etcd import UnavailableError
 from weightline.catalog.mirror import watch_revisions
-from weightline.catalog.upkeep import Limits
+from weightline.etcd import codec
+from weightline.etcd.client import UnavailableError
+from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import CATALOG_FORMAT, Deletion, Fence
 from weightline.records.demand import Demand
 from weightline.records.reasons import WeightlineError
@@ -135,7 +135,7 @@ async def test_ten_quotas_of_writes_leave_the_catalog_writable(tmp_path: Path) -
 async def test_a_barrier_goes_through_the_log_where_reads_can_be_stale(
     replicas: Replicas, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("weightline.catalog.etcd.reads_soundly", lambda release: False)
+    monkeypatch.setattr("weightline.etcd.client.reads_soundly", lambda release: False)
     catalog = replicas.catalogs["c1"]
     revision = await replicas.write(note("n"))
     await retried(catalog.barrier)

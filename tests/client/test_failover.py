@@ -172,7 +172,7 @@ def test_a_slow_look_up_does_not_use_up_the_time_limit(controllers, monkeypatch)
         return real(host, *args, **kwargs)
 
     monkeypatch.setattr(socket, "getaddrinfo", slowly)
-    monkeypatch.setattr("weightline.protocol.lookup._names", {})
+    monkeypatch.setattr("weightline.net.lookup._names", {})
     assert Client(f"http://localhost:{controllers.ports[0]}", "token", timeout_s=2).start("m:1") == []
 
 

@@ -1,7 +1,7 @@
 """When keys are forgotten, across terms of leadership."""
 
-from weightline.controller import history as module
-from weightline.controller.history import DAY_S, History
+from weightline.controller.leader import history as module
+from weightline.controller.leader.history import DAY_S, History
 from weightline.records.catalog import Change, Deletion, Expiry
 from weightline.records.starts import EndedStart, Request, Start, StartSpec, State, start_id
 

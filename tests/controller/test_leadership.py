@@ -11,8 +11,10 @@ def test_a_leader_that_commits_but_cannot_be_reached_is_replaced(up):
     with cluster.client() as client:
         leader = client.cluster().leader
         children = psutil.Process(cluster.processes().own(leader).pid).children()
-        [porter] = [child for child in children if "weightline.protocol.porter" in child.cmdline()]
-        porter.suspend()
+        [proxy] = [
+            child for child in children if "weightline.controller.sessions.tls_proxy" in child.cmdline()
+        ]
+        proxy.suspend()
         eventually(lambda: client.cluster().leader != leader)
         eventually(lambda: client.status().machines["ready"] == 3)
     assert len(run_replicas(cluster, "m:1", 3)) == 3

@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from weightline.controller.questions import Questions
+from weightline.controller.sessions.questions import Questions
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import Answer, ReadLogs
 

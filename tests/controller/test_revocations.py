@@ -1,8 +1,8 @@
 """Revoked credentials are listed for as long as their certificates can be valid, and no longer."""
 
 from tests.support.scheduling import Fleet
-from weightline.controller.revocations import Revocations
-from weightline.protocol.authority import RENEWED_DAYS
+from weightline.controller.sessions.revocations import Revocations
+from weightline.net.pki.authority import RENEWED_DAYS
 from weightline.records.commands import EnrolMachine, ForgetMachines
 from weightline.records.joining import DAY_S
 from weightline.records.machines import Enrolment

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from weightline.controller.leadership import Leadership
+from weightline.controller.leader.leadership import Leadership
 from weightline.records.catalog import Fence
 
 
@@ -15,7 +15,7 @@ from weightline.records.catalog import Fence
 def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
     monkeypatch: pytest.MonkeyPatch, slow: tuple[str, ...], fence_still_s: float, campaigns: bool
 ) -> None:
-    monkeypatch.setattr("weightline.controller.leadership.Scheduler", Mock())
+    monkeypatch.setattr("weightline.controller.leader.leadership.Scheduler", Mock())
     catalog = Mock(fence=Fence("leader", 1, 0), slow=slow, members=())
     mesh = Mock(is_isolated=lambda _: False, has_hung_up=lambda _: False)
     mesh.name = "standby"

@@ -2,10 +2,10 @@
 
 from types import SimpleNamespace
 
-from weightline.catalog.upkeep import Limits
 from weightline.controller.clock import Clock
+from weightline.controller.leader.term import MAX_BATCH_COMMANDS, Term
 from weightline.controller.messages import Submit
-from weightline.controller.term import MAX_BATCH_COMMANDS, Term
+from weightline.etcd.supervisor.upkeep import Limits
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Fence
 from weightline.records.commands import CreateStarts, Outcome, StopStarts

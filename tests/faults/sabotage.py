@@ -37,7 +37,7 @@ SAFEGUARDS = {
         {"pinned_copy_changed", "wrong_bytes"},
     ),
     "epoch-guard": Sabotage(
-        "catalog/staging.py",
+        "etcd/staging.py",
         {"compare=[_holds(codec.FENCE_KEY, fence), _holds(MARKER_KEY, None)]": "compare=[]"},
         ["depose"],
         {"went_backwards", "gpu_booked_twice", "key_broken", "launched_twice", "deployment_reverted"},
@@ -50,32 +50,32 @@ SAFEGUARDS = {
     ),
     # As with etcd alone, any majority goes on, whatever its disks have forgotten.
     "safe-rejoin": Sabotage(
-        "catalog/rejoin.py",
+        "etcd/supervisor/rejoin.py",
         {"override.absent if override else ()": "self.absent(now)[:1] if self.own.generation else ()"},
         ["lose_a_write"],
         {"start_lost", "version_lost", "went_backwards"},
     ),
     "hidden-store": Sabotage(
-        "agent/confinement.py",
+        "agent/launcher/confinement.py",
         {"for path in hidden if _hide(path)": "for path in ()"},
         ["cut"],
         {"saw_other_copy"},
     ),
     "pid-namespace": Sabotage(
-        "agent/confinement.py",
+        "agent/launcher/confinement.py",
         {"if libc.unshare(_CLONE_NEWPID) == 0:": "if True:"},
         ["kill_keeper"],
         {"freed_while_alive", "gpu_used_twice"},
     ),
     "health-check": Sabotage(
-        "agent/supervision.py",
+        "agent/launcher/supervision.py",
         {"while self._probe:\n            began": "while False:\n            began"},
         ["stutter"],
         {"unwell_offered"},
     ),
     "stand-ins": Sabotage(
         "policy/scheduler/deployments/rollout.py",
-        {"if good and good != self.target and self._ledger": "if False and self._ledger"},
+        {"if good and good != self.target and self._cache": "if False and self._cache"},
         ["stutter"],
         {"count_not_kept"},
         seconds=120,
@@ -88,7 +88,7 @@ SAFEGUARDS = {
         seconds=120,
     ),
     "lasting-facts": Sabotage(
-        "catalog/lasting.py",
+        "etcd/lasting.py",
         {"Lasting(cluster, frozenset(retired), frozenset(revoked))": "Lasting(cluster)"},
         ["restore"],
         {"retirement_ignored", "revocation_undone"},
@@ -110,7 +110,7 @@ SAFEGUARDS = {
         seconds=150,
     ),
     "slow-leader": Sabotage(
-        "catalog/slowness.py",
+        "etcd/supervisor/slowness.py",
         {"await self._step_down(heir.member_id)": "pass"},
         ["delay"],
         {"slow_minority"},

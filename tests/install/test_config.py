@@ -2,9 +2,9 @@ from pathlib import Path
 
 import pytest
 
-from weightline.protocol import config
-from weightline.protocol.config import AgentConfig, OriginConfig, Tokens
-from weightline.protocol.tokens import TokenFile
+from weightline.common import config
+from weightline.common.config import AgentConfig, OriginConfig, Tokens
+from weightline.net.pki.tokens import TokenFile
 from weightline.records.reasons import WeightlineError
 
 AGENT = {

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from tests.support.clusters import eventually, write_model
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
+from weightline.common import config
 from weightline.install import joining
 from weightline.lab.addresses import is_listening
-from weightline.protocol import config
-from weightline.protocol.authority import Authority, create_key, load_key
+from weightline.net.pki.authority import Authority, create_key, load_key
+from weightline.net.pki.identity import Credentials, Role
 from weightline.protocol.enrolment import new_join_token
-from weightline.protocol.identity import Credentials, Role
 from weightline.records.reasons import Code, WeightlineError
 
 

@@ -6,11 +6,11 @@ import pytest
 
 from tests.install.test_init import HOSTS, handshake
 from tests.support.clusters import weightline
+from weightline.common import config
+from weightline.common.config import ControllerConfig
 from weightline.controller.expiry import Expiry
 from weightline.install.initialise import initialise
-from weightline.protocol import config
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.identity import Credentials
+from weightline.net.pki.identity import Credentials
 from weightline.records.joining import DAY_S
 
 
@@ -23,7 +23,7 @@ def test_the_end_is_announced_months_ahead(tmp_path):
 
 
 def test_expired_authorities_are_replaced_without_a_controller(tmp_path, monkeypatch):
-    monkeypatch.setattr("weightline.protocol.authority.AUTHORITY_DAYS", -1)
+    monkeypatch.setattr("weightline.net.pki.authority.AUTHORITY_DAYS", -1)
     initialise(tmp_path, ["127.0.0.1:1"], "s3://weights", {})
     old, new = Credentials(tmp_path / "c0/credentials"), Credentials(tmp_path / "update/c0/credentials")
     with pytest.raises(OSError, match="expired"):

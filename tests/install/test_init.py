@@ -5,15 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.clusters import weightline
+from weightline.common import config
+from weightline.common.config import ControllerConfig
 from weightline.install.addresses import Site
 from weightline.install.initialise import initialise, member_at
 from weightline.install.renewal import renew_controller
 from weightline.install.replacement import add_replacement, update_cluster_file
 from weightline.install.rotation import prepare_step
-from weightline.protocol import config
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.identity import Credentials, Role
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Credentials, Role
 from weightline.records.reasons import WeightlineError
 
 # Nothing here opens a socket.

@@ -11,8 +11,8 @@ import pytest
 from tests.support.clusters import eventually, sha256_of_files, weightline, write_model
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
-from weightline.protocol.authority import Authority
-from weightline.protocol.identity import Role
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
 
 MACHINES = ("gpu1", "gpu2", "gpu3")
 

@@ -10,8 +10,8 @@ from cryptography import x509
 
 from tests.support.clusters import PATIENCE_S
 from weightline.install import renewal
-from weightline.protocol import authority
-from weightline.protocol.identity import Role
+from weightline.net.pki import authority
+from weightline.net.pki.identity import Role
 
 
 @pytest.mark.parametrize("days_ahead", [-300, 8, 300])

@@ -12,7 +12,7 @@ from msgspec import msgpack
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
-from weightline.catalog import codec
+from weightline.etcd import codec
 
 RELEASES = {"0.3.0": "2a279bf"}
 MACHINES = ("gpu1", "gpu2")

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from weightline.lab.bench.checks import Checks
-from weightline.lab.bench.replicas import Replica
+from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.workloads.model import Fleet, Model, ModelFile, StartEvent, Workload
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -85,6 +85,6 @@ def test_no_copy_beats_its_link():
     workload = Workload("w", Fleet(1, 1, 1, 10_000, 100, 1000), (model,), (event,))
     for ready_s, expected in ((9.0, {"beat_the_floor"}), (10.1, set())):
         checks = Checks()
-        replica = Replica(event, 0, settled=start("a", State.RUNNING), ready_s=ready_s)
+        replica = PlayedReplica(event, 0, settled=start("a", State.RUNNING), ready_s=ready_s)
         checks.see_waits(workload, [replica], {"m:1": 0})
         assert kinds(checks) == expected

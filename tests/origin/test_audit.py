@@ -8,10 +8,10 @@ import pytest
 
 from tests.support.origin import noise, save, write_folder
 from tests.support.transfer import until
-from weightline.controller.audit import Audit
+from weightline.controller.leader.audit import Audit
 from weightline.origin.examiner import Examiner
 from weightline.policy.scheduler import versions
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import RecordDamage
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code, Reason
@@ -23,8 +23,8 @@ FILES = {"a": noise(200_000, "a"), "b/a": noise(200_000, "b")}
 @pytest.fixture
 async def leader(origin, tmp_path, monkeypatch):
     for name in ("POLL_S", "ROUND_PAUSE_S", "FILE_PAUSE_S"):
-        monkeypatch.setattr(f"weightline.controller.audit.{name}", 0.01)
-    ledger, writer = Ledger(), origin.writer()
+        monkeypatch.setattr(f"weightline.controller.leader.audit.{name}", 0.01)
+    ledger, writer = SchedulerCache(), origin.writer()
 
     async def submit(command):
         versions.record_damage(ledger, command)
@@ -41,17 +41,17 @@ async def leader(origin, tmp_path, monkeypatch):
     await asyncio.wait([running])
 
 
-def report(ledger: Ledger, message: str) -> None:
+def report(ledger: SchedulerCache, message: str) -> None:
     versions.suspect(ledger, "m:1", Reason(Code.ORIGIN_CHANGED, message))
 
 
-def damaged(ledger: Ledger) -> list[str]:
+def damaged(ledger: SchedulerCache) -> list[str]:
     return [each.path for each in ledger.version("m:1").damage]
 
 
 async def test_the_scrub_finds_rot_that_no_machine_has_met(origin, leader, monkeypatch):
     origin.holding(FILES["a"]).write_bytes(bytes(200_000))
-    monkeypatch.setattr("weightline.controller.audit.SCRUB_AFTER_S", -1.0)
+    monkeypatch.setattr("weightline.controller.leader.audit.SCRUB_AFTER_S", -1.0)
     await until(lambda: damaged(leader) == ["a"])
 
 

@@ -17,11 +17,11 @@ from tests.support.origin import (
     save,
     write_folder,
 )
+from weightline.common.config import OriginAccess
+from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND, PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
 from weightline.origin.store import Origin
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import OriginAccess
-from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND, Gate
-from weightline.protocol.identity import Role
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -99,7 +99,7 @@ async def test_a_cut_holds_nodes_but_not_clients(origin, tmp_path, flags, monkey
     assert await read_range(origin.reader(), file, 0, 7) == b"weights"
     (tmp_path / "own-gate").write_bytes(bytes([flags]))
     with pytest.raises(WeightlineError, match="does not answer"):
-        await read_range(origin.reader(Gate(str(tmp_path / "own-gate"))), file, 0, 7)
+        await read_range(origin.reader(PartitionSwitch(str(tmp_path / "own-gate"))), file, 0, 7)
 
 
 async def test_an_expired_token_is_passing_trouble_and_the_new_one_is_picked_up(origin, tmp_path):

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from tests.support.origin import listing, noise, read_all, read_range, save, write_folder
-from weightline.chunks import digest_of, hash_chunks
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin import layout
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner import Lever, Spot
+from weightline.policy.planner import Assignment, Feature
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
@@ -35,7 +35,7 @@ def test_replicas_spread_over_racks():
 
 def stocked_fleet(racks=4, stocked=range(32), without=()):
     """All 64 machines hold steady:1. Only some hold bursty:1, which has been wanted 40 at a time."""
-    bench = Bench(64, racks=racks, without=frozenset({Lever.STANDING, *without}))
+    bench = Bench(64, racks=racks, without=frozenset({Feature.STANDING, *without}))
     bench.publish("bursty:1")
     bench.publish("steady:1", gpus=4)
     for index in range(64):
@@ -46,7 +46,7 @@ def stocked_fleet(racks=4, stocked=range(32), without=()):
     return bench
 
 
-@pytest.mark.parametrize(("without", "warm"), [((), 32), ((Lever.RESERVE,), 2)])
+@pytest.mark.parametrize(("without", "warm"), [((), 32), ((Feature.RESERVE,), 2)])
 def test_steady_starts_leave_the_machines_that_are_stocked_for_a_burst(without, warm):
     bench = stocked_fleet(without=without)
     bench.start("steady:1", 60)
@@ -267,7 +267,7 @@ def test_records_may_arrive_in_any_order():
     for name in source.state.machines:
         bench.planner.set_usable(name, True)
     spot = bench.planner.place(running.spec, bench.now)
-    assert isinstance(running, Start) and isinstance(spot, Spot)
+    assert isinstance(running, Start) and isinstance(spot, Assignment)
     assert spot.machine != running.machine and not spot.fetch
 
 

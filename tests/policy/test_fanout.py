@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from weightline.chunks import chunk_bytes_for
+from weightline.common.chunks import chunk_bytes_for
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchDetail, FetchPlan, Peer, StripeState, stripe_count

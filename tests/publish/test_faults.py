@@ -10,8 +10,8 @@ from itertools import count, takewhile
 from tests.support.clusters import eventually
 from tests.support.origin import noise, read_all, write_folder
 from weightline.client import ClusterFile
+from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
-from weightline.protocol.config import OriginAccess
 from weightline.records.reasons import Code, WeightlineError
 
 CONTENTS = [noise(size, n) for size in (100, 300_000, 9_000_000) for n in range(2)]

@@ -15,7 +15,7 @@ from aiohttp.test_utils import RawTestServer
 from tests.publish.test_folders import safetensors
 from tests.support.origin import noise, read_all, write_folder
 from tests.support.stores import registry
-from weightline.catalog.binary import install_once
+from weightline.etcd.supervisor.binary import install_once
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 

@@ -12,8 +12,8 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, read_all, save, write_folder
+from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
-from weightline.protocol.config import OriginAccess
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 from weightline.records.views import FileView, VersionView

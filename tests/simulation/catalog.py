@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 from tests.simulation.clockwork import PROCESS
 from tests.simulation.network import RETRY_S, Network
-from weightline.catalog.etcd import UnavailableError
-from weightline.catalog.store import Catalog
+from weightline.catalog.catalog import Catalog
+from weightline.etcd.client import UnavailableError
 from weightline.records.catalog import Change, Deletion, Fence, Record
 
 

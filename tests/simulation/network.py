@@ -7,7 +7,7 @@ from collections.abc import Callable
 from random import Random
 
 from tests.simulation.clockwork import PROCESS, Process
-from weightline.protocol.identity import Role
+from weightline.net.pki.identity import Role
 
 RETRY_S = 0.1
 

@@ -13,14 +13,14 @@ from tests.simulation.clockwork import PROCESS, Process
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import FakeAgent
 from tests.support.fake_disk import FakeDisk
-from weightline.catalog.news import Membership, ReplicaNews
-from weightline.catalog.news import Phase as ReplicaPhase
-from weightline.catalog.upkeep import Limits
+from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.controller.core import Core
+from weightline.etcd.gossip import Membership, ReplicaNews
+from weightline.etcd.gossip import ReplicaPhase as ReplicaPhase
+from weightline.etcd.supervisor.upkeep import Limits
 from weightline.policy.agent import events
-from weightline.policy.agent.layout import Budget
-from weightline.protocol.config import ControllerConfig, MemberConfig, OriginAccess
-from weightline.protocol.link import Link
+from weightline.policy.agent.layout import DiskBudget
+from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import Manifests, ToAgent, Welcome
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reasons import WeightlineError
@@ -59,18 +59,18 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
         "core.Recovery": lambda *_: SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None),
         "core.Audit": lambda *_: SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None),
         "core.Origin": lambda *_: SimpleNamespace(bucket=None, copies=None),
-        "core.Gate": lambda _: PROCESS.get(),
+        "core.PartitionSwitch": lambda _: PROCESS.get(),
         "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
-        "porters.serve": consensus.network.serve,
+        "sessions.tls_proxies.serve": consensus.network.serve,
         "clock.time": SimpleNamespace(
             monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2)
         ),
-        "leadership.Random": lambda: Random(rng.random()),
+        "leader.leadership.Random": lambda: Random(rng.random()),
         "submitter.secrets": secrets,
-        "questions.secrets": secrets,
+        "sessions.questions.secrets": secrets,
     }
     with ExitStack() as stack:
-        stack.enter_context(patch("weightline.protocol.lookup.is_numeric", bool))
+        stack.enter_context(patch("weightline.net.lookup.is_numeric", bool))
         for name, stand_in in stand_ins.items():
             stack.enter_context(patch(f"weightline.controller.{name}", stand_in))
         yield
@@ -102,7 +102,7 @@ class Controller:
 class Machine:
     def __init__(self, name: str, rng: Random, referee: Referee) -> None:
         self.name = name
-        self.link: Link | None = None
+        self.link: ControllerConnection | None = None
         self._rng = rng
         self._referee = referee
         self._working = False
@@ -115,12 +115,12 @@ class Machine:
     def boot(self) -> None:
         self.process, self.link, self._working = Process(self.name), None, False
         self.agent.restart()
-        room = Budget.of_cap(DISK_BYTES).store_bytes
+        room = DiskBudget.of_cap(DISK_BYTES).store_bytes
         spec = MachineSpec(
             f"r{self.name[-1] in '024'}", GPUS, room, DISK_BYTES, "-", {"checksum": ()}, "checksum"
         )
         addresses = [member.address for member in MEMBERS]
-        self.link = Link(
+        self.link = ControllerConnection(
             addresses, None, self.process, spec, self._hear, Random(self._rng.random()), self._beat
         )
         self.process.spawn(self._run(self.link)).add_done_callback(asyncio.Task.result)
@@ -140,7 +140,7 @@ class Machine:
         self.agent.tell(event)
         self._keep_working()
 
-    async def _run(self, link: Link) -> None:
+    async def _run(self, link: ControllerConnection) -> None:
         try:
             await link.run()
         except WeightlineError:

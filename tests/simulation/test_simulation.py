@@ -20,7 +20,7 @@ follow = Lifecycle._follow_queued
 Lifecycle._follow_queued = lambda *args: follow(*args[:3], replace(args[3], phase=Phase.PINNED))
 """,
     "keys are forgotten": """
-from weightline.controller.term import Term
+from weightline.controller.leader.term import Term
 apply_once = Term._apply_once
 Term._apply_once = lambda self, submit, used, changes: apply_once(self, submit, {}, [])
 """,
@@ -30,7 +30,7 @@ ROLLOUT_BREAKAGES = {
     "silence": "Census._examine = lambda self, start: Condition.PROVEN",
     "a stop made no room": "Rollout._victims = lambda self, machine, leaving, old: (old[:1], 1)",
     "count": "Rollout._start_stand_ins = lambda self, count: None",
-    "a long drain": "Drains._length_s = lambda self, start: start.stop_at - self._ledger.now",
+    "a long drain": "Drains._length_s = lambda self, start: start.stop_at - self._cache.now",
 }
 """By the invariant that each breaks."""
 

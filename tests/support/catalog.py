@@ -11,14 +11,14 @@ from typing import TypeVar
 
 from msgspec import msgpack
 
-from weightline.catalog.etcd import UnavailableError
-from weightline.catalog.news import ReplicaNews
-from weightline.catalog.replica import Replica, allow_bootstrap
-from weightline.catalog.store import Catalog
-from weightline.catalog.upkeep import Limits
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import ControllerConfig, MemberConfig, OriginAccess
-from weightline.protocol.identity import Role
+from weightline.catalog.catalog import Catalog
+from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
+from weightline.etcd.client import UnavailableError
+from weightline.etcd.gossip import ReplicaNews
+from weightline.etcd.supervisor.replica import Replica, allow_bootstrap
+from weightline.etcd.supervisor.upkeep import Limits
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
 from weightline.records.catalog import Change, Fence
 from weightline.records.demand import Demand
 from weightline.records.reasons import WeightlineError

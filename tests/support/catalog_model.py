@@ -7,11 +7,11 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.catalog import roster
-from weightline.catalog.news import EMPTY, Invitation, Lead, Membership, Phase, Position, ReplicaNews
-from weightline.catalog.rejoin import Found, Join, Promise, Rejoin, Stop, Survey
-from weightline.catalog.roster import Seat
-from weightline.protocol.config import MemberConfig
+from weightline.common.config import MemberConfig
+from weightline.etcd.gossip import EMPTY, Invitation, Lead, LogPosition, Membership, ReplicaNews, ReplicaPhase
+from weightline.etcd.supervisor import roster
+from weightline.etcd.supervisor.rejoin import Bootstrap, Join, Promise, Rejoin, Stop, Survey
+from weightline.etcd.supervisor.roster import EtcdMember
 
 TICK_S = 0.1
 
@@ -20,7 +20,7 @@ TICK_S = 0.1
 class Entry:
     term: int
     era: int
-    seats: tuple[Seat, ...]
+    seats: tuple[EtcdMember, ...]
     write: int | None = None
 
 
@@ -73,7 +73,7 @@ class Model:
         self.cuts: set[tuple[str, str]] = set()
         self.news: list[tuple[float, Node, str, ReplicaNews]] = []
         self.acknowledged: set[int] = set()
-        self.committed_seats: set[tuple[Seat, ...]] = set()
+        self.committed_seats: set[tuple[EtcdMember, ...]] = set()
         self.started: set[int] = set()
         self.seen: Counter[str] = Counter()
         for node in self.nodes:
@@ -207,7 +207,7 @@ class Model:
         match action := rejoin.step(self.now, 0.0):
             case Survey():
                 disk = node.disk
-                rejoin.surveyed(Position(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY)
+                rejoin.surveyed(LogPosition(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY)
             case Promise(ballot):
                 node.promised = rejoin.promised
                 rejoin.update(ballot=ballot)
@@ -215,8 +215,8 @@ class Model:
                 assert invitation.member_id not in self.started, "a member was started twice"
                 self.started.add(invitation.member_id)
                 node.etcd = Etcd(invitation.member_id)
-            case Found():
-                own = Seat(next(self.ids), roster.peer_url(f"{node.name}:1"))
+            case Bootstrap():
+                own = EtcdMember(next(self.ids), roster.peer_url(f"{node.name}:1"))
                 log = node.disk.log if action.term and node.disk else ()
                 term = action.term or 1
                 node.etcd = node.disk = Etcd(own.id, (*log, Entry(term, action.era, (own,))), term)
@@ -229,10 +229,10 @@ class Model:
         node.disk, last = etcd, etcd.log[-1]
         rejoin.update(member_id=etcd.id, era=last.era)
         if etcd.id not in etcd.voters:
-            return rejoin.update(phase=Phase.CAUGHT_UP)
+            return rejoin.update(phase=ReplicaPhase.CAUGHT_UP)
         rejoin.seats = last.seats
         lead = Lead(tuple(seat.id for seat in last.seats), etcd.invitation)
-        rejoin.update(phase=Phase.VOTING, lead=lead if etcd.leads else None)
+        rejoin.update(phase=ReplicaPhase.VOTING, lead=lead if etcd.leads else None)
         # etcd lists a voter only once its promotion is committed.
         if len(etcd.voters) >= self.needed and last.seats in self.committed_seats:
             etcd.opened, node.may_bootstrap = True, False
@@ -250,10 +250,10 @@ class Model:
                 return
             case roster.Readdress(id, url):
                 seats[id] = replace(seats[id], url=url)
-            case roster.Invite(spell, url):
+            case roster.Invite(run_id, url):
                 id = next(self.ids)
-                seats[id] = Seat(id, url, learner=True)
-                etcd.invitation = Invitation(spell, id, {})
+                seats[id] = EtcdMember(id, url, learner=True)
+                etcd.invitation = Invitation(run_id, id, {})
             case roster.Promote(id):
                 seats[id] = replace(seats[id], learner=False)
             case roster.Remove(id):

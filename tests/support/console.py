@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import msgspec
 from playwright.sync_api import Page, sync_playwright
 
-from weightline.controller.api.snapshot import Burst, MachineRow, Snapshot, VersionRow, WorkRow
+from weightline.controller.api.snapshot import BurstRow, MachineRow, Snapshot, VersionRow, WorkRow
 from weightline.records.reports import Phase
 from weightline.records.views import ClusterView, ControllerView, MachineState
 
@@ -56,7 +56,7 @@ def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v
         machine_fields=MachineRow.__struct_fields__,
         work_fields=WorkRow.__struct_fields__,
         machines=rows,
-        bursts=[Burst(version, waiting, 0, waiting * progress, 12, None)],
+        bursts=[BurstRow(version, waiting, 0, waiting * progress, 12, None)],
         deployments=[],
         versions=[VersionRow(f"{version}.{i}", size, 300 - i, 100 - i, None) for i in range(100)],
         matching_versions=400,

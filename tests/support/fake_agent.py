@@ -203,7 +203,7 @@ class FakeAgent:
 
     def _perform(self, action: actions.StoreAction) -> Iterator[None]:
         match action:
-            case actions.Survey():
+            case actions.ScanDisk():
                 self._skipping = False
                 failing = self.disk_fails()
                 self.tell(self._failure(action.job, None) if failing else self.disk.survey(action.job))

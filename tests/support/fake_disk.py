@@ -7,7 +7,7 @@ from itertools import count
 from random import Random
 
 from weightline.policy.agent import actions, layout
-from weightline.policy.agent.events import DiskDone, Stamp, Stamps, Surveyed
+from weightline.policy.agent.events import DiskDone, DiskScanned, Stamp, Stamps
 from weightline.policy.footprint import subfolders
 from weightline.records.manifests import Manifest
 
@@ -70,10 +70,10 @@ class FakeDisk:
         found = {path: file for path in paths if isinstance(file := self.find(path), File)}
         return {p: Stamp(f.inode, len(f.content), f.modified, f.changed, links[f]) for p, f in found.items()}
 
-    def survey(self, job: int) -> Surveyed:
+    def survey(self, job: int) -> DiskScanned:
         manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
         folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
-        return Surveyed(job, self.stamps(self.files()), folders, tuple(filter(None, manifests)))
+        return DiskScanned(job, self.stamps(self.files()), folders, tuple(filter(None, manifests)))
 
     def folder_fault(self, manifest: Manifest) -> str | None:
         root = layout.copy_path(manifest.version)

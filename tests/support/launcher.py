@@ -11,11 +11,11 @@ import psutil
 import tomli_w
 from msgspec import convert
 
-from weightline.agent.charters import Drafter
-from weightline.agent.runtimes import RuntimesWatcher
-from weightline.agent.servers import Servers
+from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
+from weightline.agent.launcher.runtimes import RuntimesWatcher
+from weightline.agent.launcher.servers import Servers
+from weightline.common.config import AgentConfig
 from weightline.policy.agent import events, layout
-from weightline.protocol.config import AgentConfig
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start, StartSpec, State
 
@@ -43,8 +43,11 @@ class Launcher:
             "origin": {"url": "http://127.0.0.1:3"},
         }
         config = convert(table | settings, AgentConfig)
-        drafter, watcher = Drafter(config, self.root, None), RuntimesWatcher(str(home / "runtimes.toml"))
-        self.servers = Servers(config, self.root, drafter, watcher, tasks, self._hear)
+        builder, watcher = (
+            LaunchSpecBuilder(config, self.root, None),
+            RuntimesWatcher(str(home / "runtimes.toml")),
+        )
+        self.servers = Servers(config, self.root, builder, watcher, tasks, self._hear)
 
     def add_copy(self, version: str, **files: str) -> Path:
         folder = self.root / layout.copy_path(version)

@@ -13,11 +13,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from weightline.common import config as configuration
+from weightline.common.config import OriginAccess, OriginConfig, Tokens
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
-from weightline.protocol import config as configuration
-from weightline.protocol.config import OriginAccess, OriginConfig, Tokens
-from weightline.protocol.gate import Gate
 from weightline.publish.upload import upload
 from weightline.records.manifests import FileEntry, Manifest
 
@@ -34,8 +34,8 @@ class StandInOrigin:
         """As an agent has it."""
         return OriginAccess(url=self.url, token_file=self.config.read_token_file)
 
-    def reader(self, gate: Gate | None = None) -> Origin:
-        return Origin(self.access, gate or Gate())
+    def reader(self, gate: PartitionSwitch | None = None) -> Origin:
+        return Origin(self.access, gate or PartitionSwitch())
 
     def writer(self) -> Origin:
         return Origin(OriginAccess(url=self.url), token=self.admin_token)

@@ -5,7 +5,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.lab.baseline import chooser_for, settings_of
-from weightline.policy.planner import Planner, Spot
+from weightline.policy.planner import Assignment, Planner
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.guidance import Wants
@@ -74,7 +74,7 @@ class Bench:
 
     def place(self, spec: StartSpec, deployment=None) -> Start | Reason:
         spot = self.planner.place(spec, self.now, deployment=deployment)
-        if not isinstance(spot, Spot):
+        if not isinstance(spot, Assignment):
             return spot
         self._serial += 1
         start = Start(

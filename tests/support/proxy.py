@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
-from weightline.protocol.channel import split_address
+from weightline.net.channel import split_address
 
 STEP_S = 0.05
 

@@ -19,7 +19,7 @@ import psutil
 from tests.support.clusters import PATIENCE_S, eventually
 from weightline.client import Client
 from weightline.lab.disks import remove_tree
-from weightline.protocol.identity import Credentials
+from weightline.net.pki.identity import Credentials
 from weightline.records.reasons import WeightlineError
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from tests.support.clusters import eventually
-from weightline.catalog.binary import install_once
+from weightline.etcd.supervisor.binary import install_once
 
 _KEY_ID, _SECRET = "weightline-test", "weightline-test-secret"
 _PORT_FLAGS = [

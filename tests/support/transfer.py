@@ -9,11 +9,11 @@ from pathlib import Path
 from typing import Any
 
 from tests.support.origin import StandInOrigin, origin_in_loop, save, write_folder
-from weightline.chunks import hash_chunks
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Role
+from weightline.common.chunks import hash_chunks
+from weightline.common.config import AgentConfig
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.packing import Codec
@@ -110,7 +110,9 @@ class Rig:
             **({"rack": "r0", "origin": self.origin.access} | settings),
         )
         machine = Machine(
-            Peer(name, config.rack, address), config, Transfers(config, Gate(config.gate_file), codec)
+            Peer(name, config.rack, address),
+            config,
+            Transfers(config, PartitionSwitch(config.gate_file), codec),
         )
         machine.transfers.on_damage = machine.damaged.append
         await machine.transfers.start()

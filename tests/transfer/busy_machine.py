@@ -6,8 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
+from weightline.common.config import AgentConfig
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.read_ahead import start_origin_client
@@ -15,7 +15,7 @@ from weightline.transfer.service import Transfers
 
 
 async def main(config: AgentConfig, manifest: Manifest, plans: list[FetchPlan]) -> None:
-    transfers, [file] = Transfers(config, Gate()), manifest.files
+    transfers, [file] = Transfers(config, PartitionSwitch()), manifest.files
     transfers.offer(file, [f"{config.dir}/{file.digest}"], bytes)
     await transfers.start()
     print("serving", flush=True)

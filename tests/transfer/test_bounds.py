@@ -14,8 +14,8 @@ import pytest
 from tests.support.origin import noise
 from tests.support.threads import no_new_threads, thread_count
 from tests.support.transfer import Model, Rig, until, via
-from weightline import chunks
-from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
+from weightline.common import chunks
+from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.plans import FetchPlan
 from weightline.transfer import origin_source, pool, read_ahead, stripe_fetcher, upload
 from weightline.transfer.wire import ChunkRequest, Hello, frame_of

@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from tests.support.origin import noise
 from tests.support.transfer import Machine, Model, Rig, until, via
-from weightline.chunks import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Buffer, digest_of, hash_chunks
+from weightline.common.chunks import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Buffer, digest_of, hash_chunks
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Route, stripe_count

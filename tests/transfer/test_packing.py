@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.origin import noise
 from tests.support.transfer import Model, Rig, until, via
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 
 
 class Zlib:

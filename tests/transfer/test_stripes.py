@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from weightline.chunks import chunk_bytes_for
+from weightline.common.chunks import chunk_bytes_for
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.stripes import Piece, Stripes

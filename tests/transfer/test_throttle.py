@@ -4,8 +4,8 @@ import math
 import pytest
 
 from tests.support.transfer import Rig
+from weightline.common.config import OriginAccess
 from weightline.origin import store
-from weightline.protocol.config import OriginAccess
 from weightline.transfer import throttle as throttling
 from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.throttle import FAR_AFTER, LEAST_BYTES, PARTS, QUICK_S, Throttle

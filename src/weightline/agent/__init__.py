@@ -1,1 +1,5 @@
-"""The agent process: one machine's store, pins and servers."""
+"""The agent process, one on each machine.
+
+`policy.agent` decides what to fetch, pin, launch and evict. `process` feeds it events, and has `store` and
+`launcher` carry out its actions.
+"""

@@ -5,9 +5,9 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 
+from weightline.net.channel import split_address
+from weightline.net.listening import listening_socket
 from weightline.policy.agent import AgentState
-from weightline.protocol.channel import split_address
-from weightline.protocol.listening import listening_socket
 from weightline.records.reports import Phase
 
 Sample = tuple[str, str, float | dict[str, float]]
@@ -16,7 +16,7 @@ Sample = tuple[str, str, float | dict[str, float]]
 
 def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[Sample]:
     phases = Counter(hold.phase for hold in state.holdings.holds.values())
-    work = Counter(work.phase for work in (*state.store.work(), *state.inspector.work()))
+    work = Counter(work.phase for work in (*state.store.work(), *state.verifier.work()))
     yield "connected", "Whether a controller has accepted this agent", connected
     yield "disk_cap_bytes", "The cap on the agent's directory", state.settings.disk_cap_bytes
     yield "disk_used_bytes", "Held or reserved by the store", state.store.ledger.used_bytes
@@ -31,8 +31,8 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictions
     yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
-    yield "reread_bytes_total", "Hashed again after the fetch", state.inspector.read_bytes
-    yield "reread_bytes_per_second", "The speed of recent re-reads", state.inspector.read_bytes_per_s
+    yield "reread_bytes_total", "Hashed again after the fetch", state.verifier.read_bytes
+    yield "reread_bytes_per_second", "The speed of recent re-reads", state.verifier.read_bytes_per_s
 
 
 async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Server:

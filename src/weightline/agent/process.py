@@ -13,22 +13,23 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.agent import directory, kernel, metrics
-from weightline.agent.charters import Drafter
-from weightline.agent.disk import Disk
+from weightline.agent import kernel, metrics
 from weightline.agent.host import host_id
-from weightline.agent.runtimes import RuntimesWatcher
-from weightline.agent.servers import Servers
-from weightline.agent.storage import Storage
+from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
+from weightline.agent.launcher.runtimes import RuntimesWatcher
+from weightline.agent.launcher.servers import Servers
+from weightline.agent.store import directory
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.storage import Storage
+from weightline.common.config import AgentConfig
+from weightline.common.node import announce_ready, run_until_stopped
+from weightline.common.threads import in_thread
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
 from weightline.protocol import messages
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Credentials
-from weightline.protocol.known import KnownControllers
-from weightline.protocol.link import Link
-from weightline.protocol.node import announce_ready, run_until_stopped
-from weightline.protocol.threads import in_thread
+from weightline.protocol.controller_connection import ControllerConnection
+from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import MachineSpec
@@ -104,17 +105,21 @@ class Agent:
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
         )
-        gate = Gate(config.gate_file)
+        gate = PartitionSwitch(config.gate_file)
         self._transfers = Transfers(config, gate)
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
         disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
-        self._servers = Servers(config, root, Drafter(config, root, config_file), watcher, tasks, self._emit)
+        self._servers = Servers(
+            config, root, LaunchSpecBuilder(config, root, config_file), watcher, tasks, self._emit
+        )
         remembered = self._known.addresses or directory.known_controllers(root)
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()
-        self._link = Link(controllers, context, gate, self._spec(), self._hear, Random(), self._tick)
+        self._link = ControllerConnection(
+            controllers, context, gate, self._spec(), self._hear, Random(), self._tick
+        )
         self._link.barred.update(self._known.barred)
 
     async def start(self, cleanup: AsyncExitStack) -> None:
@@ -247,7 +252,7 @@ class Agent:
             rack=config.rack,
             gpus=len(self._servers.gpus.devices),
             gpu_indexes=self._servers.gpus.numbers,
-            disk_bytes=layout.Budget.of_cap(self._cap.bytes).store_bytes,
+            disk_bytes=layout.DiskBudget.of_cap(self._cap.bytes).store_bytes,
             disk_cap_bytes=self._cap.bytes,
             peer_address=config.peer_address,
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},

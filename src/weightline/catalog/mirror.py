@@ -1,7 +1,7 @@
 """The catalog's live records in memory, fed by a watch that is checked for gaps."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
 from itertools import chain, groupby
 from typing import Any
@@ -9,13 +9,13 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
-from weightline.catalog import codec, staging
-from weightline.catalog.etcd import Etcd, UnavailableError, being_cancelled, most_keys, slices
+from weightline.etcd import codec, staging
+from weightline.etcd.client import Etcd, UnavailableError, being_cancelled, slices
+from weightline.etcd.reads import read_records
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
-_NAMES_A_READ = 1_000
 _TURN_S = 0.5
 _STUCK_TURNS = 6
 
@@ -129,21 +129,6 @@ class Mirror:
         # Starts go first, so that their GPUs are free before others take them.
         starts = [deletion for deletion in gone if deletion.kind is Start]
         return [*starts, *changes, *(d for d in gone if d.kind is not Start), *ended.values()]
-
-
-async def read_records(
-    etcd: Etcd, kind: Any, names: Iterable[str], revision: int, since: int
-) -> dict[str, Any]:
-    found = {}
-    async for part in slices(list(names), min(most_keys(codec.PREFIXES[kind]), _NAMES_A_READ)):
-        request = rpc.TxnRequest()
-        for name in part:
-            query = request.success.add().request_range
-            query.key, query.revision, query.serializable = codec.key_of(kind, name), revision, True
-        for name, reply in zip(part, (await etcd.read(etcd.kv.Txn, request, since)).responses, strict=True):
-            if pairs := reply.response_range.kvs:
-                found[name] = codec.decode(kind, pairs[0].key, pairs[0].value)
-    return found
 
 
 async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:

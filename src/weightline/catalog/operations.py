@@ -7,14 +7,15 @@ from time import monotonic, time
 
 from msgspec.structs import replace
 
-from weightline.catalog import absence, codec, staging
-from weightline.catalog.backup import BackupInfo, Pairs, check_backup, write_backup
-from weightline.catalog.etcd import Etcd, UnavailableError
-from weightline.catalog.founding import Restoration
-from weightline.catalog.lasting import Lasting
-from weightline.catalog.news import Membership, Override
-from weightline.catalog.store import Catalog
-from weightline.protocol.config import MemberConfig
+from weightline.catalog.catalog import Catalog
+from weightline.common.config import MemberConfig
+from weightline.etcd import codec, staging
+from weightline.etcd.backup import BackupInfo, Pairs, check_backup, write_backup
+from weightline.etcd.client import Etcd, UnavailableError
+from weightline.etcd.gossip import Membership, Override
+from weightline.etcd.lasting import Lasting
+from weightline.etcd.supervisor import absence
+from weightline.etcd.supervisor.founding import Restoration
 from weightline.records.reasons import Code, WeightlineError
 
 MAX_CONTROLLERS = 7

@@ -15,7 +15,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_setting
 
 if TYPE_CHECKING:
-    from weightline.lab.bench.report import Report
+    from weightline.lab.bench.report import RunReport
 
 _MOST_EVENTS_SHOWN = 8
 
@@ -167,7 +167,7 @@ def bench(
         )
 
 
-def _print_report(report: "Report") -> None:
+def _print_report(report: "RunReport") -> None:
     details, rows = report.details, report.summary.rows()
     ratios = {"p99 / floor": details.p99_over_floor, "origin copies": details.origin_copies}
     rows |= {name: f"{ratio:.3g}" for name, ratio in ratios.items() if ratio is not None}

@@ -7,7 +7,7 @@ from cyclopts import Parameter
 
 from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_quantity, split_commas
 from weightline.cli.output import print_json, print_table
-from weightline.protocol import config, logs, processor
+from weightline.common import config, logs, priority
 
 
 def init(
@@ -68,7 +68,7 @@ def controller(*, dir: Path) -> None:
         The folder that `init` made for this controller.
     """
     # On a starved host the imports alone would take a minute.
-    processor.take_precedence()
+    priority.raise_priority()
     from weightline.controller.process import run
     from weightline.install.renewal import keep_renewing, renew_controller
 
@@ -132,9 +132,9 @@ def agent(
     renew
         Only renew the certificate and the origin's token, now instead of within the hour, and exit.
     """
-    from weightline.agent.gpus import parse_gpus
+    from weightline.agent.launcher.gpus import parse_gpus
+    from weightline.agent.launcher.runtimes import load_runtimes
     from weightline.agent.process import run
-    from weightline.agent.runtimes import load_runtimes
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
 

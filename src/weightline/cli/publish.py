@@ -14,7 +14,7 @@ from weightline.records.limits import MAX_GPUS
 from weightline.records.units import format_bytes
 
 if TYPE_CHECKING:
-    from weightline.publish.upload import Progress
+    from weightline.publish.upload import PublishProgress
 
 Patterns = Annotated[list[str] | None, Parameter(negative=())]
 
@@ -102,7 +102,7 @@ def purge(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = 
 
 
 @contextmanager
-def _progress_bar() -> Iterator[Callable[["Progress"], None] | None]:
+def _progress_bar() -> Iterator[Callable[["PublishProgress"], None] | None]:
     if not sys.stderr.isatty():
         yield None
         return

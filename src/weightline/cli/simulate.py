@@ -98,7 +98,7 @@ def simulate(
     from weightline.lab import simulator
     from weightline.lab.baseline import settings_of
     from weightline.lab.workloads.model import load
-    from weightline.policy.planner import Lever
+    from weightline.policy.planner import Feature
 
     if plot and (plot.suffix.lower() not in _PLOT_SUFFIXES or not plot.parent.is_dir()):
         raise WeightlineError(
@@ -109,7 +109,7 @@ def simulate(
     if disk is not None:
         loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=parse_disk(disk)))
     runs = [settings_of(name) for name in (("weightline", "kubernetes") if compare else (policy,))]
-    runs = [replace(each, without=each.without.union(map(Lever, without or ()))) for each in runs]
+    runs = [replace(each, without=each.without.union(map(Feature, without or ()))) for each in runs]
     if warming_writes is not None:
         runs = [replace(each, warming_writes_per_day=warming_writes) for each in runs]
     # A large fleet is millions of objects that live to the end. Collecting would only walk them.

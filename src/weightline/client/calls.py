@@ -24,7 +24,7 @@ from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
     from weightline.publish.publisher import Publisher
-    from weightline.publish.upload import Progress
+    from weightline.publish.upload import PublishProgress
 
 Reply = TypeVar("Reply")
 Params = Mapping[str, str | int | float]
@@ -178,7 +178,7 @@ class Client:
         in_place: bool = False,
         repair: bool = False,
         allow_incomplete: bool = False,
-        on_progress: "Callable[[Progress], None] | None" = None,
+        on_progress: "Callable[[PublishProgress], None] | None" = None,
     ) -> views.VersionView:
         """Uploads a folder or URL to the origin, and returns once the version is saved."""
         return self._publisher.publish(

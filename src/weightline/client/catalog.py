@@ -14,10 +14,10 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from weightline.catalog.backup import BackupInfo, check_backup, check_replaceable
 from weightline.client.calls import LONG_CALL_S, Client, _segment
 from weightline.client.controllers import Call
-from weightline.protocol.files import sync
+from weightline.common.files import sync
+from weightline.etcd.backup import BackupInfo, check_backup, check_replaceable
 from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
 

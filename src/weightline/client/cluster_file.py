@@ -5,8 +5,8 @@ from pathlib import Path
 
 import msgspec
 
+from weightline.common.documents import read_json
 from weightline.records.base import Data
-from weightline.records.documents import read_json
 from weightline.records.reasons import Code, WeightlineError
 
 CLUSTER_VARIABLE = "WEIGHTLINE_CLUSTER"

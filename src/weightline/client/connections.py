@@ -9,8 +9,8 @@ from contextlib import suppress
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from weightline.protocol import lookup
-from weightline.protocol.config import is_loopback
+from weightline.common.config import is_loopback
+from weightline.net import lookup
 from weightline.records.reasons import Code, WeightlineError
 
 MAX_IDLE_CONNECTIONS = 64

@@ -17,8 +17,8 @@ from queue import Empty, SimpleQueue
 import msgspec
 
 from weightline.client.connections import Controller
-from weightline.protocol import lookup
-from weightline.protocol.identity import KEY_EXCHANGE
+from weightline.net import lookup
+from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 

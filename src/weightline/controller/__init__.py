@@ -1,1 +1,1 @@
-"""The controller process: API, agent connections and the scheduler's loop."""
+"""The controller process. Each one serves the API and a share of the agents, and one of them leads."""

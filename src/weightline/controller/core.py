@@ -5,32 +5,31 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-from weightline.catalog.replica import Replica
-from weightline.catalog.store import Catalog
-from weightline.controller import hub as agents
-from weightline.controller import porters
-from weightline.controller.audit import Audit
-from weightline.controller.balancer import Balancer
+from weightline.catalog.catalog import Catalog
+from weightline.common.config import ControllerConfig
 from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
 from weightline.controller.expiry import Expiry
-from weightline.controller.fitness import Fitness
-from weightline.controller.leadership import Leadership
+from weightline.controller.health import Health
+from weightline.controller.leader.audit import Audit
+from weightline.controller.leader.leadership import Leadership
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
-from weightline.controller.questions import Questions
 from weightline.controller.recovery import Recovery
-from weightline.controller.relay import Relay
+from weightline.controller.sessions import agents, tls_proxies
+from weightline.controller.sessions.balancer import Balancer
+from weightline.controller.sessions.questions import Questions
+from weightline.controller.sessions.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
+from weightline.etcd.supervisor.replica import Replica
+from weightline.net.channel import Channel
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.identity import Credentials, Role
 from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import FAILOVER_S, Telemetry
-from weightline.protocol.channel import Channel
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Credentials, Role
 from weightline.protocol.messages import Answer
 from weightline.records.machines import Machine
 from weightline.records.reports import Presence
@@ -47,9 +46,9 @@ class Core:
     ) -> None:
         self.config = config
         self._clock = clock = clock or Clock()
-        self._gate = Gate(config.gate_file)
+        self._gate = PartitionSwitch(config.gate_file)
         self._credentials = Credentials(config.credentials)
-        # Unusable credentials should stop the controller, not each of its porters in turn.
+        # Unusable credentials should stop the controller, not each of its proxies in turn.
         self._credentials.server_context()
         self._expiry = Expiry(config)
         self._subscribers: list[Subscriber] = []
@@ -64,8 +63,8 @@ class Core:
         self._mesh = mesh = Mesh(config.name, self._credentials, self._gate, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
-        self._fitness = Fitness(clock, catalog, mesh)
-        self._submitter = Submitter(catalog, mesh, self._fitness)
+        self._health = Health(clock, catalog, mesh)
+        self._submitter = Submitter(catalog, mesh, self._health)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
         self.audit = Audit(
             catalog,
@@ -74,9 +73,11 @@ class Core:
             lambda: self.leader() == config.name,
             clock.now,
         )
-        self._hub = agents.Hub(clock, catalog, self._fitness, self._relay, self._submitter.submit)
-        self._balancer = Balancer(clock, catalog, mesh, self._fitness, self._hub, self.telemetry)
-        self._questions = Questions(mesh, self._hub, self.telemetry)
+        self._sessions = agents.AgentSessions(
+            clock, catalog, self._health, self._relay, self._submitter.submit
+        )
+        self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
+        self._questions = Questions(mesh, self._sessions, self.telemetry)
 
         self.now = clock.now
         self.monotonic = clock.monotonic
@@ -88,7 +89,7 @@ class Core:
         catalog.on_change = self._catalog_changed
         mesh.on_message = self._receive
         mesh.on_dialled = self._dialled
-        mesh.is_fit = lambda: self._fitness.fit
+        mesh.is_fit = lambda: self._health.fit
         self._relay.on_news = self._leadership.hear
         self._relay.on_arrival = self._leadership.reconnected
 
@@ -101,7 +102,7 @@ class Core:
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
-        await self.catalog.barrier(self._fitness.hold_calls_s)
+        await self.catalog.barrier(self._health.hold_calls_s)
 
     async def await_fleet(self) -> None:
         """After a restart of all controllers, lets agents report before anyone hears that they are silent."""
@@ -124,7 +125,7 @@ class Core:
         return self._clock.lost_s
 
     def agents(self) -> int:
-        return len(self._hub)
+        return len(self._sessions)
 
     def explain(self, start: Start, machines: list[str]) -> dict[str, str]:
         return self._leadership.scheduler.planner.explain(start.spec, machines, self.now(), start.deployment)
@@ -145,7 +146,7 @@ class Core:
         return notices + self._leadership.scheduler.notices(self.now())
 
     async def _listen(self) -> None:
-        await porters.serve(
+        await tls_proxies.serve(
             self.config.name,
             self.config.listen or self.config.member.address,
             self._credentials,
@@ -154,7 +155,7 @@ class Core:
 
     async def _tick(self) -> None:
         while True:
-            for part in (self._clock, self._mesh, self._fitness, self._hub, self._relay, self._balancer):
+            for part in (self._clock, self._mesh, self._health, self._sessions, self._relay, self._balancer):
                 part.tick()
             if self._newly_silent:
                 # A line for each would hold up the loop for most of a second when a whole fleet is cut off.
@@ -166,7 +167,7 @@ class Core:
             await asyncio.sleep(TICK_S)
 
     def _accept(self, channel: Channel[Any]) -> None:
-        (self._hub if channel.peer.role is Role.AGENT else self._mesh).accept(channel)
+        (self._sessions if channel.peer.role is Role.AGENT else self._mesh).accept(channel)
 
     def _dialled(self, controller: str) -> None:
         self._relay.introduce(controller)
@@ -181,7 +182,7 @@ class Core:
                 self._relay.receive(sender, message)
             case Guide():
                 for machine, guidance in message.guidance.items():
-                    self._hub.guide(machine, guidance)
+                    self._sessions.guide(machine, guidance)
             case Submit():
                 self._leadership.submit(sender, message)
             case Decided():
@@ -199,7 +200,7 @@ class Core:
     def _begin_generation(self) -> None:
         """After a restore, revisions and incarnations may be lower, so all that agents said is void."""
         if self._generation is not None:
-            self._hub.disconnect_all()
+            self._sessions.disconnect_all()
             self.telemetry.reports.clear()
             self.telemetry.inventories.clear()
             self._leadership.start_over()
@@ -208,7 +209,7 @@ class Core:
     def _catalog_changed(self, transitions: list[Transition]) -> None:
         if self.catalog.generation != self._generation:
             self._begin_generation()
-        self._hub.catalog_changed(transitions)
+        self._sessions.catalog_changed(transitions)
         self._leadership.catalog_changed(transitions)
         for old, new in transitions:
             if isinstance(old, Start | None) and isinstance(new, Start | None):

@@ -6,8 +6,8 @@ from functools import cached_property
 
 from cryptography import x509
 
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.identity import Credentials
+from weightline.common.config import ControllerConfig
+from weightline.net.pki.identity import Credentials
 from weightline.records.joining import DAY_S
 
 WARNING_S = 180 * DAY_S

@@ -7,13 +7,13 @@ from contextlib import suppress
 
 from msgspec import msgpack
 
-from weightline.catalog.replica import Replica
-from weightline.catalog.store import Catalog
+from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
-from weightline.controller.messages import BetweenControllers, Pulse
-from weightline.protocol.channel import Channel, connect, frame
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Credentials, Role
+from weightline.controller.messages import BetweenControllers, PeerHeartbeat
+from weightline.etcd.supervisor.replica import Replica
+from weightline.net.channel import Channel, connect, frame
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.identity import Credentials, Role
 
 QUIET_S = 0.7
 REDIAL_UNHEARD_S = 3.0
@@ -29,7 +29,7 @@ class Mesh:
         self,
         name: str,
         credentials: Credentials,
-        gate: Gate,
+        gate: PartitionSwitch,
         clock: Clock,
         replica: Replica,
         catalog: Catalog,
@@ -38,7 +38,7 @@ class Mesh:
         self.on_message: Callable[[str, BetweenControllers], None] = lambda *_: None
         self.on_dialled: Callable[[str], None] = lambda _: None
         self.is_fit: Callable[[], bool] = lambda: False
-        self.pulses: dict[str, Pulse] = {}
+        self.pulses: dict[str, PeerHeartbeat] = {}
         self._credentials = credentials
         self._gate = gate
         self._clock = clock
@@ -105,7 +105,7 @@ class Mesh:
     def pulse(self) -> None:
         hears = tuple(filter(self.hears, self._inbound))
         self.send_to_others(
-            Pulse(
+            PeerHeartbeat(
                 self._catalog.revision,
                 hears,
                 self._replica.describe(),
@@ -150,7 +150,7 @@ class Mesh:
 
     def _receive(self, name: str, message: BetweenControllers) -> None:
         self._heard_s[name] = self._clock.awake_s
-        if isinstance(message, Pulse):
+        if isinstance(message, PeerHeartbeat):
             self.pulses[name] = message
             if self.name in message.hears:
                 self._heard_by_s[name] = self._clock.awake_s

@@ -1,6 +1,6 @@
 """What controllers say to each other."""
 
-from weightline.catalog.news import ReplicaNews
+from weightline.etcd.gossip import ReplicaNews
 from weightline.protocol.messages import Answer, ReadLogs, VerifyCopies
 from weightline.records.base import Data
 from weightline.records.commands import Command, Outcome
@@ -9,7 +9,7 @@ from weightline.records.machines import Inventory
 from weightline.records.reports import Report
 
 
-class Pulse(Data, tag="pulse"):
+class PeerHeartbeat(Data, tag="pulse"):
     revision: int
     hears: tuple[str, ...]
     replica: ReplicaNews
@@ -54,4 +54,4 @@ class Ask(Data, tag="ask"):
     ask: ReadLogs | VerifyCopies
 
 
-BetweenControllers = Pulse | AgentNews | Guide | Submit | Decided | Ask | Answer
+BetweenControllers = PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer

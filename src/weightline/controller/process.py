@@ -3,13 +3,14 @@
 import ctypes
 import gc
 
-from weightline.controller import api, console, enrolment
+from weightline.common import priority
+from weightline.common.config import ControllerConfig
+from weightline.common.node import announce_ready, run_until_stopped
+from weightline.controller import api, console
 from weightline.controller.clock import Clock
 from weightline.controller.core import Core
+from weightline.controller.sessions import enrolment
 from weightline.policy.scheduler.settings import Amendment
-from weightline.protocol import processor
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.node import announce_ready, run_until_stopped
 
 _M_ARENA_MAX = -8
 
@@ -24,7 +25,7 @@ def run(config: ControllerConfig, amend: Amendment | None = None) -> None:
 
 
 async def _serve(config: ControllerConfig, amend: Amendment | None) -> None:
-    core = Core(config, Clock(processor.denied_s), amend)
+    core = Core(config, Clock(priority.denied_s), amend)
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
         announce_ready()
         await core.run()

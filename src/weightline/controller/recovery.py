@@ -6,15 +6,16 @@ from contextlib import suppress
 
 import msgspec
 
-from weightline.catalog import lasting, operations
-from weightline.catalog.lasting import Lasting
-from weightline.catalog.store import Catalog
+from weightline.catalog import operations
+from weightline.catalog.catalog import Catalog
+from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
+from weightline.etcd import lasting
+from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.store import Origin
 from weightline.policy.state import Transition
-from weightline.protocol.config import ControllerConfig
 from weightline.records.commands import SaveVersion
 from weightline.records.reasons import Code, WeightlineError
 

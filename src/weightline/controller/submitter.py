@@ -5,9 +5,9 @@ import itertools
 import secrets
 from contextlib import suppress
 
-from weightline.catalog.store import Catalog
-from weightline.controller.fitness import Fitness
-from weightline.controller.history import ONCE_KEY_PREFIX
+from weightline.catalog.catalog import Catalog
+from weightline.controller.health import Health
+from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
 from weightline.records.commands import Command, Outcome
@@ -19,8 +19,8 @@ RETRY_S = 0.02
 
 
 class Submitter:
-    def __init__(self, catalog: Catalog, mesh: Mesh, fitness: Fitness) -> None:
-        self._fitness = fitness
+    def __init__(self, catalog: Catalog, mesh: Mesh, health: Health) -> None:
+        self._health = health
         self._catalog = catalog
         self._mesh = mesh
         # Random, so that an answer meant for an earlier process of this controller matches nothing.
@@ -32,7 +32,7 @@ class Submitter:
         """Returns once the change is committed and in this controller's mirror."""
         key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
         try:
-            async with asyncio.timeout(self._fitness.hold_calls_s):
+            async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(Submit(next(self._ids), key, command, backlog))
                 while True:
                     with suppress(WeightlineError):

@@ -5,7 +5,7 @@ import re
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-from weightline.protocol.config import is_loopback
+from weightline.common.config import is_loopback
 from weightline.records.reasons import Code, WeightlineError
 
 ORIGIN_PORT = 7400

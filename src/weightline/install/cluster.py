@@ -9,10 +9,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from weightline.protocol import config
-from weightline.protocol.authority import AUTHORITY_DAYS, Authority
-from weightline.protocol.channel import split_address
-from weightline.protocol.config import (
+from weightline.common import config
+from weightline.common.config import (
     CONFIG_NAME,
     AgentConfig,
     ControllerConfig,
@@ -21,9 +19,11 @@ from weightline.protocol.config import (
     OriginConfig,
     Tokens,
 )
+from weightline.common.files import write_secret
+from weightline.net.channel import split_address
+from weightline.net.pki.authority import AUTHORITY_DAYS, Authority
+from weightline.net.pki.identity import Role
 from weightline.protocol.enrolment import expiring_join_token, new_join_token
-from weightline.protocol.files import write_secret
-from weightline.protocol.identity import Role
 from weightline.records.joining import DAY_S
 
 CLUSTER_FORMAT = 1

@@ -8,12 +8,12 @@ from tempfile import mkdtemp
 from typing import Any
 from urllib.parse import urlsplit
 
-from weightline.catalog.replica import allow_bootstrap
+from weightline.common import config
+from weightline.common.config import ControllerConfig, MemberConfig, is_loopback
+from weightline.common.files import sync, write_secret
+from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Site
 from weightline.install.cluster import Installation
-from weightline.protocol import config
-from weightline.protocol.config import ControllerConfig, MemberConfig, is_loopback
-from weightline.protocol.files import sync, write_secret
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 

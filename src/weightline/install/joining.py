@@ -11,8 +11,9 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from weightline.protocol import lookup
-from weightline.protocol.authority import create_key, load_key, signing_request
+from weightline.net import lookup
+from weightline.net.pki.authority import create_key, load_key, signing_request
+from weightline.net.pki.identity import Credentials
 from weightline.protocol.enrolment import (
     AUTHORITY_PATH,
     ENROLMENT_PATH,
@@ -21,7 +22,6 @@ from weightline.protocol.enrolment import (
     fingerprint,
     pinned_fingerprint,
 )
-from weightline.protocol.identity import Credentials
 from weightline.records.base import Data
 from weightline.records.reasons import Code, Reason, WeightlineError
 

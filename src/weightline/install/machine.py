@@ -10,16 +10,16 @@ from typing import Any
 
 import msgspec
 
-from weightline.agent.processes import has_servers
+from weightline.agent.launcher.processes import has_servers
+from weightline.common import config
+from weightline.common.config import CONFIG_NAME, AgentConfig, is_loopback
+from weightline.common.files import write_secret
 from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
-from weightline.protocol import config
-from weightline.protocol.channel import split_address
-from weightline.protocol.config import CONFIG_NAME, AgentConfig, is_loopback
+from weightline.net.channel import split_address
+from weightline.net.pki.identity import Credentials
 from weightline.protocol.enrolment import Admission
-from weightline.protocol.files import write_secret
-from weightline.protocol.identity import Credentials
-from weightline.protocol.known import KnownControllers
+from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 

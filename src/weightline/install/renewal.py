@@ -7,11 +7,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from weightline.common.config import ControllerConfig
+from weightline.common.files import write_secret
 from weightline.install.cluster import api_hosts
-from weightline.protocol.authority import Authority, load_key
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.files import write_secret
-from weightline.protocol.identity import Credentials, Role
+from weightline.net.pki.authority import Authority, load_key
+from weightline.net.pki.identity import Credentials, Role
 from weightline.records.reasons import WeightlineError
 
 log = logging.getLogger(__name__)

@@ -7,13 +7,13 @@ from pathlib import Path
 
 import msgspec
 
+from weightline.common import config
+from weightline.common.config import CONFIG_NAME, ControllerConfig, MemberConfig
+from weightline.common.files import write_secret
 from weightline.install.addresses import Site
 from weightline.install.cluster import certify_controller
 from weightline.install.initialise import CONTROLLER_TEMPLATE, listeners_at
-from weightline.protocol import config
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import CONFIG_NAME, ControllerConfig, MemberConfig
-from weightline.protocol.files import write_secret
+from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import ReplicaView
 

@@ -9,11 +9,11 @@ from typing import Literal, get_args
 
 import msgspec
 
+from weightline.common.config import MemberConfig
+from weightline.common.files import sync, write_secret
 from weightline.install.cluster import certify_controller, certify_origin
 from weightline.install.replacement import NEXT_AUTHORITIES, template_in
-from weightline.protocol.authority import Authority
-from weightline.protocol.config import MemberConfig
-from weightline.protocol.files import sync, write_secret
+from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
 
 Step = Literal["trust", "sign", "drop"]

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 
 from weightline.lab.blueprint import Kind, Node, Options
-from weightline.protocol.channel import split_address
+from weightline.net.channel import split_address
 
 LOCALHOST = "127.0.0.1"
 _PORTS = range(20_000, 32_768)

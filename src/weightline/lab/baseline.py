@@ -2,9 +2,9 @@
 
 from random import Random
 
-from weightline.policy.planner import Lever, PlannerSettings
-from weightline.policy.planner.entities import Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner import Feature, PlannerSettings
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import VersionState
 from weightline.policy.planner.masks import Mask, any_member, without
 from weightline.policy.planner.placement import Choice, ChooserFactory, SoonestReady
 from weightline.policy.planner.reserve import Reserve
@@ -18,7 +18,7 @@ _MOST_SHARE_OF_DISK = 1000 * 2**20 / 3.8e12
 class Baseline(PlannerSettings):
     """Every lever is off, so nothing is warmed and agents evict what they used least recently."""
 
-    without: frozenset[Lever] = frozenset(Lever)
+    without: frozenset[Feature] = frozenset(Feature)
 
 
 def settings_of(policy: str) -> PlannerSettings:
@@ -30,17 +30,17 @@ def policy_of(settings: PlannerSettings) -> str:
 
 
 def chooser_for(settings: PlannerSettings) -> ChooserFactory:
-    return KubernetesScores if Lever.SECONDS in settings.without else SoonestReady
+    return KubernetesScores if Feature.SECONDS in settings.without else SoonestReady
 
 
 class KubernetesScores:
     """Chooses the machine that kube-scheduler would score highest."""
 
-    def __init__(self, ledger: Ledger, reserve: Reserve, rng: Random) -> None:
+    def __init__(self, ledger: CopyIndex, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._rng = rng
 
-    def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice:
+    def choose(self, stock: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         fleet = self._ledger.fleet
         disk_bytes = max(1, fleet.disk_bytes) / max(1, fleet.size)
         spread_share = (

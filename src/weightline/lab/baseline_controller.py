@@ -5,12 +5,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from weightline.common.config import ControllerConfig
+from weightline.common.node import run_from_command_line
+from weightline.common.priority import raise_priority
 from weightline.controller.process import run
 from weightline.lab.baseline import Baseline, KubernetesScores
 from weightline.policy.scheduler import SchedulerSettings
-from weightline.protocol.config import ControllerConfig
-from weightline.protocol.node import run_from_command_line
-from weightline.protocol.processor import take_precedence
 
 
 def _as_baseline(settings: SchedulerSettings) -> SchedulerSettings:
@@ -19,5 +19,5 @@ def _as_baseline(settings: SchedulerSettings) -> SchedulerSettings:
 
 
 if __name__ == "__main__":
-    take_precedence()
+    raise_priority()
     run_from_command_line(ControllerConfig, partial(run, amend=_as_baseline))

@@ -7,8 +7,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct, field
 
+from weightline.common.documents import read_json
 from weightline.lab.workloads.model import Count, Fleet, Index
-from weightline.records.documents import read_json
 from weightline.records.reasons import Code, WeightlineError
 
 Policy = Literal["weightline", "kubernetes"]

@@ -15,7 +15,7 @@ from weightline.lab.blueprint import Blueprint, Kind, Layout, Node, Options
 from weightline.lab.disks import remove_tree
 from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
-from weightline.protocol.gate import CUT_INBOUND, CUT_OUTBOUND
+from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.reasons import Code, WeightlineError
 
 Action = Literal["kill", "crash", "restart", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
@@ -46,7 +46,7 @@ class LocalCluster:
         On a used folder, options that are left out stay as they were.
         """
         # Imported late here and below, so that `fault` stays quick.
-        from weightline.catalog.binary import find_etcd
+        from weightline.etcd.supervisor.binary import find_etcd
 
         is_new = not self.layout.blueprint.exists()
         if is_new:

@@ -29,7 +29,7 @@ _PATIENCE_S = 180.0
 _REDRAW_S = 0.2
 
 
-class Burst(Struct):
+class DemoBurst(Struct):
     replicas: int
     seconds: float
     origin_bytes: int
@@ -37,8 +37,8 @@ class Burst(Struct):
 
 class Outcome(Struct):
     floor_s: float
-    cold: Burst
-    warm: Burst
+    cold: DemoBurst
+    warm: DemoBurst
 
 
 def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
@@ -72,7 +72,7 @@ def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
     return Outcome(floor_s, cold, warm)
 
 
-def _burst(client: Client, meters: Meters, show_progress: bool) -> Burst:
+def _burst(client: Client, meters: Meters, show_progress: bool) -> DemoBurst:
     meters.begin()
     began = time.monotonic()
     starts = client.start(MODEL.version, MACHINES)
@@ -96,7 +96,7 @@ def _burst(client: Client, meters: Meters, show_progress: bool) -> Burst:
             cause = start.reason.message if start.reason else start.state
             raise WeightlineError(Code.NOT_READY, f"a replica did not start: {cause}")
     meters.read_origin()
-    return Burst(len(starts), seconds, meters.origin_bytes)
+    return DemoBurst(len(starts), seconds, meters.origin_bytes)
 
 
 def _done_bytes(start: StartView) -> int:

@@ -6,13 +6,13 @@ from typing import Any
 
 import msgspec
 
-from weightline.catalog.replica import allow_bootstrap
+from weightline.common import config
+from weightline.common.config import ControllerConfig, MemberConfig
+from weightline.common.files import write_secret
+from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
 from weightline.lab.addresses import LOCALHOST
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
-from weightline.protocol import config
-from weightline.protocol.config import ControllerConfig, MemberConfig
-from weightline.protocol.files import write_secret
 
 
 def provision(layout: Layout, blueprint: Blueprint) -> None:

@@ -15,12 +15,12 @@ from functools import cache, partial
 
 import uvloop
 
+from weightline.common.priority import raise_priority
 from weightline.lab.addresses import hold
 from weightline.lab.blueprint import Kind, Layout
 from weightline.lab.processes import NodeProcesses, Process
-from weightline.protocol.channel import split_address
-from weightline.protocol.gate import POLL_S, Gate
-from weightline.protocol.processor import take_precedence
+from weightline.net.channel import split_address
+from weightline.net.partition_switch import POLL_S, PartitionSwitch
 
 _READ_BYTES = 1 << 20
 
@@ -36,7 +36,7 @@ class Switch:
         self._blueprint = layout.read_blueprint()
         self._processes = NodeProcesses(layout, self._blueprint)
         self._controllers = self._blueprint.of(Kind.CONTROLLER)
-        self._gates = {node.name: Gate(str(layout.gate(node.name))) for node in self._controllers}
+        self._gates = {node.name: PartitionSwitch(str(layout.gate(node.name))) for node in self._controllers}
         self._known: dict[Process, str] = {}
 
     async def run(self) -> None:
@@ -140,5 +140,5 @@ def _has_open(pid: int, link: str) -> bool:
 
 if __name__ == "__main__":
     # It carries the catalog's own traffic.
-    take_precedence()
+    raise_priority()
     uvloop.run(Switch(Layout(sys.argv[1])).run())

@@ -1,5 +1,5 @@
+from weightline.common.config import OriginConfig
+from weightline.common.node import run_from_command_line
 from weightline.origin.process import run
-from weightline.protocol.config import OriginConfig
-from weightline.protocol.node import run_from_command_line
 
 run_from_command_line(OriginConfig, run)

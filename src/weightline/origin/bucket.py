@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import urlsplit
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
+from weightline.common.config import OriginAccess, is_loopback
+from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.origin.errors import Gone as Gone
 from weightline.origin.errors import Passing, TooSlow, cause_of, kind_of, timed_out
 from weightline.origin.providers import Provider
-from weightline.protocol.config import OriginAccess, is_loopback
-from weightline.protocol.gate import POLL_S, Gate
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
@@ -47,7 +47,7 @@ class Bucket:
     def __init__(
         self,
         access: OriginAccess,
-        gate: Gate | None = None,
+        gate: PartitionSwitch | None = None,
         token: str | None = None,
         trouble: Code = Code.ORIGIN_UNAVAILABLE,
     ) -> None:

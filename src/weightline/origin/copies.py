@@ -7,10 +7,10 @@ from itertools import groupby
 
 import msgspec
 
-from weightline.chunks import digest_of
+from weightline.common.chunks import digest_of
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
-from weightline.origin.layout import FILES, Copy, Kind, Link, Record, copies_in, data_key
+from weightline.origin.layout import FILES, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
 from weightline.origin.tasks import in_parallel
 
 _FEW_FILES = 48
@@ -28,9 +28,9 @@ class Copies:
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self._linked_buckets: dict[tuple[object, ...], Bucket] = {}
-        self._links: dict[str, Link | None] = {}
+        self._links: dict[str, ObjectLink | None] = {}
 
-    async def find(self, hashes: Collection[str]) -> dict[str, list[Copy]]:
+    async def find(self, hashes: Collection[str]) -> dict[str, list[StoredCopy]]:
         """Every copy of each SHA-256, the best first."""
         wanted = sorted(set(hashes))
         if len(wanted) <= _FEW_FILES:
@@ -63,14 +63,14 @@ class Copies:
                     return sizes
                 after = folders[following][:-1]
 
-    async def dependable(self, copies: list[Copy]) -> Copy | None:
+    async def dependable(self, copies: list[StoredCopy]) -> StoredCopy | None:
         """The first that a new version can count on."""
         for copy in copies:
             if not copy.unfit and await self._is_whole(copy):
                 return copy
         return None
 
-    async def _is_whole(self, copy: Copy) -> bool:
+    async def _is_whole(self, copy: StoredCopy) -> bool:
         if copy.kind is Kind.INLINE:
             return True
         if copy.kind is Kind.STORED and layout.age_s(copy.id) > layout.ABANDONED_S / 2:
@@ -83,7 +83,7 @@ class Copies:
         except Gone:
             return False
 
-    async def place(self, copy: Copy) -> Place:
+    async def place(self, copy: StoredCopy) -> Place:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
         if copy.kind is Kind.LINKED and copy.id not in self._links:
@@ -95,7 +95,7 @@ class Copies:
             self._linked_buckets[where] = self._bucket.elsewhere(link.bucket_url, link.settings)
         return Place(self._linked_buckets[where], link.key, link.version)
 
-    async def record(self, copy: Copy) -> Record:
+    async def record(self, copy: StoredCopy) -> Record:
         if copy.kind is Kind.INLINE:
             return Record(bytes.fromhex(copy.hash))
         try:

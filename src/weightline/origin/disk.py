@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from weightline.protocol.files import sync
+from weightline.common.files import sync
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _IOV_MAX = 1024
@@ -41,7 +41,7 @@ class Draft:
         self.path.unlink(missing_ok=True)
 
 
-class Disk:
+class ObjectFiles:
     def __init__(self, folder: Path) -> None:
         self._objects = folder / "objects"
         self._drafts = folder / "drafts"

@@ -8,10 +8,10 @@ forgets. A marked copy counts as sound again only once it has been read and foun
 import asyncio
 from collections.abc import Collection, Sequence
 
-from weightline.chunks import HASH_BYTES, hash_chunks
+from weightline.common.chunks import HASH_BYTES, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
-from weightline.origin.layout import Copy, Kind
+from weightline.origin.layout import Kind, StoredCopy
 from weightline.origin.tasks import in_parallel
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
@@ -51,7 +51,7 @@ class Examiner:
         damage = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)
         return sorted(filter(None, damage), key=lambda each: each.path)
 
-    async def _is_sound(self, copy: Copy, read: bool) -> bool:
+    async def _is_sound(self, copy: StoredCopy, read: bool) -> bool:
         if copy.kind is Kind.INLINE and not (read or copy.unfit):
             return True  # The listing has shown its size.
         try:
@@ -68,7 +68,7 @@ class Examiner:
         except Gone:
             return False
 
-    async def _reads_right(self, copy: Copy, place: Place) -> bool:
+    async def _reads_right(self, copy: StoredCopy, place: Place) -> bool:
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
             async with self._reading, asyncio.timeout(_RANGE_S):
@@ -89,7 +89,7 @@ class Examiner:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
         return True
 
-    async def _mark(self, copy: Copy) -> bool:
+    async def _mark(self, copy: StoredCopy) -> bool:
         """An origin that takes no writes must not keep the damage from being reported."""
         try:
             await self._bucket.put(copy.mark_key, b"")

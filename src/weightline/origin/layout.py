@@ -19,7 +19,7 @@ from enum import StrEnum
 
 from blake3 import blake3
 
-from weightline.chunks import digest_of
+from weightline.common.chunks import digest_of
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, Manifest
 
@@ -46,7 +46,7 @@ class Kind(StrEnum):
     """The object is a Record, and the bytes are under data/."""
 
 
-class Link(Data):
+class ObjectLink(Data):
     bucket_url: str
     key: str
     version: str
@@ -56,7 +56,7 @@ class Link(Data):
 
 class Record(Data):
     chunk_list: bytes
-    link: Link | None = None
+    link: ObjectLink | None = None
     hints: tuple[str, ...] = ()
 
 
@@ -65,7 +65,7 @@ class Claim(Data):
     gpus: int
 
 
-class Copy(Data):
+class StoredCopy(Data):
     """All of this is spelt out in the copy's key, so that a listing is enough to build a manifest."""
 
     sha256: str
@@ -95,10 +95,10 @@ class Copy(Data):
         return FileEntry(path, self.bytes, self.sha256, self.chunk_bytes, self.digest)
 
 
-def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
+def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
     """By SHA-256, from a listing of files/. Fit copies come first, then our own, then the newest."""
     doomed: set[str] = set()
-    copies: dict[str, list[Copy]] = {}
+    copies: dict[str, list[StoredCopy]] = {}
     for key in sorted(sizes):
         sha256, _, name = key.removeprefix(f"{FILES}/").partition("/")
         match name.split("."):
@@ -107,7 +107,9 @@ def copies_in(sizes: Mapping[str, int]) -> dict[str, list[Copy]]:
             case [Kind.INLINE | Kind.LINKED | Kind.STORED as kind, copy_id, size, chunk_bytes, hashed]:
                 marked = copy_id in doomed
                 unfit = marked or (kind == Kind.INLINE and sizes[key] != int(size))
-                copy = Copy(sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit, marked)
+                copy = StoredCopy(
+                    sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit, marked
+                )
                 copies.setdefault(sha256, []).append(copy)
     for found in copies.values():
         found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)

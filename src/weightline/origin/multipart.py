@@ -6,13 +6,13 @@ import time
 
 from aiohttp import web
 
-from weightline.origin.disk import Disk, Draft
+from weightline.origin.disk import Draft, ObjectFiles
 
 _ABANDONED_S = 3600.0
 _FIRST_PART_S = 60.0
 
 
-class Upload:
+class MultipartUpload:
     """Every part but the last has the size of the first."""
 
     def __init__(self, key: str, draft: Draft) -> None:
@@ -50,20 +50,20 @@ class Upload:
         self.closed = True
 
 
-class Uploads:
-    def __init__(self, disk: Disk) -> None:
+class MultipartUploads:
+    def __init__(self, disk: ObjectFiles) -> None:
         self._disk = disk
-        self._open: dict[str, Upload] = {}
+        self._open: dict[str, MultipartUpload] = {}
 
     def begin(self, key: str) -> str:
         for upload_id, upload in list(self._open.items()):
             if upload.touched_at < time.monotonic() - _ABANDONED_S:
                 self.end(upload_id)
         upload_id = os.urandom(12).hex()
-        self._open[upload_id] = Upload(key, self._disk.draft())
+        self._open[upload_id] = MultipartUpload(key, self._disk.draft())
         return upload_id
 
-    def get(self, upload_id: str, key: str) -> Upload:
+    def get(self, upload_id: str, key: str) -> MultipartUpload:
         upload = self._open.get(upload_id)
         if upload is None or upload.key != key:
             raise web.HTTPNotFound(text="no such upload; it does not outlive a restart of the origin")

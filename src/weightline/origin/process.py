@@ -9,11 +9,11 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
+from weightline.common.config import OriginConfig
+from weightline.common.node import announce_ready, run_until_stopped
+from weightline.net.listening import BACKLOG, listening_sockets
+from weightline.net.pki.identity import Credentials
 from weightline.origin.server import BLOCK_BYTES, StandIn
-from weightline.protocol.config import OriginConfig
-from weightline.protocol.identity import Credentials
-from weightline.protocol.listening import BACKLOG, listening_sockets
-from weightline.protocol.node import announce_ready, run_until_stopped
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)

@@ -14,7 +14,7 @@ import msgspec
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import ABANDONED_S, Copy, Kind
+from weightline.origin.layout import ABANDONED_S, Kind, StoredCopy
 from weightline.origin.tasks import in_parallel
 from weightline.records.manifests import Manifest
 
@@ -70,7 +70,7 @@ class Purge:
                 ids = ids - {layout.id_in(one["path"]) for one in page if not layout.is_mark(one["path"])}
         return ids
 
-    async def _unused(self, used: set[str], purged: set[str]) -> list[Copy]:
+    async def _unused(self, used: set[str], purged: set[str]) -> list[StoredCopy]:
         """The purged version's own copies, and those of publishes that never finished."""
         sizes: dict[str, int] = {}
         async for page in self._bucket.pages(layout.FILES):
@@ -84,7 +84,7 @@ class Purge:
         except Gone:
             return []
 
-    async def _delete(self, copy: Copy) -> int:
+    async def _delete(self, copy: StoredCopy) -> int:
         """In an order that lets a repeated purge finish the job."""
         with suppress(Gone):
             await in_parallel(self._bucket.delete, (await self._copies.record(copy)).hints)

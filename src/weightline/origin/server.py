@@ -12,13 +12,13 @@ from pathlib import Path
 from aiohttp import ClientPayloadError, web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, generate_latest
 
+from weightline.common.config import OriginConfig
+from weightline.common.rate_limiter import RateLimiter
+from weightline.net.partition_switch import POLL_S, PartitionSwitch
+from weightline.net.pki.tokens import TokenFile
 from weightline.origin.bucket import NODE_HEADER, PAGE_KEYS, STAND_IN_BUCKET
-from weightline.origin.disk import KEY, Disk, Draft
-from weightline.origin.multipart import Uploads
-from weightline.protocol.config import OriginConfig
-from weightline.protocol.gate import POLL_S, Gate
-from weightline.protocol.limiter import Limiter
-from weightline.protocol.tokens import TokenFile
+from weightline.origin.disk import KEY, Draft, ObjectFiles
+from weightline.origin.multipart import MultipartUploads
 
 BLOCK_BYTES = 2 * 1024 * 1024
 _TURN_S = 0.002
@@ -28,12 +28,12 @@ _DIRECT_READ_BYTES = 64 * 1024
 
 class StandIn:
     def __init__(self, config: OriginConfig) -> None:
-        self._disk = Disk(Path(config.dir))
-        self._uploads = Uploads(self._disk)
+        self._disk = ObjectFiles(Path(config.dir))
+        self._uploads = MultipartUploads(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = Path(config.read_token_file)
-        self._gate = Gate(config.gate_file)
-        self._limiter = Limiter(config.bytes_per_s)
+        self._gate = PartitionSwitch(config.gate_file)
+        self._limiter = RateLimiter(config.bytes_per_s)
         self._turn_bytes = max(1024, int(config.bytes_per_s * _TURN_S)) if config.bytes_per_s else BLOCK_BYTES
         self._metrics = CollectorRegistry()
         self._sent = self._counter("sent", "Bytes of objects sent to readers")

@@ -6,15 +6,15 @@ from contextlib import suppress
 
 import msgspec
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
+from weightline.common.config import OriginAccess
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import Claim, Copy
+from weightline.origin.layout import Claim, StoredCopy
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import in_parallel
-from weightline.protocol.config import OriginAccess
-from weightline.protocol.gate import Gate
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -24,11 +24,13 @@ _REMEMBER_S = 5.0
 
 
 class Origin:
-    def __init__(self, access: OriginAccess, gate: Gate | None = None, *, token: str | None = None) -> None:
+    def __init__(
+        self, access: OriginAccess, gate: PartitionSwitch | None = None, *, token: str | None = None
+    ) -> None:
         """Nodes give their gate. Clients give none, and may give the token itself."""
         self.bucket = Bucket(access, gate, token)
         self.copies = Copies(self.bucket)
-        self._known: dict[str, list[Copy]] = {}
+        self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0
 
     async def read(
@@ -67,7 +69,7 @@ class Origin:
         """For a reader that got wrong bytes, since a repair may have added a copy. Any thread may call it."""
         self._known_until = 0.0
 
-    async def _candidates(self, file: FileEntry) -> AsyncIterator[Copy]:
+    async def _candidates(self, file: FileEntry) -> AsyncIterator[StoredCopy]:
         """The copies seen lately, and then any others that a fresh look finds."""
         if time.monotonic() > self._known_until:
             self._known, self._known_until = {}, time.monotonic() + _REMEMBER_S
@@ -161,7 +163,7 @@ def name_taken(version: str, path: str | None = None) -> WeightlineError:
     )
 
 
-def _entry(path: str, size: int, copy: Copy | None) -> FileEntry:
+def _entry(path: str, size: int, copy: StoredCopy | None) -> FileEntry:
     if copy is None:
         raise WeightlineError(
             Code.CONFLICT, f"the origin has no file with the SHA-256 of {shown(path)}; publish uploads it"

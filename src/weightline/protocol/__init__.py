@@ -1,1 +1,1 @@
-"""How nodes identify and talk to each other."""
+"""What agents and controllers say to each other, and the agent's end of that connection."""

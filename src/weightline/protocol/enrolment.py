@@ -7,7 +7,7 @@ import secrets
 import ssl
 from collections.abc import Iterable
 
-from weightline.protocol.config import OriginAccess
+from weightline.common.config import OriginAccess
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
 

@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 
-from weightline.chunks import Buffer, chunk_bytes_for, hash_chunks
+from weightline.common.chunks import Buffer, chunk_bytes_for, hash_chunks
 from weightline.records.base import Data
 
 _PARTS_BEHIND = 1

@@ -10,7 +10,7 @@ from concurrent.futures import Executor, Future, ThreadPoolExecutor
 
 import msgspec
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.origin.tasks import in_parallel
 from weightline.publish.completeness import Completeness, beside
 from weightline.publish.formats import BrokenFile, Contents, Reader, read_contents

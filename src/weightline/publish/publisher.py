@@ -11,9 +11,9 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
-from weightline.protocol.config import OriginAccess
-from weightline.publish.upload import Progress, upload
+from weightline.publish.upload import PublishProgress, upload
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
@@ -57,7 +57,7 @@ class Publisher:
         in_place: bool = False,
         repair: bool = False,
         allow_incomplete: bool = False,
-        on_progress: Callable[[Progress], None] | None = None,
+        on_progress: Callable[[PublishProgress], None] | None = None,
     ) -> VersionView:
         """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
         check_version(version)

@@ -8,10 +8,10 @@ from typing import TypeVar
 
 import msgspec
 
-from weightline.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
+from weightline.common.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
 from weightline.origin import layout
 from weightline.origin.errors import Gone, Passing, TooSlow
-from weightline.origin.layout import Copy, Kind, Link, Record
+from weightline.origin.layout import Kind, ObjectLink, Record, StoredCopy
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel, together
 from weightline.publish.hashing import Hasher, Hashes, hash_whole
@@ -53,7 +53,7 @@ class Storing:
         self._repair = repair
         self._width = 2
         self._alone = asyncio.Lock()
-        self._copy_of: dict[str, Copy] = {}
+        self._copy_of: dict[str, StoredCopy] = {}
 
     async def store(self, files: Sequence[SourceFile]) -> list[FileEntry]:
         limit = PART_BYTES if self._source.local else SMALL_BYTES
@@ -116,10 +116,10 @@ class Storing:
 
         await in_parallel(store_one, alike, 32 if self._width > 1 else 1)
 
-    async def _put_whole(self, data: Buffer, hashes: Hashes) -> Copy:
+    async def _put_whole(self, data: Buffer, hashes: Hashes) -> StoredCopy:
         size = len(data)
         if size <= chunk_bytes_for(size):
-            copy = Copy(
+            copy = StoredCopy(
                 hashes.sha256,
                 Kind.INLINE,
                 layout.new_id(),
@@ -144,7 +144,9 @@ class Storing:
             copy = await self._put_record(layout.new_id(), file.bytes, await self.hash(file), hint, link)
         self._finish(file, copy or await self._stream(file, hint))
 
-    async def _recognise(self, file: SourceFile, hint: str | None, link: Link | None) -> Copy | None:
+    async def _recognise(
+        self, file: SourceFile, hint: str | None, link: ObjectLink | None
+    ) -> StoredCopy | None:
         """The copy that an earlier or interrupted publish left, found without uploading."""
         sha256 = file.sha256
         if sha256 is None and hint is not None and not self._repair:
@@ -155,7 +157,7 @@ class Storing:
         copy = await self._look_up(sha256, link) if sha256 else None
         return copy if copy and copy.bytes == file.bytes else None
 
-    async def _stream(self, file: SourceFile, hint: str | None) -> Copy:
+    async def _stream(self, file: SourceFile, hint: str | None) -> StoredCopy:
         copy_id = layout.new_id()
         key = layout.data_key(copy_id)
         part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
@@ -179,10 +181,12 @@ class Storing:
         return twin
 
     async def _put_record(
-        self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: Link | None = None
-    ) -> Copy:
+        self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: ObjectLink | None = None
+    ) -> StoredCopy:
         kind = Kind.LINKED if link else Kind.STORED
-        copy = Copy(hashes.sha256, kind, copy_id, size, chunk_bytes_for(size), digest_of(hashes.chunk_list))
+        copy = StoredCopy(
+            hashes.sha256, kind, copy_id, size, chunk_bytes_for(size), digest_of(hashes.chunk_list)
+        )
         record = msgspec.msgpack.encode(Record(hashes.chunk_list, link, (hint,) if hint else ()))
         await together(self._bucket.put(copy.key, record), self._leave_hint(hint, hashes))
         return copy
@@ -191,10 +195,10 @@ class Storing:
         if hint is not None:
             await self._bucket.create(hint, bytes.fromhex(hashes.sha256))
 
-    async def _look_up(self, sha256: str, link: Link | None = None) -> Copy | None:
+    async def _look_up(self, sha256: str, link: ObjectLink | None = None) -> StoredCopy | None:
         return await self._reusable((await self._copies.find([sha256]))[sha256], link)
 
-    async def _reusable(self, copies: list[Copy], link: Link | None = None) -> Copy | None:
+    async def _reusable(self, copies: list[StoredCopy], link: ObjectLink | None = None) -> StoredCopy | None:
         """No publish counts on an object that another left in place, whose owner may delete it."""
         if self._repair:
             return None
@@ -205,7 +209,7 @@ class Storing:
                     usable.append(copy)
         return await self._copies.dependable(usable)
 
-    def _finish(self, file: SourceFile, copy: Copy) -> None:
+    def _finish(self, file: SourceFile, copy: StoredCopy) -> None:
         self._copy_of[file.path] = copy
         self._on_bytes(file.path, file.bytes)
 

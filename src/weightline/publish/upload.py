@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 _MOST_NAMED = 10
 
 
-class Progress(Data):
+class PublishProgress(Data):
     done_bytes: int
     total_bytes: int
     path: str
@@ -35,7 +35,7 @@ async def upload(
     origin: Origin,
     include: Iterable[str] = (),
     exclude: Iterable[str] = (),
-    on_progress: Callable[[Progress], None] | None = None,
+    on_progress: Callable[[PublishProgress], None] | None = None,
     *,
     in_place: bool = False,
     repair: bool = False,
@@ -174,7 +174,7 @@ async def _check_unchanged(source: Source, selection: Selection, files: list[Sou
 
 
 def _counter(
-    files: list[SourceFile], on_progress: Callable[[Progress], None] | None
+    files: list[SourceFile], on_progress: Callable[[PublishProgress], None] | None
 ) -> Callable[[str, int], None]:
     total = sum(file.bytes for file in files)
     done_of: dict[str, int] = {}
@@ -185,6 +185,6 @@ def _counter(
         done += file_done - done_of.get(path, 0)
         done_of[path] = file_done
         if on_progress is not None:
-            on_progress(Progress(done, total, path))
+            on_progress(PublishProgress(done, total, path))
 
     return count

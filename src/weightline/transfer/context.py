@@ -2,10 +2,10 @@
 
 import asyncio
 
+from weightline.common.config import AgentConfig
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
-from weightline.protocol.identity import Credentials
 from weightline.transfer.link import Direction, Inbound
 from weightline.transfer.packing import Codec
 from weightline.transfer.pool import FetchPool
@@ -22,7 +22,7 @@ class TransferContext:
 
     loop: asyncio.AbstractEventLoop
 
-    def __init__(self, config: AgentConfig, gate: Gate, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, gate: PartitionSwitch, codec: Codec | None = None) -> None:
         self.config = config
         self.codec = codec
         self.streams = Streams(Credentials(config.credentials), gate, config.encrypt_transfers)

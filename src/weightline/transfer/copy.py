@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from weightline.chunks import Buffer
-from weightline.protocol.threads import Crew
+from weightline.common.chunks import Buffer
+from weightline.common.threads import WorkerPool
 from weightline.records.manifests import Manifest
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.served import ServedFiles
@@ -16,7 +16,7 @@ from weightline.transfer.write_back import WriteBack
 
 CHECKING_THREADS = 4
 """More of them only queue for the GIL."""
-_CHECKERS = Crew("check", CHECKING_THREADS - 1)
+_CHECKERS = WorkerPool("check", CHECKING_THREADS - 1)
 
 
 class ArrivingCopy:

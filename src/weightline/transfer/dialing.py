@@ -9,9 +9,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, suppress
 
-from weightline.protocol import lookup
-from weightline.protocol.channel import split_address
-from weightline.protocol.threads import try_to_start
+from weightline.common.threads import try_to_start
+from weightline.net import lookup
+from weightline.net.channel import split_address
 
 LOOK_UP_S = 12.0
 """Enough for a resolver to give up on two name servers and ask the third."""

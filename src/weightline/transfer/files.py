@@ -10,7 +10,7 @@ from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
-from weightline.chunks import HASH_BYTES, Buffer, digest_of
+from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.records.manifests import FileEntry
 from weightline.transfer.descriptors import SPARE
 from weightline.transfer.wire import CHUNK_LIST, Keepalive

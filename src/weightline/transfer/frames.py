@@ -8,7 +8,7 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 
 HEADER = struct.Struct("!BIf")
 """The kind, the body's length and `starved_s`. pump.c reads the length too."""

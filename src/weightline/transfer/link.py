@@ -2,8 +2,8 @@
 
 import math
 
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.limiter import Limiter
+from weightline.common.config import AgentConfig
+from weightline.common.rate_limiter import RateLimiter
 
 LEAST_LINK_BYTES_PER_S = 1_250_000
 """Assumed of a link until it has shown more."""
@@ -18,11 +18,11 @@ class Direction:
         self.wire_bytes = self.plain_bytes = self.cross_rack_bytes = 0
         self.is_capped = bool(config.link_bytes_per_s or config.rack_bytes_per_s)
         self._rack = config.rack
-        self._machine = Limiter(config.link_bytes_per_s)
+        self._machine = RateLimiter(config.link_bytes_per_s)
         self._uplink = (
-            Limiter.shared(config.rack_bytes_per_s, config.rack_link_file, slot=inbound)
+            RateLimiter.shared(config.rack_bytes_per_s, config.rack_link_file, slot=inbound)
             if config.rack_bytes_per_s and config.rack_link_file
-            else Limiter(None)
+            else RateLimiter(None)
         )
 
     def reserve(self, wire_bytes: int, plain_bytes: int, other_rack: str | None) -> float:

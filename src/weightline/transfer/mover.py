@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Sequence
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.source import Delivery, follows

@@ -8,7 +8,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from itertools import chain
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.context import TransferContext

@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.transfer.frames import Frame, Kind, ProtocolError
 
 

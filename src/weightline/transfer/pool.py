@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable
 from itertools import count
 
-from weightline.protocol.threads import in_thread
+from weightline.common.threads import in_thread
 
 MAX_THREADS = 32
 """Four of the largest versions at once. Each thread holds one run of chunks."""

@@ -4,7 +4,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 
-from weightline.protocol.threads import try_to_start
+from weightline.common.threads import try_to_start
 from weightline.records.plans import Peer
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.routing import Fault

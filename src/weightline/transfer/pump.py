@@ -11,7 +11,7 @@ from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.records.reasons import Code, WeightlineError
 
 _ARGUMENTS = {

@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from weightline.protocol.config import AgentConfig
-from weightline.protocol.gate import Gate
+from weightline.common.config import AgentConfig
+from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.context import TransferContext
@@ -22,7 +22,7 @@ __all__ = ["Fetch", "Transfers"]
 class Transfers:
     """Serves this machine's files to peers and fetches the ones that it lacks. Use it from the event loop."""
 
-    def __init__(self, config: AgentConfig, gate: Gate, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, gate: PartitionSwitch, codec: Codec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
         """An offered file was found wrong, and is no longer offered."""
         self.context = TransferContext(config, gate, codec)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Protocol
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 

@@ -10,9 +10,9 @@ from typing import Protocol
 
 from OpenSSL.SSL import Context
 
-from weightline.chunks import Buffer
-from weightline.protocol.gate import POLL_S, Gate
-from weightline.protocol.identity import Credentials, Identity, Renewing, Role
+from weightline.common.chunks import Buffer
+from weightline.net.partition_switch import POLL_S, PartitionSwitch
+from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
 from weightline.transfer import pump, tls
 from weightline.transfer.descriptors import is_shortage
@@ -50,7 +50,7 @@ class Stream:
     peer: Identity
     _transport: Transport
 
-    def __init__(self, connection: socket.socket, gate: Gate, timeout_s: float) -> None:
+    def __init__(self, connection: socket.socket, gate: PartitionSwitch, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
         self.received_bytes = 0
@@ -181,7 +181,7 @@ class Stream:
 class Streams:
     """Makes this agent's streams."""
 
-    def __init__(self, credentials: Credentials, gate: Gate, encrypt: bool = True) -> None:
+    def __init__(self, credentials: Credentials, gate: PartitionSwitch, encrypt: bool = True) -> None:
         pump.library()  # If it is missing, the agent says so at its start.
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._gate = gate

@@ -16,8 +16,8 @@ from typing import TypeVar
 from cryptography.x509 import NameOID
 from OpenSSL import SSL
 
-from weightline.chunks import Buffer
-from weightline.protocol.identity import Credentials, Identity, Role
+from weightline.common.chunks import Buffer
+from weightline.net.pki.identity import Credentials, Identity, Role
 from weightline.transfer.frames import HEADER, KEY_BYTES, FrameCipher
 
 SEALED = b"weightline-sealed/1"

@@ -10,9 +10,9 @@ from contextlib import closing
 from functools import partial
 from itertools import takewhile
 
-from weightline.protocol import threads
-from weightline.protocol.channel import split_address
-from weightline.protocol.listening import listening_socket
+from weightline.common import threads
+from weightline.net.channel import split_address
+from weightline.net.listening import listening_socket
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage

@@ -5,7 +5,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from weightline.protocol.threads import in_thread
+from weightline.common.threads import in_thread
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import ArrivingFile
 

@@ -15,7 +15,7 @@ class Caller(NamedTuple):
     program: Hashable
 
 
-class Places:
+class ConcurrencyLimiter:
     """A limit on calls in progress, of which each source may hold only as many as are still free.
 
     So one flooding source gets half of the places, two get a third each, and a modest one always finds room.
@@ -58,7 +58,7 @@ class Places:
         return 0
 
 
-class Turnstile:
+class RejectionPacer:
     """Lets a few refusals through in each turn of the event loop.
 
     A connection sends its next call only after its last answer. So however many of them ignore Retry-After,

@@ -10,12 +10,12 @@ from aiohttp import web
 from msgspec.structs import asdict
 
 from weightline.catalog import operations
-from weightline.catalog.backup import BackupInfo, check_backup, versions_in
-from weightline.catalog.lasting import Lasting
+from weightline.common import config
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.recovery import RETRY_S
-from weightline.protocol import config
+from weightline.etcd.backup import BackupInfo, check_backup, versions_in
+from weightline.etcd.lasting import Lasting
 from weightline.records import replicas as views
 from weightline.records.manifests import Manifest
 from weightline.records.names import check_name

@@ -13,8 +13,8 @@ from weightline.controller.api.render import Renderer
 from weightline.controller.api.routes import Role
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
+from weightline.net.pki.tokens import TokenFile
 from weightline.policy.state import Transition, machines_in
-from weightline.protocol.tokens import TokenFile
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown

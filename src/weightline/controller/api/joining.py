@@ -4,9 +4,9 @@ from pathlib import Path
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
-from weightline.protocol.authority import Authority
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.tokens import TokenFile
 from weightline.protocol.enrolment import expiring_join_token
-from weightline.protocol.tokens import TokenFile
 from weightline.records.joining import JoinToken, JoinTokenBody
 from weightline.records.reasons import Code, WeightlineError
 

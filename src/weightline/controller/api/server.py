@@ -25,17 +25,17 @@ from weightline.controller.api import (
     stops,
     versions,
 )
-from weightline.controller.api.admission import Caller, Places, Turnstile
+from weightline.controller.api.admission import Caller, ConcurrencyLimiter, RejectionPacer
 from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.routes import Lane, Role, Route, Routes
 from weightline.controller.core import Core
-from weightline.protocol.channel import split_address
-from weightline.protocol.doorway import Doorway
-from weightline.protocol.identity import Credentials
-from weightline.protocol.listening import BACKLOG, listening_socket, listening_sockets
+from weightline.net.accept_queue import AcceptQueue
+from weightline.net.channel import split_address
+from weightline.net.listening import BACKLOG, listening_socket, listening_sockets
+from weightline.net.pki.identity import Credentials
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -89,11 +89,11 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     # A caller that has gone, say because it hedged, must not have its work done late.
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
-    doorway = None
+    accept_queue = None
     try:
         if secure:
             assert runner.server
-            doorway = Doorway(
+            accept_queue = AcceptQueue(
                 listening_socket(host, port),
                 Credentials(config.credentials).https_context(),
                 runner.server,
@@ -105,8 +105,8 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
                 await web.SockSite(runner, listener, backlog=BACKLOG).start()
         yield
     finally:
-        if doorway:
-            doorway.close()
+        if accept_queue:
+            accept_queue.close()
         api.close()
         await runner.cleanup()
 
@@ -114,8 +114,8 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
 class _Front:
     def __init__(self, api: Api) -> None:
         self._api = api
-        self._places = {lane: Places(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
-        self._turnstile = Turnstile()
+        self._places = {lane: ConcurrencyLimiter(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
+        self._rejections = RejectionPacer()
         message = f"{api.core.config.name} has too many calls of this kind; nothing was changed"
         self._overloaded = Reason(Code.OVERLOADED, message)
         self._refused = {
@@ -136,7 +136,7 @@ class _Front:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         route = self._route_of.get(request.match_info.route)
         if route and not self._places[route.lane].has_room_for(_caller(request)):
-            await self._turnstile.pass_through()
+            await self._rejections.pass_through()
             self._refused[route.handler].inc()
             return failure_response(self._overloaded)
         began = time.monotonic()
@@ -146,7 +146,7 @@ class _Front:
             response = await handler(request)
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
-                await self._turnstile.pass_through()
+                await self._rejections.pass_through()
             response = failure_response(error.reason)
         except web.HTTPMethodNotAllowed as error:
             allowed = ", ".join(sorted(error.allowed_methods))

@@ -56,7 +56,7 @@ class VersionRow(View):
     note: str | None
 
 
-class Burst(View):
+class BurstRow(View):
     """`progress` sums the fetched share of the replicas that are not yet ready."""
 
     version: str
@@ -86,7 +86,7 @@ class Snapshot(View):
     machine_fields: tuple[str, ...]
     work_fields: tuple[str, ...]
     machines: list[MachineRow]
-    bursts: list[Burst]
+    bursts: list[BurstRow]
     deployments: list[DeploymentView]
     versions: list[VersionRow]
     matching_versions: int
@@ -187,12 +187,14 @@ class _Survey:
             elif progress and progress.total_bytes:
                 activity.progress += progress.done_bytes / progress.total_bytes
 
-    def burst(self, version: str) -> Burst:
+    def burst(self, version: str) -> BurstRow:
         activity, now = self.activity[version], self._api.core.now()
         since = min((start.created_at for start in activity.waiting), default=None)
         ready = 0 if since is None else sum(start.created_at >= since - BURST_S for start in activity.running)
         age_s = max(0.0, now - (since or now))
-        return Burst(version, ready + len(activity.waiting), ready, activity.progress, age_s, activity.reason)
+        return BurstRow(
+            version, ready + len(activity.waiting), ready, activity.progress, age_s, activity.reason
+        )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:
         if (version := self._state.versions.get(name)) is None:

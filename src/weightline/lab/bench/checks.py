@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
-from weightline.lab.bench.replicas import Replica
+from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.workloads.model import Workload
 from weightline.records.reasons import Code
 from weightline.records.starts import ENDED_STATES, State
@@ -90,7 +90,7 @@ class Checks:
             self._add("disk_over_cap", machine, f"holds {used_bytes:,} bytes of {cap_bytes:,}")
 
     def see_waits(
-        self, workload: Workload, replicas: Iterable[Replica], copyable_from_s: Mapping[str, float]
+        self, workload: Workload, replicas: Iterable[PlayedReplica], copyable_from_s: Mapping[str, float]
     ) -> None:
         """A copy that arrives faster than its links allow means that the benchmark itself is broken."""
         users = Counter(file for model in workload.models for file in model.distinct_files())

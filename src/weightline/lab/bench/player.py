@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from weightline.client import Client
-from weightline.lab.bench.replicas import Replica
+from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.workloads.model import (
     Event,
     FaultEvent,
@@ -43,7 +43,7 @@ class Player:
         self, client: Client, workload: Workload, sources: Mapping[str, Path], tag: str, do_fault: DoFault
     ) -> None:
         """`tag` is added to each version's name, since a name can never be used for other bytes."""
-        self.replicas: list[Replica] = []
+        self.replicas: list[PlayedReplica] = []
         self.lateness_s = 0.0
         """The furthest that a request left behind its schedule."""
         self.copyable_from_s: dict[str, float] = {}
@@ -56,7 +56,7 @@ class Player:
         self._do_fault = do_fault
         self._origin = time.monotonic()
         self._published: dict[str, Future[float]] = {version: Future() for version in self._models}
-        self._unsettled: dict[str, Replica] = {}
+        self._unsettled: dict[str, PlayedReplica] = {}
         self._stops: list[tuple[float, str]] = []
         self._lock = threading.Lock()
         self._over = threading.Event()
@@ -182,7 +182,7 @@ class Player:
 
     def _start(self, event: StartEvent) -> None:
         due_s = max(event.at_s, self._published[event.version].result())
-        replicas = [Replica(event, due_s) for _ in range(event.replicas)]
+        replicas = [PlayedReplica(event, due_s) for _ in range(event.replicas)]
         with self._lock:
             self.replicas += replicas
             self.lateness_s = max(self.lateness_s, self.now_s() - due_s)

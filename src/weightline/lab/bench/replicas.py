@@ -9,7 +9,7 @@ from weightline.records.views import StartView
 
 
 @dataclass(slots=True)
-class Replica:
+class PlayedReplica:
     """Times are seconds of the run, on the client's clock."""
 
     event: StartEvent

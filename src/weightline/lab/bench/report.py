@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from weightline.lab.bench.replicas import Replica
+from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.workloads.model import Workload
 from weightline.lab.workloads.summary import Summary, percentile
 
@@ -26,7 +26,7 @@ class Waits(Struct, frozen=True):
     max_s: float
 
     @classmethod
-    def of(cls, replicas: Sequence[Replica]) -> "Waits":
+    def of(cls, replicas: Sequence[PlayedReplica]) -> "Waits":
         waits = [replica.wait_s for replica in replicas if replica.wait_s is not None]
         shares = (percentile(waits, share) for share in (0.5, 0.99, 1.0))
         return cls(len(replicas), len(waits), fmean(waits or [0.0]), *shares)
@@ -59,7 +59,7 @@ class Details(Struct, frozen=True):
     violation_details: list[str]
 
 
-class Report(Struct, frozen=True):
+class RunReport(Struct, frozen=True):
     summary: Summary
     details: Details
 
@@ -70,10 +70,10 @@ class Report(Struct, frozen=True):
 def describe(
     workload: Workload,
     summary: Summary,
-    replicas: Iterable[Replica],
+    replicas: Iterable[PlayedReplica],
     lateness_s: float,
     violations: Mapping[tuple[str, str], str],
-) -> Report:
+) -> RunReport:
     measured = [replica for replica in replicas if replica.event.at_s >= workload.measure_from_s]
     ready = sorted((r for r in measured if r.wait_s is not None), key=lambda r: r.wait_s or 0.0)
     served = {replica.event.version for replica in ready}
@@ -98,17 +98,19 @@ def describe(
             :_MOST_LISTED
         ],
     )
-    return Report(summary, details)
+    return RunReport(summary, details)
 
 
-def _group(replicas: Iterable[Replica], key: Callable[[Replica], Key]) -> dict[Key, list[Replica]]:
+def _group(
+    replicas: Iterable[PlayedReplica], key: Callable[[PlayedReplica], Key]
+) -> dict[Key, list[PlayedReplica]]:
     groups = defaultdict(list)
     for replica in replicas:
         groups[key(replica)].append(replica)
     return groups
 
 
-def _event(replicas: list[Replica]) -> EventFigures:
+def _event(replicas: list[PlayedReplica]) -> EventFigures:
     moved = _group(replicas, lambda replica: replica.moved)
     event = replicas[0].event
     return EventFigures(
@@ -116,12 +118,12 @@ def _event(replicas: list[Replica]) -> EventFigures:
     )
 
 
-def _phases(replicas: Sequence[Replica]) -> dict[str, float]:
+def _phases(replicas: Sequence[PlayedReplica]) -> dict[str, float]:
     timed = list(filter(None, (replica.phases() for replica in replicas)))
     return {name: fmean(phases[name] for phases in timed) for name in timed[0]} if timed else {}
 
 
-def _why_not_ready(replica: Replica) -> str:
+def _why_not_ready(replica: PlayedReplica) -> str:
     start = replica.settled
     if start is None:
         return "hung"

@@ -12,7 +12,7 @@ from weightline.lab.bench.checks import Checks
 from weightline.lab.bench.faults import Faults
 from weightline.lab.bench.meters import Meters
 from weightline.lab.bench.player import Player
-from weightline.lab.bench.report import Report, describe
+from weightline.lab.bench.report import RunReport, describe
 from weightline.lab.bench.watcher import Watcher
 from weightline.lab.blueprint import Kind, Options, Policy, options_of_fleet
 from weightline.lab.cluster import LocalCluster
@@ -32,7 +32,7 @@ _LAST_REPORTS_S = 0.8
 
 def bench_new_cluster(
     workload: Workload, policy: Policy, parent: Path | None, keep: bool, say: Say
-) -> Report:
+) -> RunReport:
     _check(workload, Options().controllers)
     fleet, data_bytes = workload.fleet, _data_bytes(workload)
     need_bytes = fleet.machines * min(fleet.disk_bytes, data_bytes) + 2 * data_bytes
@@ -44,7 +44,9 @@ def bench_new_cluster(
             return _Run(workload, client, cluster.layout.cluster_file, cluster, folder, "", say).play(policy)
 
 
-def bench_existing_cluster(workload: Workload, cluster_file: Path, parent: Path | None, say: Say) -> Report:
+def bench_existing_cluster(
+    workload: Workload, cluster_file: Path, parent: Path | None, say: Say
+) -> RunReport:
     """Publishes under fresh names, and afterwards stops, retires and purges all that it made."""
     local = LocalCluster(cluster_file if cluster_file.is_dir() else cluster_file.parent)
     cluster = local if local.layout.blueprint.exists() else None
@@ -84,7 +86,7 @@ class _Run:
         sources = write_models(workload.models, folder / "models")
         self._player = Player(client, workload, sources, tag, self._do_fault)
 
-    def play(self, policy: str) -> Report:
+    def play(self, policy: str) -> RunReport:
         workload, player, meters, checks = self._workload, self._player, self._meters, self._checks
         self._say("publishing")
         player.publish_at_outset()

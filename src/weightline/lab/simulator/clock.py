@@ -6,7 +6,7 @@ from collections.abc import Callable
 from itertools import count
 
 
-class Clock:
+class VirtualClock:
     def __init__(self) -> None:
         self.now = 0.0
         self._due: list[tuple[float, int, Callable[..., None], tuple[object, ...]]] = []

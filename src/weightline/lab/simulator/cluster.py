@@ -8,14 +8,14 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.chunks import chunk_bytes_for
+from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.baseline import Baseline, chooser_for
-from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network
 from weightline.lab.workloads.model import Model, StartEvent, Workload
 from weightline.lab.workloads.summary import Sample
-from weightline.policy.agent.layout import Budget
+from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.planner import Planner, PlannerSettings
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
@@ -35,7 +35,7 @@ _RUNTIME = "checksum"
 
 
 @dataclass(slots=True, eq=False)
-class Replica:
+class SimulatedReplica:
     """One start, as its machine's agent would see it."""
 
     event: StartEvent
@@ -53,7 +53,7 @@ class _WantsOnly:
 
     unfinished = False
 
-    def __init__(self, planner: Planner, clock: Clock) -> None:
+    def __init__(self, planner: Planner, clock: VirtualClock) -> None:
         self._planner = planner
         self._clock = clock
 
@@ -80,7 +80,9 @@ def _manifest(model: Model) -> Manifest:
 class SimulatedCluster:
     """Plays the catalog, whose commits take no time, and each agent's part in the life of a start."""
 
-    def __init__(self, workload: Workload, settings: PlannerSettings, clock: Clock, rng: Random) -> None:
+    def __init__(
+        self, workload: Workload, settings: PlannerSettings, clock: VirtualClock, rng: Random
+    ) -> None:
         fleet = self._fleet = workload.fleet
         self._clock = clock
         self._verify = not isinstance(settings, Baseline)
@@ -92,8 +94,8 @@ class SimulatedCluster:
         world = World(fleet, clock, self.network, self.manifests, sizes, self._copies_changed, self._hear)
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
-        self._replicas: dict[str, Replica] = {}
-        self._replicas_on: defaultdict[str, dict[str, Replica]] = defaultdict(dict)
+        self._replicas: dict[str, SimulatedReplica] = {}
+        self._replicas_on: defaultdict[str, dict[str, SimulatedReplica]] = defaultdict(dict)
         self._unadvanced: dict[SimulatedMachine, None] = {}
         self._reports: dict[str, Report] = {}
         self._unreported: dict[str, None] = {}
@@ -107,7 +109,7 @@ class SimulatedCluster:
         self.unready = 0
         self.violations = 0
         self.used_copies: set[tuple[str, str]] = set()
-        store_bytes = Budget.of_cap(fleet.disk_bytes).store_bytes
+        store_bytes = DiskBudget.of_cap(fleet.disk_bytes).store_bytes
         for machine in self.machines:
             rack = f"r{machine.index % fleet.racks}"
             spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
@@ -125,7 +127,7 @@ class SimulatedCluster:
     def request(self, event: StartEvent) -> None:
         starts = self._submit(commands.CreateStarts("", StartSpec(event.version), event.replicas)).starts
         queued = [start for start in starts if start.state is State.QUEUED]
-        self._replicas |= {start.name: Replica(event, start) for start in queued}
+        self._replicas |= {start.name: SimulatedReplica(event, start) for start in queued}
         self.unready += len(queued)
         self.samples += [Sample(event.version, event.at_s, None, refused=True)] * (
             event.replicas - len(queued)
@@ -169,7 +171,7 @@ class SimulatedCluster:
             if not (self._undecided or self._unreported):
                 return
 
-    def _obey(self, replica: Replica, start: Start) -> None:
+    def _obey(self, replica: SimulatedReplica, start: Start) -> None:
         before, replica.start = replica.start, start
         if replica.machine is None or (before.machine, before.attempt) != (start.machine, start.attempt):
             self._leave(replica)
@@ -181,7 +183,7 @@ class SimulatedCluster:
         elif start.state is State.STOPPING:
             self._release(replica, Phase.EXITED)
 
-    def _arrive(self, replica: Replica, machine: SimulatedMachine) -> None:
+    def _arrive(self, replica: SimulatedReplica, machine: SimulatedMachine) -> None:
         start, version = replica.start, replica.event.version
         others = (other for other in self.state.starts_on[machine.name].values() if other.name != start.name)
         taken = {gpu for other in others for gpu in other.gpus}
@@ -196,7 +198,7 @@ class SimulatedCluster:
             if self.network.links[machine.index] < _SLOW_SHARE * self._fleet.link_bytes_per_s:
                 self._clock.after(_SLOW_NOTICED_S, self._notice_slow, version)
 
-    def _pin(self, replica: Replica, machine: SimulatedMachine) -> None:
+    def _pin(self, replica: SimulatedReplica, machine: SimulatedMachine) -> None:
         start, version = replica.start, replica.event.version
         machine.awaited -= Counter((version,))
         replica.fetch_wait_s = self._clock.now - start.created_at if start.fetched else 0.0
@@ -205,7 +207,7 @@ class SimulatedCluster:
         self.used_copies.add((machine.name, version))
         replica.loaded_at = machine.pin(version, self._verify)
 
-    def _ready(self, replica: Replica) -> None:
+    def _ready(self, replica: SimulatedReplica) -> None:
         event, start = replica.event, replica.start
         if replica.machine and replica.phase is Phase.STARTING:
             replica.phase, replica.ready = Phase.READY, True
@@ -220,7 +222,7 @@ class SimulatedCluster:
     def _stop(self, name: str) -> None:
         self._submit(commands.StopStarts((name,)))
 
-    def _release(self, replica: Replica, phase: Phase, reason: Reason | None = None) -> None:
+    def _release(self, replica: SimulatedReplica, phase: Phase, reason: Reason | None = None) -> None:
         """Its machine stops waiting for the copy, or drops the pin."""
         machine, version = replica.machine, replica.event.version
         if machine is None or replica.phase in (Phase.EXITED, Phase.REJECTED):
@@ -233,13 +235,13 @@ class SimulatedCluster:
         replica.phase, replica.reason = phase, reason
         self._unreported[machine.name] = None
 
-    def _leave(self, replica: Replica) -> None:
+    def _leave(self, replica: SimulatedReplica) -> None:
         if replica.machine:
             self._release(replica, Phase.REJECTED)
             del self._replicas_on[replica.machine.name][replica.start.name]
             replica.machine = None
 
-    def _ended(self, replica: Replica) -> None:
+    def _ended(self, replica: SimulatedReplica) -> None:
         self._leave(replica)
         if not replica.ready:
             self.unready -= 1

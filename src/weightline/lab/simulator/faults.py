@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.cluster import SimulatedCluster
 from weightline.lab.simulator.machine import SimulatedMachine
 from weightline.lab.workloads.model import FaultEvent
@@ -14,7 +14,7 @@ _CONTROLLERS = 3
 
 
 class Faults:
-    def __init__(self, cluster: SimulatedCluster, racks: int, clock: Clock) -> None:
+    def __init__(self, cluster: SimulatedCluster, racks: int, clock: VirtualClock) -> None:
         self._cluster = cluster
         self._racks = racks
         self._clock = clock

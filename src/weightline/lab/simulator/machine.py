@@ -5,16 +5,16 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
-from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
 from weightline.lab.workloads.model import Fleet
-from weightline.policy.agent.actions import Agenda, BeginFetch, BeginFlush, DiskJob, EndJob
+from weightline.policy.agent.actions import ActionQueue, BeginFetch, BeginFlush, DiskJob, EndJob
+from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed
-from weightline.policy.agent.inspector import FRESH_S
-from weightline.policy.agent.layout import Budget
-from weightline.policy.agent.ledger import Copy, Stage
+from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.policy.agent.verifier import FRESH_S
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
@@ -29,7 +29,7 @@ class World:
     """What all machines share."""
 
     fleet: Fleet
-    clock: Clock
+    clock: VirtualClock
     network: Network
     manifests: Mapping[str, Manifest]
     sizes: Mapping[str, int]
@@ -47,13 +47,13 @@ class SimulatedMachine:
         self.awaited: Counter[str] = Counter()
         self.pinned: Counter[str] = Counter()
         self.wants = Wants()
-        self._agenda = Agenda()
+        self._actions_due = ActionQueue()
         self._flows: dict[int, Flow] = {}
         self.memory = Memory(world.fleet)
         self.store = self._empty_store()
 
     def _empty_store(self) -> Store:
-        store = Store(Budget.of_cap(self._world.fleet.disk_bytes).store_bytes, self._agenda)
+        store = Store(DiskBudget.of_cap(self._world.fleet.disk_bytes).store_bytes, self._actions_due)
         store.condition = Condition.SOUND
         return store
 
@@ -116,7 +116,7 @@ class SimulatedMachine:
         while answered:
             self.store.advance(needs, self._clock.now)
             answered = False
-            for action in self._agenda.take():
+            for action in self._actions_due.take():
                 if isinstance(action, BeginFetch):
                     self._begin(action)
                 elif isinstance(action, EndJob) and action.job in self._flows:

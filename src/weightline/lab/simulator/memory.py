@@ -3,7 +3,7 @@
 import math
 
 from weightline.lab.workloads.model import Fleet
-from weightline.policy.agent.inspector import FRESH_S
+from weightline.policy.agent.verifier import FRESH_S
 
 
 class Memory:

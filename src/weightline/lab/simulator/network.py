@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.workloads.model import Fleet
 
 EFFICIENCY = 0.97
@@ -28,7 +28,7 @@ class Flow:
 
 
 class Network:
-    def __init__(self, fleet: Fleet, clock: Clock, has_source: Callable[[str], bool]) -> None:
+    def __init__(self, fleet: Fleet, clock: VirtualClock, has_source: Callable[[str], bool]) -> None:
         self._fleet = fleet
         self._clock = clock
         self._has_source = has_source

@@ -8,7 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.lab.baseline import policy_of
-from weightline.lab.simulator.clock import Clock
+from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.cluster import SimulatedCluster
 from weightline.lab.simulator.faults import Faults
 from weightline.lab.workloads.model import Event, FaultEvent, PublishEvent, RetireEvent, StartEvent, Workload
@@ -50,7 +50,7 @@ class _Player:
     def __init__(self, workload: Workload, settings: PlannerSettings, seed: int) -> None:
         self._workload = workload
         self._policy = policy_of(settings)
-        self._clock = Clock()
+        self._clock = VirtualClock()
         self._cluster = SimulatedCluster(workload, settings, self._clock, Random(seed))
         self._faults = Faults(self._cluster, workload.fleet.racks, self._clock)
         self._models = {model.version: model for model in workload.models}

@@ -2,7 +2,7 @@
 
 The shell performs each `StoreAction` only after all earlier ones have finished, so space that one frees may
 be promised to the next. A fetch or a flush only begins in its turn, and then runs beside the others. After a
-job that `frees` space has failed, the shell skips every job up to the next `Survey`. All other actions take
+job that `frees` space has failed, the shell skips every job up to the next `ScanDisk`. All other actions take
 effect at once.
 """
 
@@ -80,7 +80,7 @@ class DiskJob(Data):
     frees: bool = False
 
 
-class Survey(Data):
+class ScanDisk(Data):
     """Lists the whole store. Answered by Surveyed or Failed."""
 
     job: int
@@ -133,7 +133,7 @@ class Withdraw(Data):
     digests: tuple[str, ...]
 
 
-StoreAction = DiskJob | Survey | BeginFetch | BeginFlush | EndJob | Offer | Withdraw
+StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw
 
 
 class SteerFetch(Data):
@@ -222,7 +222,7 @@ Action = (
 )
 
 
-class Agenda:
+class ActionQueue:
     """Collects the actions that one event causes, and numbers jobs."""
 
     def __init__(self) -> None:

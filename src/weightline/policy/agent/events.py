@@ -76,7 +76,7 @@ class Tick(Data):
     """What disk work is waiting for, if the system is short of something such as descriptors."""
 
 
-class Surveyed(Data):
+class DiskScanned(Data):
     """Everything under the agent's directory but its logs."""
 
     job: int
@@ -180,7 +180,7 @@ Event = (
     | Guidance
     | VerifyAsked
     | Tick
-    | Surveyed
+    | DiskScanned
     | DiskDone
     | StoreReplaced
     | Fetched

@@ -11,7 +11,7 @@ from math import inf
 from msgspec.structs import replace
 
 from weightline.policy.agent.actions import (
-    Agenda,
+    ActionQueue,
     DiscardServer,
     Launch,
     PrepareServer,
@@ -62,9 +62,9 @@ class Hold:
 
 
 class Holdings:
-    def __init__(self, agenda: Agenda) -> None:
+    def __init__(self, actions_due: ActionQueue) -> None:
         self.holds: dict[str, Hold] = {}
-        self._agenda = agenda
+        self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
         self._generation = 0
@@ -101,7 +101,7 @@ class Holdings:
                 continue
             if start.state is State.QUEUED:
                 self.holds[name] = Hold(start, Phase.WAITING)
-                self._agenda.add(PrepareServer(start))
+                self._actions_due.add(PrepareServer(start))
             else:
                 cause = "the catalog was restored" if restored else "its machine or agent restarted"
                 restarted = Reason(Code.MACHINE_RESTARTED, f"{cause}, and it is not running")
@@ -114,7 +114,7 @@ class Holdings:
             if start and (start.attempt, start.incarnation) == (pin.attempt, pin.incarnation):
                 self.holds.setdefault(pin.name, Hold(start, Phase.PINNED, inherited=True))
             else:
-                self._agenda.add(DiscardServer(pin.name))
+                self._actions_due.add(DiscardServer(pin.name))
         self._pins_before = ()
 
     def waiting(self) -> list[Pin]:
@@ -132,13 +132,13 @@ class Holdings:
                 continue
             if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
-                self._agenda.add(RecordPin(replace(hold.start, incarnation=incarnation)))
+                self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
             elif hold.due and not self._users_of(hold.start.gpus):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
-                self._agenda.add(Launch(hold.start))
+                self._actions_due.add(Launch(hold.start))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
         for name, hold in self.holds.items():
@@ -249,9 +249,9 @@ class Holdings:
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
         hold.phase, hold.reason, hold.trouble = Phase.STOPPING, reason, None
-        self._agenda.add(StopServer(hold.start.name))
+        self._actions_due.add(StopServer(hold.start.name))
 
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
         if hold.phase in UNLAUNCHED:
-            self._agenda.add(DiscardServer(hold.start.name))
+            self._actions_due.add(DiscardServer(hold.start.name))
         hold.phase, hold.reason, hold.trouble, hold.due = phase, reason, None, False

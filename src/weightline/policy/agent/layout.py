@@ -28,7 +28,7 @@ _FOLDERS_BYTES = 16 * BLOCK_BYTES
 _MIB = 1024 * 1024
 
 
-class Budget(NamedTuple):
+class DiskBudget(NamedTuple):
     """How a disk cap is shared out."""
 
     logs_bytes: int
@@ -36,7 +36,7 @@ class Budget(NamedTuple):
     """What the agent and the scheduler may book, counted as `footprint` counts."""
 
     @classmethod
-    def of_cap(cls, cap_bytes: int) -> "Budget":
+    def of_cap(cls, cap_bytes: int) -> "DiskBudget":
         logs = min(max(cap_bytes // 128, 32 * BLOCK_BYTES), cap_bytes // 32, 2048 * _MIB)
         return cls(logs, max(0, cap_bytes - logs - _FOLDERS_BYTES))
 

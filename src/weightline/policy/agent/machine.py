@@ -6,12 +6,12 @@ from math import inf
 from msgspec import structs
 
 from weightline.policy.agent import events
-from weightline.policy.agent.actions import Action, Agenda
+from weightline.policy.agent.actions import Action, ActionQueue
 from weightline.policy.agent.holdings import PINNING, UNLAUNCHED, Holdings
-from weightline.policy.agent.inspector import Inspector
-from weightline.policy.agent.layout import Budget
+from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
@@ -38,10 +38,10 @@ class AgentState:
 
     def __init__(self, settings: AgentSettings) -> None:
         self.settings = settings
-        self._agenda = Agenda()
-        self.store = Store(Budget.of_cap(settings.disk_cap_bytes).store_bytes, self._agenda)
-        self.inspector = Inspector(self.store, self._agenda, settings.scrub_period_s)
-        self.holdings = Holdings(self._agenda)
+        self._actions_due = ActionQueue()
+        self.store = Store(DiskBudget.of_cap(settings.disk_cap_bytes).store_bytes, self._actions_due)
+        self.verifier = Verifier(self.store, self._actions_due, settings.scrub_period_s)
+        self.holdings = Holdings(self._actions_due)
         self.generation = 0
         self.incarnation = 0
         self._position = (0, 0)
@@ -59,7 +59,7 @@ class AgentState:
     def handle(self, event: events.Event, now: float) -> list[Action]:
         self._apply(event, now)
         self._advance(now)
-        return self._agenda.take()
+        return self._actions_due.take()
 
     def messages(self, now: float) -> list[Inventory | Report]:
         """What the controller has not been told since the last Welcomed. Call it after each `handle`."""
@@ -77,7 +77,7 @@ class AgentState:
             self._sent_versions = versions
             self._sequence += 1
             news.append(Inventory(name, self.incarnation, self._sequence, versions, self.settings.copies_dir))
-        work = (*self.store.work(), *self.inspector.work())
+        work = (*self.store.work(), *self.verifier.work())
         report = Report(
             name,
             self.incarnation,
@@ -85,10 +85,10 @@ class AgentState:
             *self._position,
             holdings=tuple(self.holdings.report(self.model_dir, work)),
             work=work,
-            fresh=tuple(copy.version for copy in copies if self.inspector.is_fresh(copy, now)),
+            fresh=tuple(copy.version for copy in copies if self.verifier.is_fresh(copy, now)),
             used_bytes=self.store.ledger.used_bytes,
             fetched_bytes=self._fetched_bytes,
-            read_bytes_per_s=self.inspector.read_bytes_per_s,
+            read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
         )
         if report != self._sent_report:
@@ -104,7 +104,7 @@ class AgentState:
         match event:
             case events.Tick():
                 self.store.progressed(event, now)
-                self.inspector.progressed(event.done_bytes, now)
+                self.verifier.progressed(event.done_bytes, now)
                 self._fetched_bytes = event.fetched_bytes
             case events.Booted():
                 self.holdings.boot(event, now)
@@ -127,8 +127,8 @@ class AgentState:
                 if (event.epoch, event.sequence) >= (self._guidance.epoch, self._guidance.sequence):
                     self._guidance, self._guided_from = event, now
             case events.VerifyAsked():
-                self.inspector.verify(event)
-            case events.Surveyed():
+                self.verifier.verify(event)
+            case events.DiskScanned():
                 self.store.surveyed(event, self.holdings.versions(PINNING), now)
             case events.DiskDone():
                 self.store.disk_done(event)
@@ -141,18 +141,18 @@ class AgentState:
             case events.Failed():
                 self.store.failed(event, now)
             case events.Inspected():
-                versions = self.inspector.inspected(event, now)
+                versions = self.verifier.inspected(event, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and versions in self._due() and self.store.has_launch_room(event.free, now):
                     self.holdings.checked(versions, self.incarnation)
             case events.InspectionFailed():
-                self.inspector.failed(event, now)
+                self.verifier.failed(event, now)
             case events.CapRaised():
                 self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
-                self.store.ledger.capacity_bytes = Budget.of_cap(event.cap_bytes).store_bytes
+                self.store.ledger.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
-                self.inspector.suspect(event.digest)
+                self.verifier.suspect(event.digest)
             case events.ServerLaunched():
                 self.holdings.launched(event, now)
             case events.ServerReady():
@@ -182,7 +182,7 @@ class AgentState:
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
             self._reject_hopeless()
-        self.inspector.advance(() if self.store.making_launch_room else self._due(), wants.reread, now)
+        self.verifier.advance(() if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
         self.holdings.reject(self.store.failures, self.store.refusals)

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import Remove, Step, Sync
-from weightline.policy.agent.events import Stamp, Stamps, Surveyed
-from weightline.policy.agent.ledger import Copy, HeldFile, Ledger, Stage
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile, Stage
+from weightline.policy.agent.events import DiskScanned, Stamp, Stamps
 from weightline.policy.footprint import (
     BLOCK_BYTES,
     Room,
@@ -23,7 +23,7 @@ from weightline.records.manifests import MANIFEST_FORMAT, Manifest
 
 
 class Recovery(NamedTuple):
-    ledger: Ledger
+    ledger: DiskUsage
     steps: list[Step]
     """They tidy up. The ledger is an upper bound whether or not they succeed."""
     stray_bytes: int
@@ -31,8 +31,8 @@ class Recovery(NamedTuple):
     repairs: dict[str, Manifest]
 
 
-def recover(survey: Surveyed, capacity_bytes: int, pinned: Collection[str], now: float) -> Recovery:
-    ledger = Ledger(capacity_bytes)
+def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], now: float) -> Recovery:
+    ledger = DiskUsage(capacity_bytes)
     # By store folder, then by name in it, then by path below that name.
     tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
     for path in sorted([*survey.files, *survey.folders]):
@@ -97,7 +97,7 @@ def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:
 
 
 def _list(
-    ledger: Ledger, copy: Copy, folder: Stamps, links: Counter[int], inodes: dict[int, HeldFile]
+    ledger: DiskUsage, copy: Copy, folder: Stamps, links: Counter[int], inodes: dict[int, HeldFile]
 ) -> None:
     """Books the files as they are linked in fact. Format 1 also linked files that are now private."""
     shareable, files = shareable_files(copy.manifest), {}
@@ -114,7 +114,7 @@ def _list(
     ledger.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
 
 
-def _strand(ledger: Ledger, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
+def _strand(ledger: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
     """A live server reads this folder, so it stays as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
     own = _room(stamp for path, stamp in folder.items() if path not in files)

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import (
-    Agenda,
+    ActionQueue,
     BeginFetch,
     EndJob,
     Note,
@@ -14,9 +14,9 @@ from weightline.policy.agent.actions import (
     Step,
     Withdraw,
 )
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.events import DiskDone, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
-from weightline.policy.agent.ledger import Copy, Eviction, HeldFile, Ledger, Stage
 from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
 from weightline.records.machines import copy_folder
 from weightline.records.plans import FetchPlan
@@ -29,11 +29,11 @@ TAKE_OVER_RATIO = 2
 class Stages:
     """The jobs under way on one ledger. `Store` decides which copies come and go; this carries that out."""
 
-    def __init__(self, ledger: Ledger, agenda: Agenda) -> None:
+    def __init__(self, ledger: DiskUsage, actions_due: ActionQueue) -> None:
         self.ledger = ledger
         self.removals: dict[int, str] = {}
         """By job: the name of the folder that it takes away, or "" if it only syncs."""
-        self._agenda = agenda
+        self._actions_due = actions_due
         self._copies: dict[int, Copy] = {}
         self._watched: dict[int, dict[str, HeldFile]] = {}
 
@@ -71,7 +71,7 @@ class Stages:
         for copy in eviction.copies:
             name = copy_folder(copy.version)
             if copy.committed:
-                self._agenda.add(Note(f"evicting {copy.version}"))
+                self._actions_due.add(Note(f"evicting {copy.version}"))
             self.abandon(copy)
             self.ledger.drop_leftover(name)
             self._remove(name, durable.remove_leftover(name), copy.shared)
@@ -95,9 +95,9 @@ class Stages:
         """Points peers at a whole file with each digest, or withdraws the digest if there is none."""
         found = {digest: self.ledger.whole_file(digest) for digest in dict.fromkeys(digests)}
         if gone := tuple(digest for digest, file in found.items() if not file):
-            self._agenda.add(Withdraw(gone))
+            self._actions_due.add(Withdraw(gone))
         if sources := tuple(file.source() for file in found.values() if file):
-            self._agenda.add(Offer(sources))
+            self._actions_due.add(Offer(sources))
 
     def advance(self, awaited: Collection[str], plans: Mapping[str, FetchPlan], now: float) -> None:
         coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
@@ -108,7 +108,7 @@ class Stages:
                 self._fetch_or_flush(copy, coming, awaited, now)
             elif copy.stage is Stage.FETCHING and steering != copy.steering:
                 copy.steering = steering
-                self._agenda.add(SteerFetch(copy.job, *steering))
+                self._actions_due.add(SteerFetch(copy.job, *steering))
 
     def answered(self, job: int) -> Copy | None:
         """Forgets the job, and returns the copy that it was for unless that has been abandoned since."""
@@ -145,7 +145,7 @@ class Stages:
 
     def flushed(self, event: Flushed, now: float) -> None:
         if copy := self.answered(event.job):
-            self._agenda.add(EndJob(event.job))
+            self._actions_due.add(EndJob(event.job))
             self._order(copy, durable.commit(copy.version), {})
             copy.folder, copy.advanced_at = layout.copy_path(copy.version), now
 
@@ -162,7 +162,7 @@ class Stages:
     def end_job(self, copy: Copy) -> None:
         flushing = copy.stage is Stage.FLUSHING and copy.folder == layout.staged_path(copy.version)
         if flushing or copy.stage is Stage.FETCHING:
-            self._agenda.add(EndJob(copy.job))
+            self._actions_due.add(EndJob(copy.job))
             self._copies.pop(copy.job, None)
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
 
@@ -193,9 +193,9 @@ class Stages:
     def _fetch_or_flush(self, copy: Copy, coming: list[Copy], awaited: Collection[str], now: float) -> None:
         missing = [entry for entry in copy.manifest.files if not copy.files[entry.path].whole]
         if not missing:
-            copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._agenda.new_job(), now
+            copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._actions_due.new_job(), now
             self._copies[copy.job] = copy
-            self._agenda.add(durable.flush(copy.job, copy.manifest))
+            self._actions_due.add(durable.flush(copy.job, copy.manifest))
             return
         # A large file is downloaded by one fetch at a time. It goes to a start that would be done far sooner.
         taken: set[str] = set()
@@ -206,11 +206,13 @@ class Stages:
             else:
                 taken.update(entry.digest for entry in rival.targets if entry.bytes > SMALL_FILE_BYTES)
         if targets := tuple(entry for entry in missing if entry.digest not in taken):
-            copy.stage, copy.job, copy.targets = Stage.FETCHING, self._agenda.new_job(), targets
+            copy.stage, copy.job, copy.targets = Stage.FETCHING, self._actions_due.new_job(), targets
             self._copies[copy.job] = copy
             twins = map(self.ledger.whole_file, dict.fromkeys(entry.digest for entry in targets))
             local = tuple(file.source() for file in twins if file)
-            self._agenda.add(BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering))
+            self._actions_due.add(
+                BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering)
+            )
 
     def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:
         copy.job = self._on_disk(steps, watched, layout.staged_path(copy.version))
@@ -222,7 +224,7 @@ class Stages:
 
     def _on_disk(self, steps: list[Step], watched: dict[str, HeldFile], folder: str | None) -> int:
         watched = {path: file for path, file in watched.items() if file.stamp}
-        job = self._agenda.on_disk(steps, tuple(watched), folder, frees=folder is None)
+        job = self._actions_due.on_disk(steps, tuple(watched), folder, frees=folder is None)
         self._watched[job] = watched
         return job
 

@@ -6,10 +6,10 @@ from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
-from weightline.policy.agent.actions import Agenda, Note, Survey, Withdraw
-from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, Surveyed, Tick
+from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
+from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
-from weightline.policy.agent.ledger import Copy, Eviction, HeldFile, Ledger, Stage
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.stages import Stages
@@ -74,9 +74,9 @@ class _Attempt:
 
 
 class Store:
-    """Decides what the disk holds. `Stages` orders the work, and `Ledger` keeps the account."""
+    """Decides what the disk holds. `Stages` orders the work, and `DiskUsage` keeps the account."""
 
-    def __init__(self, capacity_bytes: int, agenda: Agenda) -> None:
+    def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
         self.failures: dict[str, Reason] = {}
@@ -85,8 +85,8 @@ class Store:
         """Likewise by id, for pins whose versions do not fit together."""
         self.evictions = 0
         self.damaged_files = 0
-        self._agenda = agenda
-        self._stages = Stages(Ledger(capacity_bytes), agenda)
+        self._actions_due = actions_due
+        self._stages = Stages(DiskUsage(capacity_bytes), actions_due)
         self._attempts: dict[str, _Attempt] = {}
         self._repairs: dict[str, Manifest] = {}
         self._setbacks: dict[str, Setback] = {}
@@ -99,7 +99,7 @@ class Store:
         self._cramped_until = -inf
 
     @property
-    def ledger(self) -> Ledger:
+    def ledger(self) -> DiskUsage:
         return self._stages.ledger
 
     @property
@@ -123,21 +123,21 @@ class Store:
     def survey(self) -> None:
         """Drops the ledger, which is rebuilt from the disk."""
         if self.ledger.by_digest:
-            self._agenda.add(Withdraw(tuple(self.ledger.by_digest)))
+            self._actions_due.add(Withdraw(tuple(self.ledger.by_digest)))
         for copy in self.ledger.copies.values():
             self._stages.end_job(copy)
-        self._stages = Stages(Ledger(self.ledger.capacity_bytes), self._agenda)
-        self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._agenda.new_job(), 0
-        self._agenda.add(Survey(self._survey_job))
+        self._stages = Stages(DiskUsage(self.ledger.capacity_bytes), self._actions_due)
+        self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._actions_due.new_job(), 0
+        self._actions_due.add(ScanDisk(self._survey_job))
 
-    def surveyed(self, survey: Surveyed, pinned: Collection[str], now: float) -> None:
+    def surveyed(self, survey: DiskScanned, pinned: Collection[str], now: float) -> None:
         if survey.job == self._survey_job:
             ledger, steps, self._stray_bytes, repairs = recover(
                 survey, self.ledger.capacity_bytes, pinned, now
             )
-            self._stages = Stages(ledger, self._agenda)
+            self._stages = Stages(ledger, self._actions_due)
             self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in ledger.copies}
-            self._tidy_job = self._agenda.on_disk(steps)
+            self._tidy_job = self._actions_due.on_disk(steps)
             self._stages.offer(ledger.by_digest)
 
     def disk_done(self, done: DiskDone) -> None:
@@ -193,7 +193,7 @@ class Store:
     def withdraw(self, copy: Copy, fault: str) -> None:
         if copy.stage is Stage.LISTED:
             copy.stage, copy.fault = Stage.WITHDRAWN, fault
-            self._agenda.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
+            self._actions_due.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
 
     def has_launch_room(self, free: Room | None, now: float) -> bool:
         """If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead."""

@@ -9,11 +9,11 @@ children are grafted elsewhere; only if that fails are tiers woven afresh, the l
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from weightline.policy.fanout.graft import adopt, graft, make_room
 from weightline.policy.fanout.members import Edge, Member, Receiver
-from weightline.policy.fanout.pace import Pace
+from weightline.policy.fanout.reparent import adopt, make_room, reparent
 from weightline.policy.fanout.routes import routes_for
-from weightline.policy.fanout.weave import weave
+from weightline.policy.fanout.straggler_tracker import StragglerTracker
+from weightline.policy.fanout.trees import build_trees
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 
@@ -50,7 +50,7 @@ class Burst:
         """`load_elsewhere` gives the slots that other versions take of a machine."""
         self.stripes = stripes
         self.members: dict[str, Member] = {}
-        self.pace = Pace(self.stripes)
+        self.pace = StragglerTracker(self.stripes)
         files = manifest.distinct_files().values()
         self._bytes = sum(file.bytes for file in files)
         self._chunk_bytes = max((file.chunk_bytes for file in files), default=0)
@@ -238,7 +238,7 @@ class Burst:
         free = self._free_slots(staying)
         stripe_bytes_per_s = self.pace.link_bytes_per_s / self.stripes
         slack_bytes = max(LEVEL_CHUNKS * self._chunk_bytes, TIER_S * stripe_bytes_per_s, 1)
-        loose = graft(orphans, free, slack_bytes)
+        loose = reparent(orphans, free, slack_bytes)
         for stripe in range(self.stripes):
             cut_off = [child for child, each in loose if each == stripe]
             rooted = (m.holder or (m.parents[stripe] is None and m not in cut_off) for m in staying)
@@ -246,10 +246,10 @@ class Burst:
                 # The origin's reader has gone. Its heir has the slots that the other orphans need.
                 heir = max(cut_off, key=lambda child: sum(m.top(stripe) is child for m in free))
                 loose.remove((heir, stripe))
-        loose = make_room(graft(loose, free, slack_bytes), free, staying, slack_bytes)
+        loose = make_room(reparent(loose, free, slack_bytes), free, staying, slack_bytes)
         for child, _ in orphans + loose:
             child.placed_at = now
-        return graft(loose, free, math.inf)
+        return reparent(loose, free, math.inf)
 
     def _weave(self, moving: Collection[Member], now: float) -> None:
         self._holders_grew = False
@@ -258,7 +258,9 @@ class Burst:
             member.standing, member.placed_at = self._standing(member), now
         ahead = [member for member in self.members.values() if member not in moving]
         for tier in self._tiers(moving):
-            weave(tier, self._free_slots(ahead), self.stripes, round(self._uplink_links / 2 * self.stripes))
+            build_trees(
+                tier, self._free_slots(ahead), self.stripes, round(self._uplink_links / 2 * self.stripes)
+            )
             self._last_tier += 1
             for member in tier:
                 member.tier = self._last_tier

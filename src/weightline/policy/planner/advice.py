@@ -4,10 +4,10 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from weightline.policy.planner.effort import MACHINE
-from weightline.policy.planner.entities import Host, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.value import Values
+from weightline.policy.planner.work_budget import MACHINE
 from weightline.records.guidance import Wants
 
 _LEISURELY_EFFORT = 4_000
@@ -15,11 +15,11 @@ _NOTHING = Wants()
 
 
 class Advisor:
-    def __init__(self, ledger: Ledger, values: Values, by_value: bool) -> None:
+    def __init__(self, ledger: CopyIndex, values: Values, by_value: bool) -> None:
         self._ledger = ledger
         self._values = values
         self._by_value = by_value
-        self._sent: dict[Host, Wants] = {}
+        self._sent: dict[MachineEntry, Wants] = {}
 
     def start_over(self) -> None:
         self._sent.clear()
@@ -27,7 +27,7 @@ class Advisor:
             busy = host.fetches or host.rereads or host.protected
             (self._ledger.redirected if busy else self._ledger.outdated)[host] = None
 
-    def forget(self, host: Host) -> None:
+    def forget(self, host: MachineEntry) -> None:
         self._sent.pop(host, None)
 
     def changes(self, allowance: int, now: float) -> dict[str, Wants]:
@@ -49,7 +49,7 @@ class Advisor:
                     changes[host.name] = self._sent[host] = wants
         return changes
 
-    def _wants(self, host: Host, outdated: bool, now: float) -> Wants:
+    def _wants(self, host: MachineEntry, outdated: bool, now: float) -> Wants:
         reread = tuple([stock.name for stock in host.rereads])
         protect = tuple([stock.name for stock in host.protected])
         sent = self._sent.get(host)
@@ -71,7 +71,7 @@ class Advisor:
             protect=protect,
         )
 
-    def _allowance(self, host: Host, order: list[Stock], worth: float, now: float) -> int:
+    def _allowance(self, host: MachineEntry, order: list[VersionState], worth: float, now: float) -> int:
         if not worth:
             return 0
         cheaper = sum(self._values.of_copy(stock, now) < worth for stock in order)

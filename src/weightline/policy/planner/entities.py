@@ -30,8 +30,8 @@ class Purpose(Enum):
 
 @dataclass(slots=True, eq=False)
 class Fetch:
-    host: Host
-    stock: Stock
+    host: MachineEntry
+    stock: VersionState
     purpose: Purpose
     began_at: float
     ready_at: float
@@ -54,7 +54,7 @@ class Fetch:
 
 
 @dataclass(slots=True, eq=False)
-class Host:
+class MachineEntry:
     """One machine: its GPUs, its copies and its fetches."""
 
     name: str
@@ -69,13 +69,13 @@ class Host:
     """Starts on each GPU. There can be two while the records of one commit are being applied."""
     free_block: int = 0
     """The size of its largest aligned block of free GPUs."""
-    live: dict[Stock, int] = field(default_factory=dict)
+    live: dict[VersionState, int] = field(default_factory=dict)
     """How many live starts each version has here."""
-    held: dict[Stock, None] = field(default_factory=dict)
-    fetches: dict[Stock, Fetch] = field(default_factory=dict)
-    protected: dict[Stock, None] = field(default_factory=dict)
-    rereads: dict[Stock, None] = field(default_factory=dict)
-    leaving: list[Stock] = field(default_factory=list)
+    held: dict[VersionState, None] = field(default_factory=dict)
+    fetches: dict[VersionState, Fetch] = field(default_factory=dict)
+    protected: dict[VersionState, None] = field(default_factory=dict)
+    rereads: dict[VersionState, None] = field(default_factory=dict)
+    leaving: list[VersionState] = field(default_factory=list)
     """What it is expected to evict for its fetches."""
     called_off: set[str] = field(default_factory=set)
     """Fetches that were ended here but may still show in its reports."""
@@ -96,7 +96,7 @@ class Host:
     def gpus(self) -> int:
         return self.spec.gpus if self.spec else 0
 
-    def slots(self, stock: Stock) -> int:
+    def slots(self, stock: VersionState) -> int:
         """How many more starts of the version its GPUs have room for."""
         return (self.level or 0) // stock.gpus
 
@@ -105,7 +105,7 @@ class Host:
         stored = sum([stock.room_bytes for stock in self.held])
         return self.disk_bytes - min(stored, self.used_bytes or stored)
 
-    def has_room(self, stock: Stock, pinned: Iterable[Stock] | None = None) -> bool:
+    def has_room(self, stock: VersionState, pinned: Iterable[VersionState] | None = None) -> bool:
         """Whether the version fits beside what cannot be evicted. `pinned` replaces what is pinned now."""
         fixed = {stock, *(self.live if pinned is None else pinned), *self.protected}
         return sum([s.room_bytes for s in fixed]) <= self.disk_bytes or _room_for(fixed) <= self.disk_bytes
@@ -146,7 +146,7 @@ class Spread:
 
 
 @dataclass(slots=True, eq=False)
-class Stock:
+class VersionState:
     """One version across the fleet."""
 
     name: str
@@ -169,7 +169,7 @@ class Stock:
     slow: Mask = 0
     protected: Mask = 0
     leaving: Mask = 0
-    fetches: dict[Host, Fetch] = field(default_factory=dict)
+    fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
     """Incoming copies in groups, by the time at which they should be whole; earliest first."""
     spread: Spread | None = None
@@ -192,7 +192,7 @@ class Stock:
         return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}
 
 
-def _room_for(stocks: Iterable[Stock]) -> int:
+def _room_for(stocks: Iterable[VersionState]) -> int:
     own, shared = 0, {}
     for stock in stocks:
         if stock.version:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.masks import Mask, without
 from weightline.records.machines import Duty
@@ -15,7 +15,7 @@ from weightline.records.units import format_bytes
 class Need(NamedTuple):
     """What one start asks of a machine."""
 
-    stock: Stock
+    stock: VersionState
     spec: StartSpec
     gpus: int
     deployment: str | None = None
@@ -49,7 +49,7 @@ class Rule(NamedTuple):
     passing: Callable[[Fleet, Need], Mask]
     refusal: Callable[[Fleet, Need], str]
     """The message when this rule turns away the last machines."""
-    objection: Callable[[Host, Need], str]
+    objection: Callable[[MachineEntry, Need], str]
     """What it has against one machine."""
     cause: str | None = None
 
@@ -64,7 +64,7 @@ def _free_gpus(count: int) -> str:
     return f"{count} free GPU{'' if count == 1 else 's'}"
 
 
-def _why_unusable(host: Host, need: Need) -> str:
+def _why_unusable(host: MachineEntry, need: Need) -> str:
     machine = host.machine
     if machine is None or machine.dead:
         return "is dead"
@@ -191,12 +191,12 @@ def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | N
     return None
 
 
-def explain(fleet: Fleet, need: Need, hosts: Sequence[Host]) -> dict[str, str]:
+def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str, str]:
     """For each machine, the first rule that turns it away, or else how it would serve."""
     fleet.rule_out_cramped(need.stock, sum(host.bit for host in hosts))
     verdicts = [(rule, rule.passing(fleet, need)) for rule in ALL]
 
-    def verdict(host: Host) -> str:
+    def verdict(host: MachineEntry) -> str:
         if rule := next((rule for rule, machines in verdicts if not machines & host.bit), None):
             return rule.objection(host, need)
         if fleet.slow_disks & host.bit:

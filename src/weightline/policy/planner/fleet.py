@@ -4,7 +4,7 @@ import heapq
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
-from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.gpus import free_gpus, largest_free_block
 from weightline.policy.planner.masks import Mask, first_overlap, members, without
 from weightline.records.machines import Duty, Machine, MachineSpec
@@ -31,8 +31,8 @@ class Fleet:
     """Gives each machine a bit, and keeps the sets of machines that placement intersects."""
 
     def __init__(self) -> None:
-        self.hosts: list[Host] = []
-        self.by_name: dict[str, Host] = {}
+        self.hosts: list[MachineEntry] = []
+        self.by_name: dict[str, MachineEntry] = {}
         self.registered: Mask = 0
         self.alive: Mask = 0
         self.staying: Mask = 0
@@ -43,7 +43,7 @@ class Fleet:
         self.slow_disks: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
-        self.held_back: dict[str, Host] = {}
+        self.held_back: dict[str, MachineEntry] = {}
         """By deployment: the machine that is left to empty for its waiting replica."""
         self.by_free_gpus: list[Mask] = [0]
         """Usable machines only."""
@@ -58,7 +58,7 @@ class Fleet:
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
         self._spare_indexes: list[int] = []
-        self._cramped: dict[Stock, Mask] = {}
+        self._cramped: dict[VersionState, Mask] = {}
         self._large_enough: dict[int, Mask] = {}
 
     @property
@@ -69,29 +69,29 @@ class Fleet:
     def gpus_each(self) -> float:
         return self.gpus / max(1, self.size)
 
-    def host(self, name: str) -> Host:
+    def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
         host = self.by_name.get(name)
         if host is None:
             if not self._spare_indexes:
                 self._spare_indexes.append(len(self.hosts))
-                self.hosts.append(Host(name, 0))
+                self.hosts.append(MachineEntry(name, 0))
             index = heapq.heappop(self._spare_indexes)
-            host = self.by_name[name] = self.hosts[index] = Host(name, 1 << index)
+            host = self.by_name[name] = self.hosts[index] = MachineEntry(name, 1 << index)
         return host
 
     def mask(self, machines: Iterable[str]) -> Mask:
         return sum([self.by_name[name].bit for name in set(machines) if name in self.by_name])
 
-    def remove(self, host: Host) -> None:
+    def remove(self, host: MachineEntry) -> None:
         """Frees the bit of a machine that nothing refers to any more."""
         index = host.bit.bit_length() - 1
         del self.by_name[host.name]
-        self.hosts[index] = Host(host.name, 0)
+        self.hosts[index] = MachineEntry(host.name, 0)
         heapq.heappush(self._spare_indexes, index)
         self.room_changed(host)
 
-    def describe(self, host: Host, machine: Machine | None) -> None:
+    def describe(self, host: MachineEntry, machine: Machine | None) -> None:
         old, host.machine = host.machine, machine
         self.staying = without(self.staying, host.bit)
         if machine and not machine.dead and machine.duty is not Duty.DRAINING:
@@ -115,7 +115,7 @@ class Fleet:
         self.room_changed(host)
         self.reindex(host)
 
-    def _count_alive(self, host: Host, spec: MachineSpec, sign: int) -> None:
+    def _count_alive(self, host: MachineEntry, spec: MachineSpec, sign: int) -> None:
         self.alive ^= host.bit
         self.size += sign
         self.racks[spec.rack] += sign
@@ -124,7 +124,7 @@ class Fleet:
         self.gpus += sign * spec.gpus
         self.disk_bytes += sign * spec.disk_bytes
 
-    def reindex(self, host: Host) -> None:
+    def reindex(self, host: MachineEntry) -> None:
         """After a change to its GPUs or to whether it is usable."""
         level, free_block = None, 0
         if host.usable and host.spec:
@@ -196,7 +196,7 @@ class Fleet:
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
 
-    def slots_when_idle(self, stock: Stock) -> float:
+    def slots_when_idle(self, stock: VersionState) -> float:
         """On an average machine."""
         return max(1.0, self.gpus_each // stock.gpus)
 
@@ -207,26 +207,26 @@ class Fleet:
             self._large_enough[size] = sum(host.bit for host in self.hosts if host.disk_bytes >= size)
         return self._large_enough[size]
 
-    def has_room(self, host: Host, stock: Stock) -> bool:
+    def has_room(self, host: MachineEntry, stock: VersionState) -> bool:
         return bool(self._surely_roomy(stock) & host.bit) or host.has_room(stock)
 
-    def not_known_cramped(self, stock: Stock) -> Mask:
+    def not_known_cramped(self, stock: VersionState) -> Mask:
         """All but the machines that `rule_out_cramped` has found to lack disk room for the version."""
         cramped = self._cramped.get(stock)
         return without(self.registered, cramped) | self._surely_roomy(stock) if cramped else self.registered
 
-    def _surely_roomy(self, stock: Stock) -> Mask:
+    def _surely_roomy(self, stock: VersionState) -> Mask:
         """A copy proves that there is room, unless another start's fetch is about to need that room."""
         return without(stock.holders, self.awaited)
 
-    def rule_out_cramped(self, stock: Stock, candidates: Mask) -> None:
+    def rule_out_cramped(self, stock: VersionState, candidates: Mask) -> None:
         """Checks all candidates once, so that the rest of a request that fits few of them checks none."""
         found = sum(self.hosts[i].bit for i in members(candidates) if not self.hosts[i].has_room(stock))
         self._cramped[stock] = self._cramped.pop(stock, 0) | found
         if len(self._cramped) > _REMEMBERED_VERSIONS:
             del self._cramped[next(iter(self._cramped))]
 
-    def room_changed(self, host: Host) -> None:
+    def room_changed(self, host: MachineEntry) -> None:
         for stock, mask in self._cramped.items():
             if mask & host.bit:
                 self._cramped[stock] = mask ^ host.bit

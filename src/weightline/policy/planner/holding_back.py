@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from weightline.policy.planner import filters
-from weightline.policy.planner.entities import Host
+from weightline.policy.planner.entities import MachineEntry
 from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.masks import Mask, members, without
@@ -33,7 +33,7 @@ class HoldingBack:
         self._fleet = fleet
         self._progress: dict[str, _Progress] = {}
 
-    def hold(self, deployment: str, need: Need, now: float) -> Host | None:
+    def hold(self, deployment: str, need: Need, now: float) -> MachineEntry | None:
         fleet = self._fleet
         possible = filters.passing(fleet, need, _RULES)
         given_up = 0
@@ -64,7 +64,7 @@ class HoldingBack:
         self._fleet.held_back.clear()
         self._progress.clear()
 
-    def _nearest(self, machines: Mask, need: Need) -> Host | None:
+    def _nearest(self, machines: Mask, need: Need) -> MachineEntry | None:
         """The emptiest, but first those that need no replica to leave, since replicas seldom do."""
         hosts = (host for host in self._emptiest_first(machines) if self._can_empty(host, need))
         return min(
@@ -73,11 +73,11 @@ class HoldingBack:
             default=None,
         )
 
-    def _emptiest_first(self, machines: Mask) -> Iterator[Host]:
+    def _emptiest_first(self, machines: Mask) -> Iterator[MachineEntry]:
         for level in reversed(self._fleet.by_free_gpus):
             yield from (self._fleet.hosts[index] for index in members(level & machines))
 
-    def _can_empty(self, host: Host, need: Need) -> bool:
+    def _can_empty(self, host: MachineEntry, need: Need) -> bool:
         """Whether the replica would fit once all but its own deployment's had left."""
         if self._gpus_beside_replicas(host, need.deployment) < need.gpus:
             return False
@@ -85,7 +85,7 @@ class HoldingBack:
         own = {start.spec.version for start in starts if start.deployment == need.deployment}
         return host.has_room(need.stock, [stock for stock in host.live if stock.name in own])
 
-    def _gpus_beside_replicas(self, host: Host, deployment: str | None) -> int:
+    def _gpus_beside_replicas(self, host: MachineEntry, deployment: str | None) -> int:
         """Beside those of one deployment, or of any."""
         starts = self._state.starts_on[host.name].values()
         return host.gpus - sum(

@@ -5,8 +5,8 @@ from itertools import islice
 from random import Random
 from typing import NamedTuple, Protocol
 
-from weightline.policy.planner.entities import Host, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.masks import Mask, any_member, lowest, members, prefer, shun, without
 from weightline.policy.planner.reserve import Reserve
 from weightline.records.base import Data
@@ -17,7 +17,7 @@ _SAMPLED_DISKS = 3
 _SAMPLED_BUSY_DISKS = 8
 
 
-class Spot(Data):
+class Assignment(Data):
     machine: str
     gpus: tuple[int, ...]
     fetch: bool
@@ -25,7 +25,7 @@ class Spot(Data):
 
 
 class Choice(NamedTuple):
-    host: Host
+    host: MachineEntry
     seconds: float
     why: str
 
@@ -33,22 +33,22 @@ class Choice(NamedTuple):
 class Chooser(Protocol):
     """Picks one of the machines that pass every rule."""
 
-    def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice: ...
+    def choose(self, stock: VersionState, gpus: int, candidates: Mask, now: float) -> Choice: ...
 
 
-ChooserFactory = Callable[[Ledger, Reserve, Random], Chooser]
+ChooserFactory = Callable[[CopyIndex, Reserve, Random], Chooser]
 
 
 class SoonestReady:
     """Chooses the machine on which the start is estimated to be ready first."""
 
-    def __init__(self, ledger: Ledger, reserve: Reserve, rng: Random) -> None:
+    def __init__(self, ledger: CopyIndex, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._reserve = reserve
         self._rng = rng
 
-    def choose(self, stock: Stock, gpus: int, candidates: Mask, now: float) -> Choice:
+    def choose(self, stock: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         """Every candidate has enough free GPUs, and there is at least one."""
         ledger = self._ledger
         seconds, machines, why = min(self._options(stock, candidates, now), key=lambda option: option[0])
@@ -68,7 +68,9 @@ class SoonestReady:
             seconds = fetch.remaining_s(now)
         return Choice(host, seconds, why)
 
-    def _options(self, stock: Stock, candidates: Mask, now: float) -> Iterator[tuple[float, Mask, str]]:
+    def _options(
+        self, stock: VersionState, candidates: Mask, now: float
+    ) -> Iterator[tuple[float, Mask, str]]:
         """Groups of machines, each with its seconds to ready. The first wins a tie."""
         ledger = self._ledger
         fetch_s, reread_s = ledger.fetch_s(stock), ledger.reread_s(stock)
@@ -104,7 +106,7 @@ class SoonestReady:
             return
         hindered = self._fleet.awaited | self._fleet.slow | stock.slow
         clear = without(candidates, hindered | warm)
-        for other, shared in ledger.kinship.relatives(stock):
+        for other, shared in ledger.shared_files.relatives(stock):
             if found := clear & other.holders:
                 share = shared / stock.bytes
                 yield (

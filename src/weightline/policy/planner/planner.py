@@ -10,27 +10,33 @@ from random import Random
 from weightline.policy.planner import filters
 from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.budget import Budget
-from weightline.policy.planner.effort import REVIEW
-from weightline.policy.planner.entities import Host, Purpose, Stock
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.gpus import free_gpus, pick
 from weightline.policy.planner.holding_back import HoldingBack
-from weightline.policy.planner.ledger import Ledger
 from weightline.policy.planner.masks import Mask, members, shun, without
-from weightline.policy.planner.placement import NEGLIGIBLE_SHARE, Choice, ChooserFactory, SoonestReady, Spot
+from weightline.policy.planner.placement import (
+    NEGLIGIBLE_SHARE,
+    Assignment,
+    Choice,
+    ChooserFactory,
+    SoonestReady,
+)
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rates import Rates
 from weightline.policy.planner.requests import Requests
 from weightline.policy.planner.reserve import Reserve
-from weightline.policy.planner.settings import Lever, PlannerSettings
+from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.planner.shadow import Shadow
 from weightline.policy.planner.spreading import Spreading
-from weightline.policy.planner.standing import Standing
-from weightline.policy.planner.surges import Surges
+from weightline.policy.planner.standing import BackgroundWarmer
+from weightline.policy.planner.surges import BurstPrefetcher
 from weightline.policy.planner.sweeps import Sweeps
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
+from weightline.policy.planner.work_budget import REVIEW
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
@@ -72,23 +78,23 @@ class Planner:
         self._fleet = fleet = Fleet()
         self._popularity = popularity = Popularity()
         self._budget = budget = Budget(settings, fleet, popularity)
-        self._ledger = ledger = Ledger(state, fleet, Rates(settings), budget)
+        self._ledger = ledger = CopyIndex(state, fleet, Rates(settings), budget)
         self._shadow = Shadow(fleet)
         reserve = Reserve(fleet, ledger.effort)
         values = Values(ledger, popularity, reserve)
         self._warmer = warmer = Warmer(ledger, values, reserve, rng)
         self._chooser = chooser(ledger, reserve, rng)
-        self._surges = Surges(ledger, popularity, values, reserve, warmer, budget, levers, rng)
-        standing = Standing(ledger, popularity, values, warmer, budget, settings.warming_share)
+        self._surges = BurstPrefetcher(ledger, popularity, values, reserve, warmer, budget, levers, rng)
+        standing = BackgroundWarmer(ledger, popularity, values, warmer, budget, settings.warming_share)
         self._sweeps = Sweeps(ledger, popularity, values, reserve, standing, self._surges, levers)
         self._requests = Requests(ledger, values, warmer)
-        self._advisor = Advisor(ledger, values, Lever.VALUE in levers)
+        self._advisor = Advisor(ledger, values, Feature.VALUE in levers)
         self._spreading = Spreading(fleet)
         self._holding_back = HoldingBack(state, fleet)
         self._now = 0.0
         self._reviews: list[tuple[float, str]] = []
-        self._scheduled: set[Stock] = set()
-        self._movable: dict[Stock, None] = {}
+        self._scheduled: set[VersionState] = set()
+        self._movable: dict[VersionState, None] = {}
 
     def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
         record = new or old
@@ -116,13 +122,13 @@ class Planner:
             if not stock.startable:
                 self._popularity.retired(stock)
                 self._sweeps.retired(stock)
-            elif old is None and now - record.published_at < _NEWS_S and Lever.RELEASE in self._levers:
+            elif old is None and now - record.published_at < _NEWS_S and Feature.RELEASE in self._levers:
                 self._popularity.released(stock)
                 self._sweeps.released(stock)
         elif isinstance(new, Demand) and not self._ledger.leading:
             self._popularity.restore(new)
 
-    def _forget_if_gone(self, host: Host, now: float) -> None:
+    def _forget_if_gone(self, host: MachineEntry, now: float) -> None:
         if host.machine is None and not (host.held or host.live):
             self._shadow.forget(host)
             self._advisor.forget(host)
@@ -172,7 +178,7 @@ class Planner:
         slow = self._fleet.mask(machines) & stock.incoming | without(
             stock.slow, stock.incoming | stock.holders
         )
-        if slow != stock.slow and Lever.SECONDS in self._levers:
+        if slow != stock.slow and Feature.SECONDS in self._levers:
             self._ledger.set_slow(stock, slow)
             self._ledger.stirred[stock] = None
 
@@ -200,7 +206,7 @@ class Planner:
 
     def place(
         self, spec: StartSpec, now: float, avoid: Collection[str] = (), deployment: str | None = None
-    ) -> Spot | Reason:
+    ) -> Assignment | Reason:
         """Books nothing: the caller applies the start, and so calls `changed`, before the next."""
         need = self._need(spec, deployment, avoid)
         if isinstance(need, Reason):
@@ -297,16 +303,16 @@ class Planner:
             fleet.rule_out_cramped(need.stock, candidates)
         return None
 
-    def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Spot]]:
+    def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Assignment]]:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
         self._now = now
         stocks = [stock for stock in self._movable | self._ledger.stirred if stock.fetches]
         self._movable = {}
-        if Lever.SECONDS in self._levers:
+        if Feature.SECONDS in self._levers:
             for stock in stocks:
                 yield from self._moves_of(stock, avoid, now)
 
-    def _moves_of(self, stock: Stock, avoid: Avoid, now: float) -> Iterator[tuple[Start, Spot]]:
+    def _moves_of(self, stock: VersionState, avoid: Avoid, now: float) -> Iterator[tuple[Start, Assignment]]:
         fleet = self._fleet
         margin_s = NEGLIGIBLE_SHARE * self._ledger.fetch_s(stock)
         slow_ones = stock.slow | fleet.slow_disks
@@ -401,8 +407,8 @@ class Planner:
         return self._popularity.save(now)
 
 
-def _spot(need: Need, choice: Choice) -> Spot:
+def _spot(need: Need, choice: Choice) -> Assignment:
     host = choice.host
     why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
     gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus) if host.spec else ()
-    return Spot(host.name, gpus, need.stock not in host.held, why)
+    return Assignment(host.name, gpus, need.stock not in host.held, why)

@@ -9,7 +9,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from heapq import nlargest
 
-from weightline.policy.planner.entities import Stock
+from weightline.policy.planner.entities import VersionState
 from weightline.policy.planner.sizes import Sizes
 from weightline.records.demand import DEMAND_NAME, Demand
 
@@ -67,8 +67,8 @@ class Popularity:
         self._half_life_waves = _LEAST_HALF_LIFE_WAVES
         self._models: defaultdict[str, _Model] = defaultdict(_Model)
         self._sizes = Sizes()
-        self._open: dict[Stock, _Wave] = {}
-        self._launches: dict[Stock, _Launch] = {}
+        self._open: dict[VersionState, _Wave] = {}
+        self._launches: dict[VersionState, _Launch] = {}
         self._launch_sizes = Sizes()
         """Each recent release's largest wave."""
         self._burst_sizes = Sizes()
@@ -80,7 +80,7 @@ class Popularity:
     def model_count(self) -> int:
         return len(self._models)
 
-    def record(self, stock: Stock, count: int, fetch_s: float, machines: int, now: float) -> None:
+    def record(self, stock: VersionState, count: int, fetch_s: float, machines: int, now: float) -> None:
         wave = self._open.get(stock)
         if wave is None or now > wave.ends_at:
             self._half_life_waves = max(_LEAST_HALF_LIFE_WAVES, _HALF_LIFE_WAVES_PER_MACHINE * machines)
@@ -101,7 +101,7 @@ class Popularity:
                 self._launch_sizes.grow(launch.largest, size + count, 1.0)
                 launch.largest = size + count
 
-    def _count_wave(self, stock: Stock, weight: float) -> None:
+    def _count_wave(self, stock: VersionState, weight: float) -> None:
         self.wave_count += 1
         self.typical_bytes += (stock.bytes - self.typical_bytes) / min(
             len(self._models) + self.wave_count, 100
@@ -126,7 +126,7 @@ class Popularity:
         self._sizes.fade(1 / self._unit)
         self._unit = 1.0
 
-    def released(self, stock: Stock) -> None:
+    def released(self, stock: VersionState) -> None:
         """A new version inherits its model's demand, as far as earlier releases were taken up."""
         model = self._models.get(stock.model)
         if model and stock.name not in model.shares:
@@ -142,7 +142,7 @@ class Popularity:
             self._launch_sizes.fade(_LAUNCH_MEMORY)
             self._releases = _LAUNCH_MEMORY * self._releases + 1
 
-    def retired(self, stock: Stock) -> None:
+    def retired(self, stock: VersionState) -> None:
         self._open.pop(stock, None)
         self._launches.pop(stock, None)
         if model := self._models.get(stock.model):
@@ -153,19 +153,19 @@ class Popularity:
             0.5, (self.wave_count - launch.at_wave) / (_LAUNCH_HALF_LIVES * self._half_life_waves)
         )
 
-    def was_started(self, stock: Stock) -> bool:
+    def was_started(self, stock: VersionState) -> bool:
         return stock in self._open
 
-    def recurs(self, stock: Stock) -> bool:
+    def recurs(self, stock: VersionState) -> bool:
         """Whether its model has been wanted more than once: the least that a forecast can rest on."""
         return stock.model in self._models and self._models[stock.model].waves > 1.1 * self._unit
 
-    def waves(self, stock: Stock) -> float:
+    def waves(self, stock: VersionState) -> float:
         """Recent waves, and so about as many as are to come before the history has turned over."""
         model = self._models.get(stock.model)
         return model.waves / self._unit * model.shares.get(stock.name, 0.0) if model else 0.0
 
-    def waves_larger_than(self, stock: Stock, starts: float) -> float:
+    def waves_larger_than(self, stock: VersionState, starts: float) -> float:
         """How many of its coming waves can be expected to have more starts than this."""
         model, sizes = self._models.get(stock.model), self._sizes
         if model is None or stock.name not in model.shares:

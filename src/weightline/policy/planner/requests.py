@@ -4,8 +4,8 @@ import math
 from itertools import chain, islice
 from typing import NamedTuple
 
-from weightline.policy.planner.entities import Purpose, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import Purpose, VersionState
 from weightline.policy.planner.masks import Mask, members, prefer, without
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
@@ -29,17 +29,17 @@ class _InForce(NamedTuple):
 class Requests:
     """Fetches and protects the copies that operators, rolls and a damaged origin call for."""
 
-    def __init__(self, ledger: Ledger, values: Values, warmer: Warmer) -> None:
+    def __init__(self, ledger: CopyIndex, values: Values, warmer: Warmer) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._values = values
         self._warmer = warmer
-        self._asked_on: dict[Stock, Mask] = {}
-        self._met: dict[Stock, float] = {}
-        self.standing: dict[Stock, None] = {}
+        self._asked_on: dict[VersionState, Mask] = {}
+        self._met: dict[VersionState, float] = {}
+        self.standing: dict[VersionState, None] = {}
         """Versions with a request or a protection in force."""
 
-    def ask_on(self, stock: Stock, machines: Mask) -> None:
+    def ask_on(self, stock: VersionState, machines: Mask) -> None:
         self._asked_on[stock] = machines
 
     def forget_machines(self) -> None:
@@ -48,7 +48,7 @@ class Requests:
     def forget(self, machine: Mask) -> None:
         self._asked_on = {stock: without(mask, machine) for stock, mask in self._asked_on.items()}
 
-    def version_changed(self, stock: Stock, now: float) -> None:
+    def version_changed(self, stock: VersionState, now: float) -> None:
         if any(self._in_force(stock, now)):
             self.standing[stock] = None
 
@@ -65,7 +65,7 @@ class Requests:
         found = (self._shortage(stock, self._in_force(stock, now)) for stock in self.standing)
         return list(islice(filter(None, found), _MOST_NOTICES))
 
-    def _shortage(self, stock: Stock, in_force: _InForce) -> str | None:
+    def _shortage(self, stock: VersionState, in_force: _InForce) -> str | None:
         fleet, wanted = self._fleet, max(in_force.keep, in_force.asked)
         room = (stock.holders & fleet.staying).bit_count()
         if room >= wanted:
@@ -81,11 +81,11 @@ class Requests:
             "`weightline warm`, or keep fewer of other versions"
         )
 
-    def steer(self, stock: Stock, now: float) -> bool:
+    def steer(self, stock: VersionState, now: float) -> bool:
         """Returns whether copies are still missing."""
         return self._steer_machines(stock, now) | self._steer_count(stock, now)
 
-    def _steer_machines(self, stock: Stock, now: float) -> bool:
+    def _steer_machines(self, stock: VersionState, now: float) -> bool:
         if stock not in self._asked_on:
             return False
         machines = self._asked_on[stock] if stock.startable else 0
@@ -100,7 +100,7 @@ class Requests:
             del self._asked_on[stock]
         return bool(without(machines, stock.holders))
 
-    def _in_force(self, stock: Stock, now: float) -> _InForce:
+    def _in_force(self, stock: VersionState, now: float) -> _InForce:
         version = stock.version
         if version is None or version.purged:
             return _InForce()
@@ -110,7 +110,7 @@ class Requests:
         lapsed = now - version.warm_requested_at >= max(_LEAST_LAPSE_S, 20 * self._ledger.fetch_s(stock))
         return _InForce(version.keep, 0 if lapsed else version.warm or 0, last)
 
-    def _steer_count(self, stock: Stock, now: float) -> bool:
+    def _steer_count(self, stock: VersionState, now: float) -> bool:
         in_force = keep, asked, last = self._in_force(stock, now)
         if not (any(in_force) or stock in self.standing):
             return False
@@ -135,11 +135,11 @@ class Requests:
             self._drop(stock)
         return held < wanted
 
-    def _drop(self, stock: Stock) -> None:
+    def _drop(self, stock: VersionState) -> None:
         for table in (self.standing, self._met, self._values.expected):
             table.pop(stock, None)
 
-    def _protect(self, stock: Stock, in_force: _InForce) -> None:
+    def _protect(self, stock: VersionState, in_force: _InForce) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
         fleet = self._fleet
         staying = stock.holders & fleet.staying
@@ -154,7 +154,7 @@ class Requests:
         for index in members(chosen ^ stock.protected):
             self._ledger.set_protected(fleet.hosts[index], stock, bool(chosen >> index & 1))
 
-    def _fetch(self, stock: Stock, missing: int, now: float) -> None:
+    def _fetch(self, stock: VersionState, missing: int, now: float) -> None:
         """Makes up the missing copies, or calls off those that are no longer asked for."""
         fleet, warmer = self._fleet, self._warmer
         idle = [f for f in stock.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]

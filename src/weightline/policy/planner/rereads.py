@@ -2,8 +2,8 @@
 
 from random import Random
 
-from weightline.policy.planner.entities import Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import VersionState
 from weightline.policy.planner.masks import Mask, any_member, members, prefer, without
 from weightline.policy.planner.reserve import Reserve
 
@@ -11,7 +11,9 @@ _MOST_ON_ONE_MACHINE = 2
 """More would crowd each other out of the page cache, and hold up the reads that starts wait for."""
 
 
-def keep_fresh(ledger: Ledger, reserve: Reserve, stock: Stock, slots: int, suited: Mask, rng: Random) -> None:
+def keep_fresh(
+    ledger: CopyIndex, reserve: Reserve, stock: VersionState, slots: int, suited: Mask, rng: Random
+) -> None:
     """Keeps between this many and twice this many of the version's free slots freshly verified."""
     fleet = ledger.fleet
     open_copies = stock.holders & suited & fleet.with_free_gpus(stock.gpus) if slots else 0

@@ -7,10 +7,10 @@ background warming stocks the highest. Each keeps the other true, and a new lead
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping
 
-from weightline.policy.planner.effort import Effort
-from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.masks import Mask, first_overlap, shun, without
+from weightline.policy.planner.work_budget import WorkBudget
 
 _MOST_TIERS = 4
 _LEAST_TIER_MACHINES = 16
@@ -20,7 +20,7 @@ _FREE_SHARE_STEP = 0.02
 
 
 class Reserve:
-    def __init__(self, fleet: Fleet, effort: Effort) -> None:
+    def __init__(self, fleet: Fleet, effort: WorkBudget) -> None:
         self._fleet = fleet
         self._effort = effort
         self._sweeps = 0
@@ -30,7 +30,7 @@ class Reserve:
         self._free_shares: list[float] = []
         """The share of each tier's GPUs that is usually free."""
 
-    def least_missed(self, machines: Mask, stock: Stock) -> Mask:
+    def least_missed(self, machines: Mask, stock: VersionState) -> Mask:
         """The lowest tier, unless that would break up an idle machine or crowd the version into a rack."""
         machines = shun(machines, self._fleet.idle)
         poorest = self._poorest(machines)
@@ -55,7 +55,7 @@ class Reserve:
         tiers = zip(self._upper_tiers, upper, strict=True)
         return count * lowest + sum([(machines & tier).bit_count() * (free - lowest) for tier, free in tiers])
 
-    def appraise(self, values: Mapping[Stock, float]) -> Iterator[None]:
+    def appraise(self, values: Mapping[VersionState, float]) -> Iterator[None]:
         """Part of every sweep. It ranks in the first, and then now and again."""
         if self._sweeps % _SWEEPS_PER_RANKING == 0:
             worths = {}
@@ -67,7 +67,7 @@ class Reserve:
         self._sweeps += 1
         self._follow_free_shares()
 
-    def _rank(self, worths: dict[Host, float]) -> None:
+    def _rank(self, worths: dict[MachineEntry, float]) -> None:
         order = sorted(
             (host for host in worths if host.machine and not host.machine.dead), key=worths.__getitem__
         )

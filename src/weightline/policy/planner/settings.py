@@ -6,7 +6,7 @@ from weightline.records.base import Data
 from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 
 
-class Lever(StrEnum):
+class Feature(StrEnum):
     """A part of the policy that can be turned off to measure its effect."""
 
     SECONDS = "seconds"
@@ -29,7 +29,7 @@ class PlannerSettings(Data):
     """Drive writes a day, averaged over the fleet, for copies that no start turns out to need."""
     warming_share: float = WARMING_SHARE
     """The share of machines that may be fetching in the background, outside bursts."""
-    without: frozenset[Lever] = frozenset()
+    without: frozenset[Feature] = frozenset()
 
-    def levers(self) -> frozenset[Lever]:
-        return frozenset(Lever) - self.without
+    def levers(self) -> frozenset[Feature]:
+        return frozenset(Feature) - self.without

@@ -7,7 +7,7 @@ misses and, by evicting, causes others.
 from collections import defaultdict
 from random import Random
 
-from weightline.policy.planner.entities import Host, Stock
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.fleet import Fleet
 from weightline.policy.planner.masks import Mask, any_member, first_overlap, without
 from weightline.records.starts import Start
@@ -17,9 +17,9 @@ class _Machine:
     __slots__ = ("busy_gpus", "disk", "free_gpus", "starts")
 
     def __init__(self) -> None:
-        self.disk: dict[Stock, None] = {}
+        self.disk: dict[VersionState, None] = {}
         """Least recently used first."""
-        self.starts: dict[str, tuple[Stock, int]] = {}
+        self.starts: dict[str, tuple[VersionState, int]] = {}
         self.busy_gpus = self.free_gpus = 0
 
 
@@ -28,12 +28,12 @@ class Shadow:
         self._fleet = fleet
         self._rng = Random(0)
         """Its own, so that keeping track changes no decision."""
-        self._machines: defaultdict[Host, _Machine] = defaultdict(_Machine)
-        self._holders: defaultdict[Stock, Mask] = defaultdict(int)
+        self._machines: defaultdict[MachineEntry, _Machine] = defaultdict(_Machine)
+        self._holders: defaultdict[VersionState, Mask] = defaultdict(int)
         self._by_free_gpus: list[Mask] = [0]
-        self._placed: dict[str, Host] = {}
+        self._placed: dict[str, MachineEntry] = {}
 
-    def seed(self, host: Host) -> None:
+    def seed(self, host: MachineEntry) -> None:
         """Until its first start, a machine is taken to hold what it says."""
         machine = self._machines[host]
         if not machine.disk:
@@ -41,14 +41,14 @@ class Shadow:
             for stock in host.held:
                 self._holders[stock] |= host.bit
 
-    def reindex(self, host: Host) -> None:
+    def reindex(self, host: MachineEntry) -> None:
         machine, levels = self._machines[host], self._by_free_gpus
         levels[machine.free_gpus] = without(levels[machine.free_gpus], host.bit)
         machine.free_gpus = max(0, host.spec.gpus - machine.busy_gpus) if host.spec else 0
         levels += [0] * (machine.free_gpus + 1 - len(levels))
         levels[machine.free_gpus] |= host.bit
 
-    def forget(self, host: Host) -> None:
+    def forget(self, host: MachineEntry) -> None:
         machine = self._machines.pop(host, _Machine())
         self._by_free_gpus[machine.free_gpus] = without(self._by_free_gpus[machine.free_gpus], host.bit)
         for stock in machine.disk:
@@ -56,7 +56,7 @@ class Shadow:
         for start in machine.starts:
             del self._placed[start]
 
-    def misses(self, start: Start, stock: Stock) -> bool:
+    def misses(self, start: Start, stock: VersionState) -> bool:
         """Places a new start. Returns whether that took a fetch."""
         fleet = self._fleet
         levels, suited = self._by_free_gpus[len(start.gpus) :], fleet.suited(start.spec) & fleet.usable
@@ -66,7 +66,7 @@ class Shadow:
             self.add(start, stock, fleet.hosts[any_member(machines, self._rng)])
         return bool(machines) and not warm
 
-    def add(self, start: Start, stock: Stock, host: Host) -> None:
+    def add(self, start: Start, stock: VersionState, host: MachineEntry) -> None:
         machine = self._machines[host]
         self._placed[start.name] = host
         machine.starts[start.name] = stock, len(start.gpus)
@@ -84,7 +84,7 @@ class Shadow:
             machine.busy_gpus -= machine.starts.pop(start.name)[1]
             self.reindex(host)
 
-    def _evict(self, machine: _Machine, host: Host) -> None:
+    def _evict(self, machine: _Machine, host: MachineEntry) -> None:
         excess = sum([stock.bytes for stock in machine.disk]) - host.disk_bytes
         pinned = {stock for stock, _ in machine.starts.values()}
         for stock in list(machine.disk):

@@ -4,12 +4,12 @@ import heapq
 from collections.abc import Mapping
 
 from weightline.policy.planner.budget import Budget
-from weightline.policy.planner.effort import MACHINE
-from weightline.policy.planner.entities import Purpose, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import Purpose, VersionState
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
+from weightline.policy.planner.work_budget import MACHINE
 
 _MARGIN = 2.0
 """A new copy must be worth this many times what it evicts, so that the two never swap back."""
@@ -18,10 +18,10 @@ Offers = list[tuple[float, str]]
 """A heap of versions, by the negated value of one more copy."""
 
 
-class Standing:
+class BackgroundWarmer:
     def __init__(
         self,
-        ledger: Ledger,
+        ledger: CopyIndex,
         popularity: Popularity,
         values: Values,
         warmer: Warmer,
@@ -39,7 +39,7 @@ class Standing:
     def links_busy(self) -> bool:
         return 0 < self._share * self._ledger.fleet.size <= self._ledger.fetching.bit_count()
 
-    def offers(self, gains: Mapping[Stock, float], now: float) -> Offers:
+    def offers(self, gains: Mapping[VersionState, float], now: float) -> Offers:
         price = self._budget.price(now)
         return sorted(
             (-gain, stock.name) for stock, gain in gains.items() if gain > price and self._may_warm(stock)
@@ -65,7 +65,7 @@ class Standing:
             heapq.heappush(offers, (-self._values.marginal(stock), name))
         return True
 
-    def _may_warm(self, stock: Stock) -> bool:
+    def _may_warm(self, stock: VersionState) -> bool:
         """An explicit `--warm` settles how many copies there are until the version is first started."""
         version = stock.version
         if version is None or version.retired or not self._popularity.recurs(stock):

@@ -6,14 +6,14 @@ from random import Random
 
 from weightline.policy.planner.budget import Budget
 from weightline.policy.planner.bursts import Arrivals
-from weightline.policy.planner.entities import Fetch, Purpose, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import Fetch, Purpose, VersionState
 from weightline.policy.planner.masks import shun, without
 from weightline.policy.planner.placement import NEGLIGIBLE_SHARE
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.rereads import keep_fresh
 from weightline.policy.planner.reserve import Reserve
-from weightline.policy.planner.settings import Lever
+from weightline.policy.planner.settings import Feature
 from weightline.policy.planner.value import Values
 from weightline.policy.planner.warming import Warmer
 
@@ -39,16 +39,16 @@ class _Burst:
     """Settled at its outset, so that its own fetches do not price it out."""
 
 
-class Surges:
+class BurstPrefetcher:
     def __init__(
         self,
-        ledger: Ledger,
+        ledger: CopyIndex,
         popularity: Popularity,
         values: Values,
         reserve: Reserve,
         warmer: Warmer,
         budget: Budget,
-        levers: frozenset[Lever],
+        levers: frozenset[Feature],
         rng: Random,
     ) -> None:
         self._ledger = ledger
@@ -60,19 +60,19 @@ class Surges:
         self._budget = budget
         self._levers = levers
         self._rng = rng
-        self._arrivals: dict[Stock, Arrivals] = {}
-        self._bursting: dict[Stock, _Burst] = {}
-        self.kept_fresh: dict[Stock, None] = {}
+        self._arrivals: dict[VersionState, Arrivals] = {}
+        self._bursting: dict[VersionState, _Burst] = {}
+        self.kept_fresh: dict[VersionState, None] = {}
         """Versions so busy that one copy is always kept freshly verified."""
 
-    def record(self, stock: Stock, count: int, now: float) -> None:
+    def record(self, stock: VersionState, count: int, now: float) -> None:
         if stock not in self._arrivals:
             self._arrivals[stock] = Arrivals()
         if stock in self._bursting:
             self._bursting[stock].starts += count
         self._arrivals[stock].add(count, self._ledger.fetch_s(stock), now)
 
-    def steer(self, stock: Stock, now: float) -> bool:
+    def steer(self, stock: VersionState, now: float) -> bool:
         """Returns whether it must be steered again soon."""
         fetch_s = self._ledger.fetch_s(stock)
         expected = self._forecast(stock, _HORIZON_FETCH_TIMES * fetch_s, now)
@@ -84,9 +84,9 @@ class Surges:
             burst = self._bursting[stock]
             expected = min(expected, self._popularity.burst_may_grow_by(burst.starts, burst.chance_needed))
         # Arrivals are about Poisson, so one standard deviation is added.
-        ahead = round(expected + math.sqrt(expected)) if Lever.AHEAD in self._levers else 0
+        ahead = round(expected + math.sqrt(expected)) if Feature.AHEAD in self._levers else 0
         self._steer_fetches(stock, ahead, now)
-        if Lever.REREAD in self._levers:
+        if Feature.REREAD in self._levers:
             self._steer_rereads(stock, now)
         if not stock.startable:
             self._arrivals.pop(stock, None)
@@ -97,12 +97,12 @@ class Surges:
     def _price(self, now: float) -> float:
         return min(_HIGHEST_PRICE, self._budget.price(now))
 
-    def _chance_needed(self, stock: Stock, now: float) -> float:
+    def _chance_needed(self, stock: VersionState, now: float) -> float:
         """How likely a fetch ahead must be to be used, to pay as well as a copy made in the background."""
         loss = _LOST_SHARE * self._price(now)
         return max(_LEAST_CHANCE, loss / (loss + self._fleet.slots_when_idle(stock)))
 
-    def _forecast(self, stock: Stock, horizon_s: float, now: float) -> float:
+    def _forecast(self, stock: VersionState, horizon_s: float, now: float) -> float:
         arrivals = self._arrivals.get(stock)
         if arrivals is None or not stock.startable:
             return 0.0
@@ -111,7 +111,7 @@ class Surges:
         )
         return arrivals.forecast(horizon_s, memory_s, now)
 
-    def _steer_fetches(self, stock: Stock, expected: int, now: float) -> None:
+    def _steer_fetches(self, stock: VersionState, expected: int, now: float) -> None:
         if not (expected or stock.fetches):
             return
         fleet, warmer = self._fleet, self._warmer
@@ -136,9 +136,9 @@ class Surges:
         if not expected:
             self._trim(stock, supply - spares, now)
 
-    def _spares(self, stock: Stock, now: float) -> tuple[int, int]:
+    def _spares(self, stock: VersionState, now: float) -> tuple[int, int]:
         """Spare slots to keep for the starts that wait, and how many of them are still worth beginning."""
-        if Lever.SPARES not in self._levers:
+        if Feature.SPARES not in self._levers:
             return 0, 0
         fetch_s = self._ledger.fetch_s(stock)
         awaited = [fetch for fetch in stock.fetches.values() if fetch.waiting and not fetch.blocked]
@@ -152,7 +152,7 @@ class Surges:
         keep, begin = (max(round(_SPARE_SHARE * n), min(1, lagging)) for n in (len(awaited), early))
         return max(1, keep) * slots_each, begin * slots_each
 
-    def _trim(self, stock: Stock, surplus: int, now: float) -> None:
+    def _trim(self, stock: VersionState, surplus: int, now: float) -> None:
         """Ends the newest fetches that nothing needs now, unless a copy is worth the bytes that it lacks."""
         ledger = self._ledger
         for fetch in reversed(list(stock.fetches.values())):
@@ -171,7 +171,7 @@ class Surges:
             and self._values.of_copy(stock, now) >= left * self._price(now)
         )
 
-    def _steer_rereads(self, stock: Stock, now: float) -> None:
+    def _steer_rereads(self, stock: VersionState, now: float) -> None:
         ledger = self._ledger
         reread_s = ledger.reread_s(stock)
         wanted = 0

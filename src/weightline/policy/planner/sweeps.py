@@ -4,13 +4,13 @@ import heapq
 import math
 from collections.abc import Iterator
 
-from weightline.policy.planner.entities import Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import VersionState
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.reserve import Reserve
-from weightline.policy.planner.settings import Lever
-from weightline.policy.planner.standing import Standing
-from weightline.policy.planner.surges import Surges
+from weightline.policy.planner.settings import Feature
+from weightline.policy.planner.standing import BackgroundWarmer
+from weightline.policy.planner.surges import BurstPrefetcher
 from weightline.policy.planner.value import Values
 
 _CONSIDERED_MODELS = 500
@@ -24,13 +24,13 @@ _FRESH_SHARE = 0.03
 class Sweeps:
     def __init__(
         self,
-        ledger: Ledger,
+        ledger: CopyIndex,
         popularity: Popularity,
         values: Values,
         reserve: Reserve,
-        standing: Standing,
-        surges: Surges,
-        levers: frozenset[Lever],
+        standing: BackgroundWarmer,
+        surges: BurstPrefetcher,
+        levers: frozenset[Feature],
     ) -> None:
         self._ledger = ledger
         self._effort = ledger.effort
@@ -40,17 +40,17 @@ class Sweeps:
         self._standing = standing
         self._surges = surges
         self._levers = levers
-        self._releases: dict[Stock, None] = {}
+        self._releases: dict[VersionState, None] = {}
         self._steps: Iterator[None] | None = None
         self._now = 0.0
         self._due_at = 0.0
         self._due_at_wave = 0
 
-    def released(self, stock: Stock) -> None:
+    def released(self, stock: VersionState) -> None:
         self._releases[stock] = None
         self._due_at_wave = 0
 
-    def retired(self, stock: Stock) -> None:
+    def retired(self, stock: VersionState) -> None:
         self._releases.pop(stock, None)
 
     def next_at(self) -> float:
@@ -84,9 +84,9 @@ class Sweeps:
             yield
             stock.value_until = 0.0
             gains[stock] = self._values.marginal(stock)
-        if Lever.RESERVE in self._levers:
+        if Feature.RESERVE in self._levers:
             yield from self._reserve.appraise(gains)
-        if Lever.STANDING not in self._levers:
+        if Feature.STANDING not in self._levers:
             gains = {stock: gains[stock] for stock in releases if stock in gains}
         offers = self._standing.offers(gains, self._now)
         # Each offer gets one try. One that fails waits until new starts have changed what copies are worth.
@@ -95,10 +95,10 @@ class Sweeps:
         if offers and self._standing.links_busy:
             self._releases |= releases
             self._due_at_wave = 0
-        if Lever.REREAD in self._levers:
+        if Feature.REREAD in self._levers:
             self._keep_fresh(busiest)
 
-    def _keep_fresh(self, busiest: list[Stock]) -> None:
+    def _keep_fresh(self, busiest: list[VersionState]) -> None:
         ledger = self._ledger
         count = math.ceil(_FRESH_SHARE * ledger.fleet.size) if ledger.rates.read < math.inf else 0
         fresh = dict.fromkeys(heapq.nlargest(count, busiest, key=self._popularity.waves))

@@ -6,12 +6,12 @@ room both grow with its size, so this is also the wait saved for each byte of di
 
 import math
 
-from weightline.policy.planner.effort import VALUATION
-from weightline.policy.planner.entities import Host, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.masks import without
 from weightline.policy.planner.popularity import Popularity
 from weightline.policy.planner.reserve import Reserve
+from weightline.policy.planner.work_budget import VALUATION
 
 _UNSEEN_WAVES = 0.05
 """What a version with no history is credited with, so that rarity alone orders such copies."""
@@ -23,22 +23,22 @@ _PRESENT_WEIGHT = 0.3
 
 
 class Values:
-    def __init__(self, ledger: Ledger, popularity: Popularity, reserve: Reserve) -> None:
+    def __init__(self, ledger: CopyIndex, popularity: Popularity, reserve: Reserve) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._popularity = popularity
         self._reserve = reserve
-        self.expected: dict[Stock, float] = {}
+        self.expected: dict[VersionState, float] = {}
         """A value below which a version's copies do not fall for now, because an operator asked for them."""
 
-    def of_copy(self, stock: Stock, now: float) -> float:
+    def of_copy(self, stock: VersionState, now: float) -> float:
         """What is lost with one of its copies."""
         if now >= stock.value_until:
             stock.value = self.marginal(stock, existing=True)
             stock.value_until = now + _KEPT_FETCH_TIMES * self._ledger.fetch_s(stock)
         return max(stock.value, self.expected.get(stock, 0.0)) if self.expected else stock.value
 
-    def marginal(self, stock: Stock, existing: bool = False) -> float:
+    def marginal(self, stock: VersionState, existing: bool = False) -> float:
         """What one more copy on an idle machine would add, or what the last existing one does."""
         if not stock.startable:
             return 0.0
@@ -58,13 +58,15 @@ class Values:
         others_taken = math.pow(busy_share, min(1.0, others)) / (1 + others) ** 2
         return in_large_waves + (popularity.waves(stock) + _UNSEEN_WAVES) * others_taken
 
-    def eviction_order(self, host: Host, now: float) -> list[Stock]:
+    def eviction_order(self, host: MachineEntry, now: float) -> list[VersionState]:
         copies = [stock for stock in host.held if stock not in host.protected]
         self._ledger.effort.spent += len(copies)
         copies.sort(key=lambda stock: self.of_copy(stock, now))
         return copies
 
-    def victims(self, host: Host, order: list[Stock], needed_bytes: int) -> list[Stock] | None:
+    def victims(
+        self, host: MachineEntry, order: list[VersionState], needed_bytes: int
+    ) -> list[VersionState] | None:
         """What the agent is likely to evict for these bytes. None if that would not be enough."""
         needed_bytes -= host.free_bytes()
         victims = []
@@ -76,7 +78,7 @@ class Values:
                 needed_bytes -= stock.room_bytes
         return victims if needed_bytes <= 0 else None
 
-    def expect_to_lose(self, host: Host, victims: list[Stock]) -> None:
+    def expect_to_lose(self, host: MachineEntry, victims: list[VersionState]) -> None:
         """Counts them as gone already. Otherwise all the machines of a burst would evict the same version."""
         if victims != host.leaving:
             for stock in (*host.leaving, *victims):

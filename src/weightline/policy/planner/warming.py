@@ -3,8 +3,8 @@
 import math
 from random import Random
 
-from weightline.policy.planner.entities import Host, Purpose, Stock
-from weightline.policy.planner.ledger import Ledger
+from weightline.policy.planner.copy_index import CopyIndex
+from weightline.policy.planner.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.masks import Mask, any_member, prefer, shun, without
 from weightline.policy.planner.reserve import Reserve
 from weightline.policy.planner.value import Values
@@ -16,7 +16,7 @@ _LEAST_STALL_S = 10.0
 
 
 class Warmer:
-    def __init__(self, ledger: Ledger, values: Values, reserve: Reserve, rng: Random) -> None:
+    def __init__(self, ledger: CopyIndex, values: Values, reserve: Reserve, rng: Random) -> None:
         self._ledger = ledger
         self._fleet = ledger.fleet
         self._values = values
@@ -24,21 +24,21 @@ class Warmer:
         self._rng = rng
         self.latest_spec: dict[str, StartSpec] = {}
         """By model: its next starts probably need the same labels and runtime."""
-        self._stalled: dict[Stock, Mask] = {}
+        self._stalled: dict[VersionState, Mask] = {}
 
-    def suited(self, stock: Stock) -> Mask:
+    def suited(self, stock: VersionState) -> Mask:
         spec = self.latest_spec.get(stock.model)
         # The machines that suited it may have gone since.
         return (self._fleet.suited(spec) & self._fleet.alive if spec else 0) or self._fleet.registered
 
-    def candidates(self, stock: Stock, even_slow: bool = False) -> Mask:
+    def candidates(self, stock: VersionState, even_slow: bool = False) -> Mask:
         """Machines that lack it and whose link is idle."""
         taken = stock.holders | self._ledger.fetching | self._stalled.get(stock, 0)
         if even_slow:
             return shun(without(self._fleet.usable, taken), self._fleet.slow_disks)
         return without(self._fleet.usable, taken | self._fleet.slow | self._fleet.slow_disks)
 
-    def yielding(self, stock: Stock) -> Mask:
+    def yielding(self, stock: VersionState) -> Mask:
         """Machines that lack it and whose link is busy only with background warming."""
         ledger = self._ledger
         taken = (
@@ -51,14 +51,14 @@ class Warmer:
         return without(self._fleet.usable & ledger.background, taken | self._fleet.slow_disks)
 
     def begin(
-        self, stock: Stock, candidates: Mask, purpose: Purpose, worth: float, now: float
-    ) -> Host | None:
+        self, stock: VersionState, candidates: Mask, purpose: Purpose, worth: float, now: float
+    ) -> MachineEntry | None:
         """On one of the candidates that has only to evict copies worth less than `worth`, if it finds one."""
         shared = 0
-        for other, size in self._ledger.kinship.relatives(stock):
+        for other, size in self._ledger.shared_files.relatives(stock):
             if size > shared and candidates & other.holders:
                 candidates, shared = prefer(candidates, other.holders), size
-        best: tuple[float, Host, list[Stock]] | None = None
+        best: tuple[float, MachineEntry, list[VersionState]] | None = None
         for attempt in range(_TRIED_MACHINES):
             if not candidates:
                 break
@@ -86,7 +86,7 @@ class Warmer:
         self._values.expect_to_lose(host, victims)
         return host
 
-    def call_off_hopeless(self, stock: Stock, now: float) -> None:
+    def call_off_hopeless(self, stock: VersionState, now: float) -> None:
         """Ends fetches that no start waits for and that are slow, stuck or unwanted."""
         stall_s = max(_LEAST_STALL_S, _STALLED_FETCH_TIMES * self._ledger.fetch_s(stock))
         for fetch in [fetch for fetch in stock.fetches.values() if not fetch.waiting]:
@@ -97,7 +97,7 @@ class Warmer:
             elif not stock.startable or (stock.slow & bit and fetch.serves_burst):
                 self._ledger.end_fetch(fetch, now)
 
-    def make_way(self, host: Host, now: float) -> None:
+    def make_way(self, host: MachineEntry, now: float) -> None:
         """Gives the whole link to something more pressing."""
         for fetch in [f for f in host.fetches.values() if not f.waiting and f.purpose is not Purpose.ADOPTED]:
             self._ledger.stirred[fetch.stock] = None
@@ -107,7 +107,7 @@ class Warmer:
         """Lets machines on which a fetch stalled be tried again."""
         self._stalled.clear()
 
-    def origin_has_room(self, stock: Stock) -> bool:
+    def origin_has_room(self, stock: VersionState) -> bool:
         """Whether warming this version would leave the origin able to feed a cold start at full speed."""
         ledger = self._ledger
         if stock.holders & self._fleet.usable or stock.fetches:

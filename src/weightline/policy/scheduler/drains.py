@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import MirroredRecord
 from weightline.records.deployments import RollLimits
 from weightline.records.starts import Start
@@ -11,37 +11,37 @@ from weightline.records.starts import Start
 class Drains:
     """Each scheduler times a drain from when it first saw it, so no two clocks are ever compared."""
 
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache = cache
         self._spans: dict[str, tuple[float, float]] = {}
-        """When each drain began and when it ends, on the ledger's `working_s`."""
-        ledger.listeners.append(self._changed)
+        """When each drain began and when it ends, on the cache's `working_s`."""
+        cache.listeners.append(self._changed)
 
     def elapsed_s(self, start: Start) -> float:
-        return self._ledger.working_s - self._spans[start.name][0]
+        return self._cache.working_s - self._spans[start.name][0]
 
     def remaining_s(self, start: Start) -> float:
         span = self._spans.get(start.name)
-        return span[1] - self._ledger.working_s if span else 0.0
+        return span[1] - self._cache.working_s if span else 0.0
 
     def end(self, start: Start) -> None:
-        self._ledger.write(replace(start, stop_at=None))
+        self._cache.write(replace(start, stop_at=None))
 
     def continue_from(self, earlier: "Drains") -> None:
-        shift_s = self._ledger.working_s - earlier._ledger.working_s
+        shift_s = self._cache.working_s - earlier._cache.working_s
         for name in self._spans:
             if span := earlier._spans.get(name):
                 self._spans[name] = span[0] + shift_s, span[1] + shift_s
 
     def sweep(self) -> None:
-        ledger = self._ledger
-        for name in [name for name, (_, end_s) in self._spans.items() if end_s <= ledger.working_s]:
-            self.end(ledger.state.starts[name])
+        cache = self._cache
+        for name in [name for name, (_, end_s) in self._spans.items() if end_s <= cache.working_s]:
+            self.end(cache.state.starts[name])
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(new, Start) and new.stop_at is not None:
             if new.name not in self._spans:
-                self._spans[new.name] = self._ledger.working_s, self._ledger.working_s + self._length_s(new)
+                self._spans[new.name] = self._cache.working_s, self._cache.working_s + self._length_s(new)
         elif isinstance(old, Start):
             self._spans.pop(old.name, None)
 
@@ -49,5 +49,5 @@ class Drains:
         if start.drain_s is not None:
             return start.drain_s
         # Release 0.3.0 recorded only when a drain would end by its own clock.
-        deployment = self._ledger.state.deployments.get(start.deployment or "")
+        deployment = self._cache.state.deployments.get(start.deployment or "")
         return (deployment.limits if deployment else RollLimits()).drain_s

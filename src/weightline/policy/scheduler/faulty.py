@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Machine
 from weightline.records.starts import Start, StartSpec, State
@@ -26,13 +26,13 @@ class _Record:
 class FaultyMachines:
     """A machine is set aside after three failures in a row of releases that work on another machine."""
 
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache = cache
         self._releases: dict[Release, _Record] = {}
         self._strikes: dict[str, list[Release]] = {}
         self._set_aside: dict[str, float] = {}
         """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
-        ledger.listeners.append(self._changed)
+        cache.listeners.append(self._changed)
 
     def suspects(self, spec: StartSpec) -> Collection[str]:
         """Machines to try last. A faulty one has a warm copy and free GPUs, so it would draw every start."""
@@ -48,21 +48,21 @@ class FaultyMachines:
         del strikes[: -4 * STRIKES]
 
     def sweep(self, machines_alive: int) -> None:
-        ledger = self._ledger
-        machines = ledger.state.machines
+        cache = self._cache
+        machines = cache.state.machines
         for name in [
-            name for name, since in self._set_aside.items() if ledger.working_s - since >= SET_ASIDE_S
+            name for name, since in self._set_aside.items() if cache.working_s - since >= SET_ASIDE_S
         ]:
-            ledger.write(replace(machines[name], set_aside_until=0.0))
+            cache.write(replace(machines[name], set_aside_until=0.0))
         # However the evidence looks, most of the fleet stays in use. It may have shrunk since the last sweep.
         most = max(1, machines_alive // 3)
         for name in list(self._set_aside)[:-most]:
-            ledger.write(replace(machines[name], set_aside_until=0.0))
+            cache.write(replace(machines[name], set_aside_until=0.0))
         for name, strikes in list(self._strikes.items()):
             blamed = sum(self._works_elsewhere(release, name) for release in strikes)
             if blamed >= STRIKES and len(self._set_aside) < most:
                 del self._strikes[name]
-                ledger.write(replace(machines[name], set_aside_until=ledger.now + SET_ASIDE_S))
+                cache.write(replace(machines[name], set_aside_until=cache.now + SET_ASIDE_S))
 
     def _works_elsewhere(self, release: Release, machine: str) -> bool:
         record = self._releases.get(release)
@@ -83,7 +83,7 @@ class FaultyMachines:
                 record.failed_on.pop(new.machine, None)
                 self._strikes.pop(new.machine, None)
         elif isinstance(new, Machine) and new.set_aside_until and not new.dead:
-            self._set_aside.setdefault(new.name, self._ledger.working_s)
+            self._set_aside.setdefault(new.name, self._cache.working_s)
         elif isinstance(old, Machine):
             self._set_aside.pop(old.name, None)
             if not isinstance(new, Machine) or new.dead:

@@ -7,7 +7,7 @@ from random import Random
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
@@ -47,9 +47,9 @@ class Guide:
     """Lives for one term of leadership."""
 
     def __init__(
-        self, ledger: Ledger, planner: Planner, liveness: Liveness, fanout: Fanout, rng: Random
+        self, cache: SchedulerCache, planner: Planner, liveness: Liveness, fanout: Fanout, rng: Random
     ) -> None:
-        self._ledger = ledger
+        self._cache = cache
         self._planner = planner
         self._liveness = liveness
         self._fanout = fanout
@@ -70,18 +70,18 @@ class Guide:
 
     def review(self, name: str) -> None:
         """Makes the machine a receiver of what it should fetch, and of what it is repairing by itself."""
-        ledger = self._ledger
-        machine = ledger.state.machines.get(name)
+        cache = self._cache
+        machine = cache.state.machines.get(name)
         if machine is None:
             self._wants.pop(name, None)
         versions: tuple[str, ...] = ()
         if machine and self._is_reachable(name):
-            report = ledger.report_of(machine)
+            report = cache.report_of(machine)
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
             wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
-            versions = tuple(version for version in wanted if version in ledger.state.versions)
+            versions = tuple(version for version in wanted if version in cache.state.versions)
         before = self._fetching.pop(name, ())
         if versions:
             self._fetching[name] = versions
@@ -99,8 +99,8 @@ class Guide:
                     swarm.replan_at = 0.0
 
     def step(self) -> dict[str, Guidance]:
-        ledger = self._ledger
-        for machine, wants in self._planner.wants(ledger.now).items():
+        cache = self._cache
+        for machine, wants in self._planner.wants(cache.now).items():
             self._wants[machine] = wants
             self._unsent[machine] = None
             self.review(machine)
@@ -111,13 +111,13 @@ class Guide:
                 del self._swarms[version]
                 self._fanout.end(version)
                 self._planner.set_slow(version, set())
-            elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= ledger.now):
-                feeds = len(swarm.receivers) * stripe_count(ledger.state.versions[version].manifest.bytes)
+            elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= cache.now):
+                feeds = len(swarm.receivers) * stripe_count(cache.state.versions[version].manifest.bytes)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
                 swarm.last_step = self._sequence
                 if not swarm.owes_plans:
-                    self._rested_at = max(self._rested_at, ledger.now - REST_SAVED_S) + feeds * REST_S_A_FEED
+                    self._rested_at = max(self._rested_at, cache.now - REST_SAVED_S) + feeds * REST_S_A_FEED
                 swarm.replanning = swarm.replanning or self._replan(version, swarm)
                 if next(swarm.replanning):
                     swarm.replanning = None
@@ -135,23 +135,23 @@ class Guide:
                     version: swarm.plans[name] for version, swarm in swarms.items() if name in swarm.plans
                 }
                 wants = self._wants.get(name, _NO_WANTS)
-                guidance[name] = Guidance(self._ledger.epoch, self._sequence, wants, plans)
+                guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
         return guidance
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
-        ledger = self._ledger
-        swarm.replan_at = ledger.now + REPLAN_S
+        cache = self._cache
+        swarm.replan_at = cache.now + REPLAN_S
         receivers = {
             name: Receiver(
                 self._peer(name),
                 self._is_awaited(name, version),
-                work_on(ledger.reports.get(name), version),
-                ledger.state.machines[name].spec.level > 1,
+                work_on(cache.reports.get(name), version),
+                cache.state.machines[name].spec.level > 1,
             )
             for name in swarm.receivers
         }
         holders = {name: self._peer(name) for name in self._sources(version, swarm)}
-        steps = self._fanout.plan_in_steps(ledger.state.versions[version], receivers, holders, ledger.now)
+        steps = self._fanout.plan_in_steps(cache.state.versions[version], receivers, holders, cache.now)
         while (changed := next(steps)) is None:
             yield False
         swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
@@ -160,7 +160,7 @@ class Guide:
         yield True
 
     def _sources(self, version: str, swarm: _Swarm) -> list[str]:
-        holders = self._ledger.state.holders[version]
+        holders = self._cache.state.holders[version]
 
         def can_serve(name: str) -> bool:
             return name in holders and name not in swarm.receivers and self._is_reachable(name)
@@ -174,13 +174,13 @@ class Guide:
         return list(sources)
 
     def _is_reachable(self, name: str) -> bool:
-        machine = self._ledger.state.machines.get(name)
+        machine = self._cache.state.machines.get(name)
         return machine is not None and not machine.dead and not self._liveness.is_silent(name)
 
     def _is_awaited(self, machine: str, version: str) -> bool:
-        starts = self._ledger.state.starts_on[machine].values()
+        starts = self._cache.state.starts_on[machine].values()
         return any(start.state is State.QUEUED and start.spec.version == version for start in starts)
 
     def _peer(self, name: str) -> Peer:
-        spec = self._ledger.state.machines[name].spec
+        spec = self._cache.state.machines[name].spec
         return Peer(name, spec.rack, spec.peer_address)

@@ -5,7 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import holding_of, runs_outdated_runtime, trouble_of
 from weightline.records.catalog import MirroredRecord
@@ -21,25 +21,25 @@ WRITES_PER_STEP = 250
 class Health:
     """Commits each server's trouble as its start's `reason`, so that routers get an event for it."""
 
-    def __init__(self, ledger: Ledger, liveness: Liveness) -> None:
+    def __init__(self, cache: SchedulerCache, liveness: Liveness) -> None:
         self.troubles: dict[str, Reason] = {}
         self.outdated: set[str] = set()
         self.on_change: Callable[[Start], None] = lambda _: None
-        self._ledger = ledger
+        self._cache = cache
         self._liveness = liveness
         self._unwritten: dict[str, None] = {}
-        ledger.listeners.append(self._changed)
+        cache.listeners.append(self._changed)
 
     def review(self, machine: Machine) -> None:
         """After any news of the machine."""
-        ledger = self._ledger
-        report, silent = ledger.report_of(machine), self._liveness.is_silent(machine.name)
-        for start in list(ledger.state.starts_on[machine.name].values()):
+        cache = self._cache
+        report, silent = cache.report_of(machine), self._liveness.is_silent(machine.name)
+        for start in list(cache.state.starts_on[machine.name].values()):
             if start.state not in (State.RUNNING, State.STOPPING):
                 continue
             name, held = start.name, holding_of(report, start)
             if held and held.phase is Phase.READY and held.endpoint not in (None, start.endpoint):
-                ledger.write(replace(start, endpoint=held.endpoint))
+                cache.write(replace(start, endpoint=held.endpoint))
             trouble, outdated = trouble_of(start, silent, held), runs_outdated_runtime(machine, held)
             if (_kind(trouble), outdated) != (_kind(self.troubles.get(name)), name in self.outdated):
                 self._forget(name)
@@ -52,15 +52,15 @@ class Health:
                 self._unwritten[name] = None
 
     def publish(self) -> None:
-        ledger = self._ledger
+        cache = self._cache
         # A leader of release 0.3.0 would never clear such a reason. Until then, reads work it out themselves.
-        if ledger.format < 2:
+        if cache.format < 2:
             return
         for name in list(islice(self._unwritten, WRITES_PER_STEP)):
             del self._unwritten[name]
-            start, trouble = ledger.state.starts[name], self.troubles.get(name)
+            start, trouble = cache.state.starts[name], self.troubles.get(name)
             if start.reason != trouble:
-                ledger.write(replace(start, reason=trouble))
+                cache.write(replace(start, reason=trouble))
 
     def _forget(self, name: str) -> None:
         self.troubles.pop(name, None)

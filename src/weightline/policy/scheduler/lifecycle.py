@@ -4,8 +4,8 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
-from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
@@ -20,19 +20,21 @@ _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 
 class Lifecycle:
-    def __init__(self, ledger: Ledger, starts: Starts, waiting: Waiting, faulty: FaultyMachines) -> None:
-        self._ledger = ledger
+    def __init__(
+        self, cache: SchedulerCache, starts: Starts, waiting: Waiting, faulty: FaultyMachines
+    ) -> None:
+        self._cache = cache
         self._starts = starts
         self._waiting = waiting
         self._faulty = faulty
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
         """The sender of an adoption checks the history, but a start can end while the command travels."""
-        ledger.end_listeners.append(lambda start: self._lately_ended.append(start.name))
+        cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
 
     def reconcile(self, machine: Machine) -> None:
-        ledger = self._ledger
-        live = ledger.state.starts_on[machine.name]
-        report = None if machine.dead else ledger.report_of(machine)
+        cache = self._cache
+        live = cache.state.starts_on[machine.name]
+        report = None if machine.dead else cache.report_of(machine)
         holdings = report.holdings if report else ()
         for holding in holdings:
             start = live.get(holding.start_id)
@@ -47,23 +49,23 @@ class Lifecycle:
                 self._waiting.move_if_stranded(start)
             elif (
                 machine.duty is Duty.DRAINING
-                and start.deployment not in ledger.state.deployments
+                and start.deployment not in cache.state.deployments
                 and not _serves_an_outside_server(start, machine)
             ):
                 self._starts.stop(start, DRAIN_S)
 
     def adopt(self, command: AdoptServers) -> None:
-        ledger = self._ledger
-        (machine,) = ledger.machines((command.machine,))
-        live = ledger.state.starts_on[machine.name]
+        cache = self._cache
+        (machine,) = cache.machines((command.machine,))
+        live = cache.state.starts_on[machine.name]
         for held in command.exited:
             start = live.get(held.start_id)
             if start and start.attempt == held.attempt and start.state is not State.QUEUED:
                 self._follow_placed(machine, start, held)
         if to_stop := tuple(name for name in command.ended if name not in machine.lost):
-            ledger.write(replace(machine, lost=machine.lost + to_stop))
+            cache.write(replace(machine, lost=machine.lost + to_stop))
         for held in command.holdings:
-            if held.start_id in ledger.state.starts or held.start_id in machine.lost or machine.dead:
+            if held.start_id in cache.state.starts or held.start_id in machine.lost or machine.dead:
                 continue
             if held.start_id in self._lately_ended:
                 continue
@@ -73,32 +75,32 @@ class Lifecycle:
                 continue
             for rival in rivals:
                 self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
-            ledger.write(
+            cache.write(
                 Start(
                     held.start_id,
                     held.spec,
                     State.PLACED,
-                    ledger.now,
+                    cache.now,
                     machine.name,
                     held.attempt,
                     held.gpus,
                     deployment=held.deployment,
                     decisions=(f"{machine.name} was found running it, with no record in the catalog",),
-                    placed_at=ledger.now,
+                    placed_at=cache.now,
                 )
             )
 
     def _follow_queued(
         self, machine: Machine, start: Start, holding: Holding, neighbours: tuple[Holding, ...]
     ) -> None:
-        now = self._ledger.now
+        now = self._cache.now
         if holding.phase is Phase.PINNED and machine.duty is not Duty.DRAINING:
             # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
             if start.gpus and any(
                 held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours
             ):
                 return
-            self._ledger.write(
+            self._cache.write(
                 replace(
                     start,
                     state=State.PLACED,
@@ -114,29 +116,29 @@ class Lifecycle:
                 self._faulty.failed(start, machine.name)
             self._waiting.rejected(start, machine.name, reason)
         elif holding.phase is Phase.FETCHING and not start.fetched:
-            self._ledger.write(replace(start, fetched=True))
+            self._cache.write(replace(start, fetched=True))
 
     def _follow_placed(self, machine: Machine, start: Start, holding: Holding) -> None:
-        ledger = self._ledger
+        cache = self._cache
         if holding.phase is Phase.READY and start.state is State.PLACED:
-            ledger.write(
+            cache.write(
                 replace(
                     start,
                     state=State.RUNNING,
                     endpoint=holding.endpoint,
                     cache_dir=holding.cache_dir,
                     model_dir=holding.model_dir,
-                    running_at=ledger.now,
+                    running_at=cache.now,
                 )
             )
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
             if start.state is State.STOPPING:
-                ledger.end(start, State.STOPPED, None)
+                cache.end(start, State.STOPPED, None)
                 return
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
             if start.state is State.PLACED and reason.code in _SERVER_FAULTS:
                 self._faulty.failed(start, machine.name)
-            ledger.end(start, State.FAILED, reason)
+            cache.end(start, State.FAILED, reason)
 
 
 def _serves_an_outside_server(start: Start, machine: Machine) -> bool:

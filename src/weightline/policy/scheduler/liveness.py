@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
@@ -27,9 +27,9 @@ REMOVALS_A_SWEEP = 100
 class Liveness:
     """Tracks which machines are usable, silent or dead, and makes the decisions that follow from silence."""
 
-    def __init__(self, ledger: Ledger, planner: Planner, dead_after_s: float) -> None:
+    def __init__(self, cache: SchedulerCache, planner: Planner, dead_after_s: float) -> None:
         self.usable: set[str] = set()
-        self._ledger = ledger
+        self._cache = cache
         self._planner = planner
         self._dead_after_s = dead_after_s
         self._silent_since: dict[str, float] = {}
@@ -39,12 +39,12 @@ class Liveness:
         """Neither silent nor reconciled: about to be one or the other."""
         self._dead_since: dict[str, float] = {}
         """Longest dead first. A controller that restarts begins to count again."""
-        ledger.listeners.append(self._changed)
+        cache.listeners.append(self._changed)
 
     @property
     def alive(self) -> int:
         """The size of the fleet, for any limit that is a share of it."""
-        return len(self._ledger.state.machines) - len(self._dead_since)
+        return len(self._cache.state.machines) - len(self._dead_since)
 
     @property
     def settled(self) -> bool:
@@ -63,25 +63,25 @@ class Liveness:
         since = self._silent_since.get(machine)
         if since is None:
             return False
-        return self._ledger.working_s - since >= seconds * (SUSPICION_PATIENCE if self.suspects_itself else 1)
+        return self._cache.working_s - since >= seconds * (SUSPICION_PATIENCE if self.suspects_itself else 1)
 
     def silent_machines(self) -> list[str]:
         return list(self._undecided)
 
     def set_presence(self, machine: str, presence: Presence) -> None:
         if presence is Presence.SILENT:
-            self._silent_since.setdefault(machine, self._ledger.working_s)
+            self._silent_since.setdefault(machine, self._cache.working_s)
         else:
             self._silent_since.pop(machine, None)
         self.review(machine)
 
     def review(self, name: str) -> None:
-        machine = self._ledger.state.machines.get(name)
+        machine = self._cache.state.machines.get(name)
         alive = machine is not None and not machine.dead
         silent = name in self._silent_since
-        reconciled = machine is not None and self._ledger.report_of(machine) is not None
+        reconciled = machine is not None and self._cache.report_of(machine) is not None
         if machine and machine.dead:
-            self._dead_since.setdefault(name, self._ledger.working_s)
+            self._dead_since.setdefault(name, self._cache.working_s)
         else:
             self._dead_since.pop(name, None)
         _set_member(self._awaited, name, alive and not silent and not reconciled)
@@ -96,52 +96,50 @@ class Liveness:
             self._planner.set_usable(name, usable)
 
     def overdue(self) -> list[Machine]:
-        known = self._ledger.state.machines
+        known = self._cache.state.machines
         return [known[name] for name in self._undecided if self.silent_for(name, self._dead_after_s)]
 
     def declare_dead(self, machine: Machine, why: str) -> None:
         """Its placed starts are lost. Its queued ones were never allowed to run, so they can go elsewhere."""
-        ledger = self._ledger
+        cache = self._cache
         lost = [
-            start
-            for start in ledger.state.starts_on[machine.name].values()
-            if start.state is not State.QUEUED
+            start for start in cache.state.starts_on[machine.name].values() if start.state is not State.QUEUED
         ]
         for start in lost:
-            ledger.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))
+            cache.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))
         lost_ids = machine.lost + tuple(start.name for start in lost)
-        ledger.write(
-            replace(machine, dead=True, dead_revision=ledger.revision, lost=lost_ids, set_aside_until=0.0)
+        cache.write(
+            replace(machine, dead=True, dead_revision=cache.revision, lost=lost_ids, set_aside_until=0.0)
         )
 
     def remove_long_dead(self) -> None:
         """Their keys stay valid, so a machine that returns from repair simply registers again."""
-        ledger = self._ledger
+        cache = self._cache
         for name, since in list(islice(self._dead_since.items(), REMOVALS_A_SWEEP)):
             crowded = len(self._dead_since) > MOST_DEAD_LISTED
-            if ledger.working_s - since < (REMOVE_SURPLUS_DEAD_AFTER_S if crowded else REMOVE_DEAD_AFTER_S):
+            if cache.working_s - since < (REMOVE_SURPLUS_DEAD_AFTER_S if crowded else REMOVE_DEAD_AFTER_S):
                 break
-            if self.is_silent(name) and not ledger.state.starts_on[name]:
-                machines.remove(ledger, name)
+            if self.is_silent(name) and not cache.state.starts_on[name]:
+                machines.remove(cache, name)
 
     def revive_if_reconciled(self, machine: Machine) -> None:
         """Clears `dead` and `lost` once the agent knows of them and the lost servers are gone."""
-        report = self._ledger.report_of(machine)
+        report = self._cache.report_of(machine)
         if report is None or report.revision <= machine.dead_revision or self.is_silent(machine.name):
             return
         if not any(
             held.start_id in machine.lost and held.phase is not Phase.EXITED for held in report.holdings
         ):
-            self._ledger.write(replace(machine, dead=False, dead_revision=0, lost=()))
+            self._cache.write(replace(machine, dead=False, dead_revision=0, lost=()))
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(new, Machine):
             if isinstance(old, Machine) and old.incarnation != new.incarnation and self.is_silent(new.name):
-                self._silent_since[new.name] = self._ledger.working_s
+                self._silent_since[new.name] = self._cache.working_s
             self.review(new.name)
         elif isinstance(old, Machine):
             self._silent_since.pop(old.name, None)
-            self._ledger.reports.pop(old.name, None)
+            self._cache.reports.pop(old.name, None)
             self.review(old.name)
 
 

@@ -2,16 +2,16 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import Deletion
 from weightline.records.commands import EnrolMachine, ForgetMachines, SetDuty
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, WeightlineError
 
 
-def enrol(ledger: Ledger, command: EnrolMachine) -> None:
+def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
     name = command.machine
-    known = ledger.state.enrolments.get(name) or Enrolment(name, None)
+    known = cache.state.enrolments.get(name) or Enrolment(name, None)
     if command.credential in known.revoked:
         raise WeightlineError(
             Code.UNAUTHORIZED,
@@ -19,7 +19,7 @@ def enrol(ledger: Ledger, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        ledger.write(replace(known, credential=command.credential))
+        cache.write(replace(known, credential=command.credential))
     elif known.credential != command.credential:
         raise WeightlineError(
             Code.NAME_IN_USE,
@@ -27,24 +27,24 @@ def enrol(ledger: Ledger, command: EnrolMachine) -> None:
         )
 
 
-def set_duty(ledger: Ledger, command: SetDuty) -> None:
-    for machine in ledger.machines(command.machines):
-        ledger.write(replace(machine, duty=command.duty, set_aside_until=0.0))
+def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
+    for machine in cache.machines(command.machines):
+        cache.write(replace(machine, duty=command.duty, set_aside_until=0.0))
 
 
-def forget(ledger: Ledger, command: ForgetMachines) -> None:
-    state = ledger.state
+def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
+    state = cache.state
     # A machine can be enrolled without ever having registered.
-    ledger.machines(tuple(name for name in command.machines if name not in state.enrolments))
+    cache.machines(tuple(name for name in command.machines if name not in state.enrolments))
     if busy := [name for name in command.machines if state.starts_on[name]]:
         raise WeightlineError(
             Code.CONFLICT, f"{', '.join(busy[:10])} still has live starts; drain it or declare it dead first"
         )
-    _check_no_last_copy(ledger, command.machines)
+    _check_no_last_copy(cache, command.machines)
     for name in command.machines:
-        remove(ledger, name)
+        remove(cache, name)
         if (enrolment := state.enrolments.get(name)) and enrolment.credential:
-            ledger.write(_revoke(enrolment, enrolment.credential, ledger.now))
+            cache.write(_revoke(enrolment, enrolment.credential, cache.now))
 
 
 def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
@@ -56,8 +56,8 @@ def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
     return replace(enrolment, credential=None, revoked=tuple(kept), revoked_at=times, duty=Duty.ACTIVE)
 
 
-def _check_no_last_copy(ledger: Ledger, names: tuple[str, ...]) -> None:
-    state, leaving = ledger.state, set(names)
+def _check_no_last_copy(cache: SchedulerCache, names: tuple[str, ...]) -> None:
+    state, leaving = cache.state, set(names)
 
     def alive(name: str) -> bool:
         return name in state.machines and not state.machines[name].dead
@@ -78,10 +78,10 @@ def _check_no_last_copy(ledger: Ledger, names: tuple[str, ...]) -> None:
                 )
 
 
-def remove(ledger: Ledger, name: str) -> None:
+def remove(cache: SchedulerCache, name: str) -> None:
     """Drops a machine's records. Its enrolment keeps what must still hold if the machine comes back."""
-    machine, enrolment = ledger.state.machines.get(name), ledger.state.enrolments.get(name)
+    machine, enrolment = cache.state.machines.get(name), cache.state.enrolments.get(name)
     if machine and enrolment and (machine.lost or machine.duty is not Duty.ACTIVE):
-        ledger.write(replace(enrolment, lost=machine.lost, duty=machine.duty))
-    ledger.write(Deletion(Inventory, name))
-    ledger.write(Deletion(Machine, name))
+        cache.write(replace(enrolment, lost=machine.lost, duty=machine.duty))
+    cache.write(Deletion(Inventory, name))
+    cache.write(Deletion(Machine, name))

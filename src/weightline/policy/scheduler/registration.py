@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.machines import enrol
 from weightline.records.catalog import MirroredRecord
 from weightline.records.commands import EnrolMachine, RegisterAgent
@@ -33,31 +33,31 @@ class Registrations:
     but not on a clone, whose original may still run them.
     """
 
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache = cache
         self._refused: dict[str, _Refused] = {}
         self._contested: dict[str, Machine] = {}
-        ledger.listeners.append(self._changed)
+        cache.listeners.append(self._changed)
 
     def register(self, command: RegisterAgent, heard: bool) -> None:
         """`heard`: the machine's present process is sending heartbeats."""
-        ledger, name = self._ledger, command.machine
-        enrol(ledger, EnrolMachine(name, command.credential))
-        known = ledger.state.machines.get(name)
-        restored = command.incarnation > 0 and command.generation != ledger.generation
+        cache, name = self._cache, command.machine
+        enrol(cache, EnrolMachine(name, command.credential))
+        known = cache.state.machines.get(name)
+        restored = command.incarnation > 0 and command.generation != cache.generation
         if known and known.process_id == command.process_id:
             dead_revision = 0 if restored else known.dead_revision
-            ledger.write(replace(known, spec=command.spec, dead_revision=dead_revision))
+            cache.write(replace(known, spec=command.spec, dead_revision=dead_revision))
             return
         if known and not restored:
             self._check_successor(known, command.spec, taken=heard or command.incarnation > 0)
         machine = known or self._returning(command)
         # Starting from the revision keeps incarnations rising even when a name is forgotten and used again.
-        incarnation = max(machine.incarnation, command.incarnation, ledger.revision) + 1
+        incarnation = max(machine.incarnation, command.incarnation, cache.revision) + 1
         if _is_other_host(machine.spec, command.spec):
             self._refused.pop(name, None)
             machine = replace(machine, rival="")
-        ledger.write(
+        cache.write(
             replace(
                 machine,
                 spec=command.spec,
@@ -69,14 +69,14 @@ class Registrations:
         )
 
     def sweep(self) -> None:
-        now_s = self._ledger.working_s
+        now_s = self._cache.working_s
         for name in self._contested:
             self._refused.setdefault(name, _Refused(now_s, now_s))
         for name, refused in list(self._refused.items()):
             if now_s - refused.last_s >= RIVAL_LAPSES_S:
                 del self._refused[name]
                 if name in self._contested:
-                    self._ledger.write(replace(self._contested[name], rival=""))
+                    self._cache.write(replace(self._contested[name], rival=""))
 
     def notices(self) -> list[str]:
         machines = list(self._contested.values())
@@ -87,8 +87,8 @@ class Registrations:
 
     def _returning(self, command: RegisterAgent) -> Machine:
         """A machine with no record. If it had lost starts, it is dead until it shows that they are gone."""
-        enrolment = self._ledger.state.enrolments[command.machine]
-        self._ledger.write(replace(enrolment, lost=(), duty=Duty.ACTIVE))
+        enrolment = self._cache.state.enrolments[command.machine]
+        self._cache.write(replace(enrolment, lost=(), duty=Duty.ACTIVE))
         return Machine(
             command.machine,
             command.spec,
@@ -101,16 +101,16 @@ class Registrations:
 
     def _check_successor(self, known: Machine, spec: MachineSpec, taken: bool) -> None:
         """Raises unless a new process with this spec may replace the known one."""
-        ledger = self._ledger
+        cache = self._cache
         if _is_other_host(known.spec, spec):
             # Another host at the same address is the machine after a reboot, unless both were seen at once.
             doubtful = spec.peer_address != known.spec.peer_address or spec.peer_address == known.rival
-            starts = ledger.state.starts_on[known.name].values()
+            starts = cache.state.starts_on[known.name].values()
             if taken or (doubtful and any(start.state is not State.QUEUED for start in starts)):
-                refused = self._refused.setdefault(known.name, _Refused(ledger.working_s, ledger.working_s))
-                refused.last_s = ledger.working_s
+                refused = self._refused.setdefault(known.name, _Refused(cache.working_s, cache.working_s))
+                refused.last_s = cache.working_s
                 if doubtful or refused.last_s - refused.first_s >= HANDOVER_S:
-                    ledger.write(replace(known, rival=spec.peer_address))
+                    cache.write(replace(known, rival=spec.peer_address))
                     raise WeightlineError(Code.NAME_IN_USE, _clash(known, spec.peer_address), "key_shared")
         if taken:
             raise WeightlineError(

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, versions
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments import Context, Deployments
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.registration import Registrations
@@ -69,20 +69,20 @@ class Scheduler:
     def __init__(self, settings: SchedulerSettings, rng: Random) -> None:
         self._settings = settings
         self._rng = rng
-        ledger = self._ledger = Ledger()
-        self.state = ledger.state
-        self.planner = Planner(ledger.state, settings.planner, rng, settings.chooser)
-        ledger.listeners += [lambda old, new: self.planner.changed(old, new, ledger.now), self._changed]
-        self.liveness = Liveness(ledger, self.planner, settings.dead_after_s)
-        self._registrations = Registrations(ledger)
-        self._faulty = FaultyMachines(ledger)
-        self._starts = Starts(ledger, self.planner, self._faulty)
-        self._waiting = Waiting(ledger, self._starts, self.liveness, settings.stall_timeout_s)
-        self._lifecycle = Lifecycle(ledger, self._starts, self._waiting, self._faulty)
-        self._drains = Drains(ledger)
-        self._health = Health(ledger, self.liveness)
+        cache = self._cache = SchedulerCache()
+        self.state = cache.state
+        self.planner = Planner(cache.state, settings.planner, rng, settings.chooser)
+        cache.listeners += [lambda old, new: self.planner.changed(old, new, cache.now), self._changed]
+        self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
+        self._registrations = Registrations(cache)
+        self._faulty = FaultyMachines(cache)
+        self._starts = Starts(cache, self.planner, self._faulty)
+        self._waiting = Waiting(cache, self._starts, self.liveness, settings.stall_timeout_s)
+        self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
+        self._drains = Drains(cache)
+        self._health = Health(cache, self.liveness)
         self._deployments = Deployments(
-            Context(ledger, self.planner, self._starts, self._drains, self.liveness, self._health)
+            Context(cache, self.planner, self._starts, self._drains, self.liveness, self._health)
         )
         self._guide: Guiding | None = None
         self._inventories: dict[str, Inventory] = {}
@@ -94,36 +94,36 @@ class Scheduler:
 
     def observe(self, change: Change, now: float) -> None:
         """A committed change, while another scheduler leads."""
-        self._ledger.now = now
-        self._ledger.observe(change)
+        self._cache.now = now
+        self._cache.observe(change)
 
     def committed(
         self, generation: int, revision: int, now: float, catalog_format: int = CATALOG_FORMAT
     ) -> None:
         """After every transaction, whoever wrote it."""
-        ledger = self._ledger
-        ledger.now, ledger.format = now, catalog_format
-        restored = generation != ledger.generation
-        ledger.committed(generation, revision)
+        cache = self._cache
+        cache.now, cache.format = now, catalog_format
+        restored = generation != cache.generation
+        cache.committed(generation, revision)
         if restored:
             for name in self.state.machines:
                 self.liveness.review(name)
 
     def lead(self, epoch: int, now: float, guide: Guiding | None = None) -> None:
-        ledger, settings = self._ledger, self._settings
-        ledger.now, ledger.epoch = now, epoch
+        cache, settings = self._cache, self._settings
+        cache.now, cache.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
-        self._guide = guide or Guide(ledger, self.planner, self.liveness, fanout, self._rng)
+        self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng)
         self._due = dict.fromkeys(self.state.machines)
-        self._save_demand_s = ledger.working_s + SAVE_DEMAND_S
+        self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
         self._deployments.lead()
 
     def follow(self, committed: CatalogState, now: float) -> None:
-        self._ledger.now = now
+        self._cache.now = now
         self._guide = None
         self.planner.follow()
-        self._ledger.reset_to(committed)
+        self._cache.reset_to(committed)
 
     def continue_drains_of(self, earlier: "Scheduler") -> None:
         """After `follow`, when this replaces another scheduler in the same process."""
@@ -131,13 +131,13 @@ class Scheduler:
 
     def hear(self, news: Report | Inventory, now: float) -> None:
         """Each machine's news must come in order; `Telemetry.hear` sees to that."""
-        self._ledger.now = now
+        self._cache.now = now
         if isinstance(news, Inventory):
             self._inventories[news.name] = news
             self._due[news.name] = None
             return
-        last = self._ledger.reports.get(news.machine)
-        self._ledger.reports[news.machine] = news
+        last = self._cache.reports.get(news.machine)
+        self._cache.reports[news.machine] = news
         if last is None or not _is_only_progress(last, news):
             self._due[news.machine] = None
         self.planner.heard(news, now)
@@ -145,7 +145,7 @@ class Scheduler:
             self.liveness.review(news.machine)
 
     def set_presence(self, machine: str, presence: Presence, now: float) -> None:
-        self._ledger.now = now
+        self._cache.now = now
         if presence is Presence.HEARD:
             self._heard.add(machine)
         else:
@@ -160,7 +160,7 @@ class Scheduler:
             self._guide.resend(machine)
 
     def submit(self, command: Command, now: float) -> Outcome:
-        self._ledger.now = now
+        self._cache.now = now
         # Starts that have ended free their GPUs before new ones are placed.
         self._reconcile_machines()
         try:
@@ -169,8 +169,8 @@ class Scheduler:
             return Outcome(refusal=error.reason)
 
     def step(self, now: float) -> Step:
-        ledger = self._ledger
-        ledger.now = now
+        cache = self._cache
+        cache.now = now
         if self._guide is None:
             raise RuntimeError("only the leader decides")
         if abs(now - self._swept_at) >= SWEEP_S:
@@ -181,7 +181,7 @@ class Scheduler:
         self._health.publish()
         self._deployments.reconcile()
         guidance = self._guide.step()
-        return Step(ledger.take_batch(), guidance, self._guide.unfinished)
+        return Step(cache.take_batch(), guidance, self._guide.unfinished)
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
@@ -192,24 +192,24 @@ class Scheduler:
         return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec), *reserved]
 
     def _apply(self, command: Command) -> list[Start] | None:
-        ledger = self._ledger
+        cache = self._cache
         match command:
             case commands.CreateStarts():
                 return self._create(command)
             case commands.StopStarts():
                 return self._stop(command)
             case commands.SaveVersion():
-                versions.save(ledger, command)
+                versions.save(cache, command)
             case commands.WarmVersion():
-                versions.warm(ledger, self.planner, command)
+                versions.warm(cache, self.planner, command)
             case commands.RetireVersion():
                 if not command.force:
                     self._deployments.refuse_if_needed(command.version)
-                versions.retire(ledger, command)
+                versions.retire(cache, command)
             case commands.RecordDamage():
-                versions.record_damage(ledger, command)
+                versions.record_damage(cache, command)
             case commands.PurgeVersion():
-                versions.purge(ledger, command)
+                versions.purge(cache, command)
             case commands.SetDeployment():
                 self._deployments.set(command)
             case commands.ChangeDeployment():
@@ -217,14 +217,14 @@ class Scheduler:
             case commands.DeleteDeployment():
                 return self._deployments.delete(command)
             case commands.SetDuty():
-                machines.set_duty(ledger, command)
+                machines.set_duty(cache, command)
             case commands.DeclareDead():
-                for machine in ledger.machines(command.machines):
+                for machine in cache.machines(command.machines):
                     self.liveness.declare_dead(machine, "was declared dead by an operator")
             case commands.ForgetMachines():
-                machines.forget(ledger, command)
+                machines.forget(cache, command)
             case commands.EnrolMachine():
-                machines.enrol(ledger, command)
+                machines.enrol(cache, command)
             case commands.RegisterAgent():
                 self._registrations.register(command, heard=command.machine in self._heard)
             case commands.AdoptServers():
@@ -240,7 +240,7 @@ class Scheduler:
                 Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
             )
         self._deployments.offer_room()
-        self.planner.requested(spec, command.replicas, self._ledger.now)
+        self.planner.requested(spec, command.replicas, self._cache.now)
         starts, reason = self._starts.admit(spec, command.replicas)
         if reason:
             starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
@@ -253,14 +253,14 @@ class Scheduler:
             names = sorted(name for name, start in live.items() if start.spec.version == command.version)
             # A controller of level 1 would not come back for the older ones.
             chosen |= {
-                name: live[name] for name in (names[-STOP_SLICE:] if self._ledger.format >= 2 else names)
+                name: live[name] for name in (names[-STOP_SLICE:] if self._cache.format >= 2 else names)
             }
             if not chosen:
-                self._ledger.version(command.version)
+                self._cache.version(command.version)
         return [self._starts.stop(start) for start in chosen.values()]
 
     def _reconcile_machines(self) -> None:
-        ledger, known = self._ledger, self.state.machines
+        cache, known = self._cache, self.state.machines
         while self._due:
             due, self._due = self._due, {}
             # Every new copy is known before any start looks for a better place.
@@ -272,7 +272,7 @@ class Scheduler:
                     and inventory.incarnation == known[name].incarnation
                     and _supersedes(inventory, self.state.inventories.get(name))
                 ):
-                    ledger.write(inventory)
+                    cache.write(inventory)
             for name in due:
                 if name in known and (known[name].dead or known[name].lost):
                     self.liveness.revive_if_reconciled(known[name])
@@ -283,8 +283,8 @@ class Scheduler:
                     self._guide.review(name)
 
     def _sweep(self) -> None:
-        ledger = self._ledger
-        self._swept_at = ledger.now
+        cache = self._cache
+        self._swept_at = cache.now
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
         self._reconcile_machines()
@@ -294,10 +294,10 @@ class Scheduler:
         self._registrations.sweep()
         self.liveness.remove_long_dead()
         self._deployments.sweep()
-        if ledger.working_s >= self._save_demand_s:
-            self._save_demand_s = ledger.working_s + SAVE_DEMAND_S
-            ledger.write(self.planner.demand(ledger.now))
-            versions.archive_purged(ledger)
+        if cache.working_s >= self._save_demand_s:
+            self._save_demand_s = cache.working_s + SAVE_DEMAND_S
+            cache.write(self.planner.demand(cache.now))
+            versions.archive_purged(cache)
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(record := new or old, Machine):

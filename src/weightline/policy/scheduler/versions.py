@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -12,22 +12,22 @@ from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedMani
 MAX_FILES_ARCHIVED_AT_ONCE = 50_000
 
 
-def save(ledger: Ledger, command: SaveVersion) -> None:
+def save(cache: SchedulerCache, command: SaveVersion) -> None:
     manifest = command.manifest
-    saved = ledger.state.versions.get(manifest.version)
+    saved = cache.state.versions.get(manifest.version)
     if saved is None:
-        version = Version(manifest.version, manifest, command.gpus, ledger.now, command.warm, ledger.now)
-        ledger.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
-        _archive(ledger, ledger.version(version.name))
+        version = Version(manifest.version, manifest, command.gpus, cache.now, command.warm, cache.now)
+        cache.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
+        _archive(cache, cache.version(version.name))
     elif not saved.has_bytes_of(manifest):
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
 
 
-def suspect(ledger: Ledger, name: str, reason: Reason) -> None:
+def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
     """An agent could not get a file from the origin. Its message names the file, in every release."""
-    version = ledger.version(name)
+    version = cache.version(name)
 
     def is_named(path: str) -> bool:
         return f"{path} " in reason.message or shown(path) in reason.message
@@ -40,60 +40,60 @@ def suspect(ledger: Ledger, name: str, reason: Reason) -> None:
     )
     damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
     if named or not version.origin_broken:
-        ledger.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
+        cache.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
 
 
-def record_damage(ledger: Ledger, command: RecordDamage) -> None:
+def record_damage(cache: SchedulerCache, command: RecordDamage) -> None:
     """What was reported after the examination began is kept, since that did not look into it."""
-    version = ledger.version(command.version)
+    version = cache.version(command.version)
     found = {each.sha256 for each in command.found}
     newer = [each for each in version.damage if each not in command.before and each.sha256 not in found]
     damage = (*newer, *command.found)[:MAX_DAMAGE]
     if not version.purged:
-        ledger.write(replace(version, origin_broken=bool(damage), damage=damage))
+        cache.write(replace(version, origin_broken=bool(damage), damage=damage))
 
 
-def warm(ledger: Ledger, planner: Planner, command: WarmVersion) -> None:
-    version = ledger.version(command.version)
+def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
+    version = cache.version(command.version)
     if version.retired:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
     if command.copies and (reason := planner.too_large(version.name)):
         raise WeightlineError.of(reason)
     keep = command.copies if command.keep or command.copies == 0 else version.keep
-    ledger.write(replace(version, warm=command.copies, warm_requested_at=ledger.now, keep=keep))
+    cache.write(replace(version, warm=command.copies, warm_requested_at=cache.now, keep=keep))
 
 
-def retire(ledger: Ledger, command: RetireVersion) -> None:
-    ledger.write(replace(ledger.version(command.version), retired=True, warm=0, keep=0))
+def retire(cache: SchedulerCache, command: RetireVersion) -> None:
+    cache.write(replace(cache.version(command.version), retired=True, warm=0, keep=0))
 
 
-def purge(ledger: Ledger, command: PurgeVersion) -> None:
-    version = ledger.version(command.version)
+def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
+    version = cache.version(command.version)
     if not version.retired:
         raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
-    if live := sum(start.spec.version == version.name for start in ledger.state.starts.values()):
+    if live := sum(start.spec.version == version.name for start in cache.state.starts.values()):
         raise WeightlineError(
             Code.CONFLICT, f"version {version.name} has {live} live starts; stop them first"
         )
-    ledger.write(replace(version, purged=True, origin_broken=False, damage=()))
-    _archive(ledger, ledger.version(version.name))
+    cache.write(replace(version, purged=True, origin_broken=False, damage=()))
+    _archive(cache, cache.version(version.name))
 
 
-def archive_purged(ledger: Ledger) -> None:
+def archive_purged(cache: SchedulerCache) -> None:
     """For versions that still had copies when they were purged, or that an older release purged."""
     files = 0
-    for version in [each for each in ledger.state.versions.values() if each.purged]:
-        if (files := files + _archive(ledger, version)) > MAX_FILES_ARCHIVED_AT_ONCE:
+    for version in [each for each in cache.state.versions.values() if each.purged]:
+        if (files := files + _archive(cache, version)) > MAX_FILES_ARCHIVED_AT_ONCE:
             return
 
 
-def _archive(ledger: Ledger, version: Version) -> int:
+def _archive(cache: SchedulerCache, version: Version) -> int:
     """Moves a purged version's manifest out of the mirror, and returns how many files that had."""
     manifest = version.manifest
     # While a machine holds a copy, the planner needs the files' sizes.
-    if ledger.format < 2 or not (version.purged and manifest.files) or ledger.state.holders.get(version.name):
+    if cache.format < 2 or not (version.purged and manifest.files) or cache.state.holders.get(version.name):
         return 0
-    ledger.write(PurgedManifest(version.name, manifest))
+    cache.write(PurgedManifest(version.name, manifest))
     empty = replace(manifest, files=(), folders=())
-    ledger.write(replace(version, manifest=empty, archived=Archived.of(manifest)))
+    cache.write(replace(version, manifest=empty, archived=Archived.of(manifest)))
     return len(manifest.files)

@@ -3,9 +3,9 @@
 from dataclasses import dataclass, field
 from itertools import islice
 
-from weightline.policy.planner import Spot
+from weightline.policy.planner import Assignment
 from weightline.policy.scheduler import versions
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import work_on
@@ -31,13 +31,15 @@ class _Wait:
 class Waiting:
     """Watches every queued start for progress."""
 
-    def __init__(self, ledger: Ledger, starts: Starts, liveness: Liveness, stall_timeout_s: float) -> None:
-        self._ledger = ledger
+    def __init__(
+        self, cache: SchedulerCache, starts: Starts, liveness: Liveness, stall_timeout_s: float
+    ) -> None:
+        self._cache = cache
         self._starts = starts
         self._liveness = liveness
         self._stall_timeout_s = stall_timeout_s
         self._queued: dict[str, _Wait] = {}
-        ledger.listeners.append(self._changed)
+        cache.listeners.append(self._changed)
 
     @property
     def queued(self) -> int:
@@ -51,16 +53,16 @@ class Waiting:
         wait.rejected_by.append(machine)
         origin_changed = reason.code is Code.ORIGIN_CHANGED
         if origin_changed:
-            versions.suspect(self._ledger, start.spec.version, reason)
+            versions.suspect(self._cache, start.spec.version, reason)
         spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
-        hopeless = isinstance(spot, Spot) and origin_changed and spot.fetch
+        hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch
         if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
-            self._ledger.end(start, State.FAILED, reason)
+            self._cache.end(start, State.FAILED, reason)
         else:
             self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
 
     def move_if_stranded(self, start: Start) -> None:
-        machine = self._ledger.state.machines.get(start.machine or "")
+        machine = self._cache.state.machines.get(start.machine or "")
         if machine is None:
             self._move(start, "it had no machine", give_up_machine=True)
         elif machine.dead or machine.duty is Duty.DRAINING:
@@ -71,8 +73,8 @@ class Waiting:
             self._move(start, f"{machine.name} went silent", give_up_machine=False)
 
     def sweep(self) -> None:
-        ledger = self._ledger
-        live = ledger.state.starts
+        cache = self._cache
+        live = cache.state.starts
         for name in list(islice(self._queued, SWEEP_STARTS)):
             # To the back of the queue, so that the next sweep goes on with the others.
             self._queued[name] = self._queued.pop(name)
@@ -80,33 +82,33 @@ class Waiting:
             self._check_progress(live[name], self._queued[name])
 
     def _check_progress(self, start: Start, wait: _Wait) -> None:
-        ledger = self._ledger
-        work = work_on(ledger.reports.get(start.machine or ""), start.spec.version)
+        cache = self._cache
+        work = work_on(cache.reports.get(start.machine or ""), start.spec.version)
         if work and work.done_bytes and (work.phase, work.done_bytes) != wait.mark:
-            wait.mark, wait.advanced_s = (work.phase, work.done_bytes), ledger.working_s
+            wait.mark, wait.advanced_s = (work.phase, work.done_bytes), cache.working_s
         known_cause = start.reason or (work and work.reason)
-        if ledger.working_s - wait.advanced_s >= self._stall_timeout_s:
+        if cache.working_s - wait.advanced_s >= self._stall_timeout_s:
             silent = self._liveness.is_silent(start.machine or "")
             message = f"machine {start.machine} made no progress for {self._stall_timeout_s:g} s"
             reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
-            ledger.end(start, State.FAILED, reason)
+            cache.end(start, State.FAILED, reason)
         elif (
             not known_cause
-            and ledger.working_s - max(wait.advanced_s, wait.attempted_s) >= MOVE_STALLED_AFTER_S
+            and cache.working_s - max(wait.advanced_s, wait.attempted_s) >= MOVE_STALLED_AFTER_S
         ):
             self._move(start, f"{start.machine} made no progress", give_up_machine=False)
 
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
         avoid = self._queued[start.name].rejected_by + ([start.machine] if start.machine else [])
         spot = self._starts.find_spot(start.spec, avoid, start.deployment)
-        if isinstance(spot, Spot):
+        if isinstance(spot, Assignment):
             self._starts.attempt(start, spot, cause)
         elif give_up_machine:
             self._starts.unassign(start, spot)
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(new, Start) and new.state is State.QUEUED:
-            now = self._ledger.working_s
+            now = self._cache.working_s
             wait = self._queued.setdefault(new.name, _Wait(now, now))
             if isinstance(old, Start) and old.attempt != new.attempt:
                 wait.attempted_s = now

@@ -3,7 +3,7 @@
 import io
 from collections.abc import Callable
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.records.base import Data
 
 _FIRST_BLOCK_BYTES = 64 * 1024

@@ -4,8 +4,8 @@ import re
 from collections.abc import Sequence
 from urllib.parse import unquote, urlsplit
 
+from weightline.common.config import OriginAccess
 from weightline.origin.bucket import BUCKET_SCHEMES
-from weightline.protocol.config import OriginAccess
 from weightline.publish.selection import Selection
 from weightline.publish.sources.base import Source
 from weightline.publish.sources.folder import Folder

@@ -5,8 +5,8 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import AsyncGenerator, Sequence
 
-from weightline.chunks import Buffer
-from weightline.origin.layout import Link
+from weightline.common.chunks import Buffer
+from weightline.origin.layout import ObjectLink
 from weightline.origin.tasks import in_parallel
 from weightline.records.base import Data
 from weightline.records.names import shown
@@ -78,7 +78,7 @@ class Source(ABC):
         """Recognises a file that was published before: probably if the source is local, else surely."""
         return None
 
-    async def link(self, file: SourceFile) -> Link:
+    async def link(self, file: SourceFile) -> ObjectLink:
         """Where agents can read these very bytes for as long as their owner keeps them."""
         raise WeightlineError(Code.BAD_SOURCE, "--in-place needs an s3://, gs:// or az:// source")
 

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
+from weightline.common.config import OriginAccess
 from weightline.origin.providers import Provider
-from weightline.protocol.config import OriginAccess
 from weightline.publish.sources.base import bad_file
 from weightline.publish.sources.web import Web
 from weightline.records.reasons import WeightlineError

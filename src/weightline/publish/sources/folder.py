@@ -8,7 +8,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.publish.selection import Selection
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.records.reasons import Code, WeightlineError

@@ -8,12 +8,12 @@ from functools import partial
 from itertools import compress
 from typing import TYPE_CHECKING
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
+from weightline.common.config import OriginAccess
 from weightline.origin.bucket import Bucket
 from weightline.origin.errors import Gone, OddKey
-from weightline.origin.layout import Link
+from weightline.origin.layout import ObjectLink
 from weightline.origin.tasks import in_parallel
-from weightline.protocol.config import OriginAccess
 from weightline.publish.selection import way_to
 from weightline.publish.sources import bucket_requests
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
@@ -146,7 +146,7 @@ class Objects(Source):
             f"object {self._bucket_url}/{meta['path']} {file.bytes} {file.token}" if meta["e_tag"] else None
         )
 
-    async def link(self, file: SourceFile) -> Link:
+    async def link(self, file: SourceFile) -> ObjectLink:
         if self._bucket_url.startswith("gs:") and not self._keeps_versions:
             await bucket_requests.check_google_versioning(self._bucket.access)
             self._keeps_versions = True
@@ -159,7 +159,7 @@ class Objects(Source):
                 "upload it again, or publish without --in-place",
             )
         listed["version"] = version
-        return Link(self._bucket_url, listed["path"], version, self._whereabouts)
+        return ObjectLink(self._bucket_url, listed["path"], version, self._whereabouts)
 
 
 def _split(url: str) -> tuple[str, str]:

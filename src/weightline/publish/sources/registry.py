@@ -16,8 +16,8 @@ from urllib.parse import urlencode, urlsplit
 import aiohttp
 import msgspec
 
-from weightline.chunks import Buffer
-from weightline.protocol.config import is_loopback
+from weightline.common.chunks import Buffer
+from weightline.common.config import is_loopback
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.publish.sources.layers import Layers
 from weightline.publish.sources.web import Web

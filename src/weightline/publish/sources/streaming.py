@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.publish.sources.base import bad_file
 from weightline.records.units import format_bytes
 

@@ -13,7 +13,7 @@ from urllib.parse import unquote, urlsplit
 import aiohttp
 from yarl import URL
 
-from weightline.chunks import Buffer
+from weightline.common.chunks import Buffer
 from weightline.publish.sources import streaming
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
 from weightline.publish.sources.streaming import ATTEMPTS, BrokeOff, Streams

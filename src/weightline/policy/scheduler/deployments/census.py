@@ -3,8 +3,8 @@
 from collections import Counter
 from enum import IntEnum
 
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
@@ -34,7 +34,7 @@ class Census:
         self,
         deployment: Deployment,
         running_since: dict[str, float],
-        ledger: Ledger,
+        cache: SchedulerCache,
         liveness: Liveness,
         health: Health,
     ) -> None:
@@ -46,13 +46,13 @@ class Census:
         """Its machine has been silent for so long that it no longer counts."""
         self.stopping: list[Start] = []
         self.running_since: dict[str, float] = {}
-        """On the ledger's `working_s`, and no earlier than this scheduler's term."""
-        self._deployment, self._ledger, self._health = deployment, ledger, health
+        """On the cache's `working_s`, and no earlier than this scheduler's term."""
+        self._deployment, self._cache, self._health = deployment, cache, health
         self._liveness = liveness
         self._conditions: dict[str, Condition] = {}
-        for start in ledger.state.starts_of_deployment[deployment.name].values():
+        for start in cache.state.starts_of_deployment[deployment.name].values():
             if start.state is State.RUNNING:
-                self.running_since[start.name] = running_since.get(start.name, ledger.working_s)
+                self.running_since[start.name] = running_since.get(start.name, cache.working_s)
             self._conditions[start.name] = self._examine(start)
             if start.state is State.STOPPING:
                 self.stopping.append(start)
@@ -67,7 +67,7 @@ class Census:
         return self._conditions.get(start.name, Condition.QUEUED)
 
     def age_s(self, start: Start) -> float:
-        now_s = self._ledger.working_s
+        now_s = self._cache.working_s
         return now_s - self.running_since.get(start.name, now_s)
 
     def is_wanted(self, start: Start) -> bool:
@@ -79,7 +79,7 @@ class Census:
 
     def is_evicted(self, start: Start) -> bool:
         """Whether its machine is being drained. A queued start moves away by itself."""
-        machine = self._ledger.state.machines.get(start.machine or "")
+        machine = self._cache.state.machines.get(start.machine or "")
         return machine is not None and machine.duty is Duty.DRAINING and start.state is not State.QUEUED
 
     def is_awaited(self, start: Start) -> bool:
@@ -113,7 +113,7 @@ class Census:
         in_rack: Counter[str | None] = Counter()
         worth = {}
         for start in sorted(self.current, key=lambda start: (self.condition(start), start.name)):
-            machine = self._ledger.state.machines.get(start.machine or "")
+            machine = self._cache.state.machines.get(start.machine or "")
             rack = machine.spec.rack if machine else None
             crowds = on_machine[start.machine] >= share, in_rack[rack] >= share
             on_machine[start.machine] += 1
@@ -127,8 +127,8 @@ class Census:
     def _examine(self, start: Start) -> Condition:
         if start.state is State.QUEUED:
             return Condition.QUEUED
-        machine = self._ledger.state.machines.get(start.machine or "")
-        if machine is None or self._liveness.is_silent(machine.name) or not self._ledger.report_of(machine):
+        machine = self._cache.state.machines.get(start.machine or "")
+        if machine is None or self._liveness.is_silent(machine.name) or not self._cache.report_of(machine):
             return Condition.UNREACHABLE
         if start.state is State.PLACED:
             return Condition.LOADING

@@ -18,7 +18,7 @@ class Deployments:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._ledger = context.ledger
+        self._cache = context.cache
         self._rollouts: dict[str, Rollout] = {}
         self._due: dict[str, None] = {}
         self._waiting: dict[str, None] = {}
@@ -26,43 +26,43 @@ class Deployments:
         self._room_was_freed = False
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
-        context.ledger.listeners.append(self._changed)
-        context.ledger.end_listeners.append(self._ended)
+        context.cache.listeners.append(self._changed)
+        context.cache.end_listeners.append(self._ended)
         context.health.on_change = self._touch
 
     def lead(self) -> None:
         """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""
         for name in list(self._rollouts):
             self._drop(name)
-        self._due = dict.fromkeys(self._ledger.state.deployments)
+        self._due = dict.fromkeys(self._cache.state.deployments)
 
     def set(self, command: SetDeployment) -> None:
-        desired.check_etag(self._ledger.state.deployments.get(command.name), command.name, command.if_match)
+        desired.check_etag(self._cache.state.deployments.get(command.name), command.name, command.if_match)
         self._set(command.name, command.spec, command.replicas, command.limits)
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
-        known = self._ledger.state.deployments.get(name) if command.create else self._find(name)
+        known = self._cache.state.deployments.get(name) if command.create else self._find(name)
         desired.check_etag(known, name, command.if_match)
-        self._set(name, *desired.merged(self._ledger, name, known, command.changes))
+        self._set(name, *desired.merged(self._cache, name, known, command.changes))
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
         desired.check_etag(self._find(command.name), command.name, command.if_match)
-        replicas = list(self._ledger.state.starts_of_deployment[command.name].values())
+        replicas = list(self._cache.state.starts_of_deployment[command.name].values())
         stopped = [self._context.starts.stop(start) for start in replicas]
-        self._ledger.write(Deletion(Deployment, command.name))
+        self._cache.write(Deletion(Deployment, command.name))
         self._drop(command.name)
         return stopped
 
     def refuse_if_needed(self, version: str) -> None:
-        desired.refuse_if_needed(self._ledger, version)
+        desired.refuse_if_needed(self._cache, version)
 
     def touch_machine(self, machine: str) -> None:
-        for start in self._ledger.state.starts_on[machine].values():
+        for start in self._cache.state.starts_on[machine].values():
             self._touch(start)
 
     def sweep(self) -> None:
-        now_s = self._ledger.working_s
+        now_s = self._cache.working_s
         self._due |= {name: None for name, rollout in self._rollouts.items() if rollout.next_look_s <= now_s}
 
     def offer_room(self) -> None:
@@ -71,7 +71,7 @@ class Deployments:
             self.reconcile()
 
     def reconcile(self) -> None:
-        state = self._ledger.state
+        state = self._cache.state
         due = (self._waiting if self._room_was_freed else {}) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         # A deployment that has lost a replica has the first claim on that replica's GPUs.
@@ -85,12 +85,12 @@ class Deployments:
         self._due, self._room_was_freed = dict.fromkeys(deferred), False
 
     def _advance(self, known: Deployment) -> None:
-        name, replicas = known.name, self._ledger.state.starts_of_deployment[known.name]
+        name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
         before, deployment = len(replicas), self._without_retired_fallback(known)
         rollout = self._rollout(deployment)
         deployment = rollout.advance(deployment)
         if deployment != known:
-            self._ledger.write(deployment)
+            self._cache.write(deployment)
         self._warm(name, rollout.target.version, rollout.to_warm)
         if len(replicas) > before or not rollout.waits_for_room:
             self._waiting.pop(name, None)
@@ -98,20 +98,20 @@ class Deployments:
             self._waiting[name] = None
 
     def _find(self, name: str) -> Deployment:
-        if name not in self._ledger.state.deployments:
+        if name not in self._cache.state.deployments:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
-        return self._ledger.state.deployments[name]
+        return self._cache.state.deployments[name]
 
     def _set(self, name: str, spec: StartSpec, replicas: int, limits: RollLimits) -> None:
-        ledger, starts = self._ledger, self._context.starts
-        known = ledger.state.deployments.get(name)
+        cache, starts = self._cache, self._context.starts
+        known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
-        deployment = desired.updated(ledger, name, spec, replicas, limits)
-        ledger.write(deployment)
+        deployment = desired.updated(cache, name, spec, replicas, limits)
+        cache.write(deployment)
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
             # Replicas that do not serve yet would only hold the room that the new release needs.
-            for start in list(ledger.state.starts_of_deployment[name].values()):
+            for start in list(cache.state.starts_of_deployment[name].values()):
                 loading = start.state is State.PLACED and not self._context.liveness.is_silent(
                     start.machine or ""
                 )
@@ -123,9 +123,9 @@ class Deployments:
     def _without_retired_fallback(self, deployment: Deployment) -> Deployment:
         """Ends a halt whose good release is retired and runs nowhere, since nothing else could serve."""
         good = deployment.last_good
-        if not (deployment.halted and good and self._ledger.retirement(good)):
+        if not (deployment.halted and good and self._cache.retirement(good)):
             return deployment
-        replicas = self._ledger.state.starts_of_deployment[deployment.name].values()
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
         return replace(deployment, halted=False, last_good=None, failures=0, crashes=0, rounds=0, reason=None)
@@ -160,15 +160,15 @@ class Deployments:
             self._context.planner.warm_on(version, [name for wish in wishes.values() for name in wish])
 
     def _ended(self, start: Start) -> None:
-        known = self._ledger.state.deployments.get(start.deployment or "")
+        known = self._cache.state.deployments.get(start.deployment or "")
         if known and start.state is State.FAILED:
             rollout = self._rollout(known)
             deployment = rollout.failures.record(known, start, rollout.running_since)
             if deployment != known:
-                self._ledger.write(deployment)
+                self._cache.write(deployment)
 
     def _touch(self, start: Start) -> None:
-        if start.deployment in self._ledger.state.deployments:
+        if start.deployment in self._cache.state.deployments:
             self._due[start.deployment] = None
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:

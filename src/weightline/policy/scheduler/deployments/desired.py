@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.ledger import Ledger
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec, State
@@ -15,37 +15,39 @@ def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | 
 
 
 def merged(
-    ledger: Ledger, name: str, known: Deployment | None, changes: DeploymentChanges
+    cache: SchedulerCache, name: str, known: Deployment | None, changes: DeploymentChanges
 ) -> tuple[StartSpec, int, RollLimits]:
     """The whole desired state after a partial update."""
     if known is None:
         return changes.as_new(name)
-    saved = ledger.state.versions.get(known.spec.version)
+    saved = cache.state.versions.get(known.spec.version)
     return changes.applied_to(known.spec, known.replicas, known.limits, saved.gpus if saved else None)
 
 
-def updated(ledger: Ledger, name: str, spec: StartSpec, replicas: int, limits: RollLimits) -> Deployment:
+def updated(
+    cache: SchedulerCache, name: str, spec: StartSpec, replicas: int, limits: RollLimits
+) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
-    known = ledger.state.deployments.get(name)
+    known = cache.state.deployments.get(name)
     if known is None or known.spec != spec:
-        _refuse_if_retired(ledger, spec)
-        good = _good_release(ledger, known) if known else None
-        return Deployment(name, spec, replicas, limits, ledger.now, good)
+        _refuse_if_retired(cache, spec)
+        good = _good_release(cache, known) if known else None
+        return Deployment(name, spec, replicas, limits, cache.now, good)
     if replicas > known.replicas:
-        _refuse_if_retired(ledger, known.target)
+        _refuse_if_retired(cache, known.target)
     changed = (replicas, limits) != (known.replicas, known.limits)
-    updated_at = ledger.now if changed else known.updated_at
+    updated_at = cache.now if changed else known.updated_at
     return replace(known, replicas=replicas, limits=limits, updated_at=updated_at, restored=False)
 
 
-def refuse_if_needed(ledger: Ledger, version: str) -> None:
+def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
     """Refuses to retire a version with which some deployment would replace a replica."""
     users = [
         each.name
-        for each in ledger.state.deployments.values()
+        for each in cache.state.deployments.values()
         if each.replicas and version in (*each.target.versions, *(each.last_good or each.target).versions)
     ]
-    if users and not ledger.version(version).retired:
+    if users and not cache.version(version).retired:
         raise WeightlineError(
             Code.CONFLICT,
             f"the deployment {', '.join(users[:10])} needs {version} to replace replicas; "
@@ -54,13 +56,13 @@ def refuse_if_needed(ledger: Ledger, version: str) -> None:
         )
 
 
-def _good_release(ledger: Ledger, known: Deployment) -> StartSpec | None:
+def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
     if known.previous and known.reason and known.reason.cause == CRASH_LOOP:
         return known.previous
-    replicas = ledger.state.starts_of_deployment[known.name].values()
+    replicas = cache.state.starts_of_deployment[known.name].values()
     return known.last_good or next((start.spec for start in replicas if start.state is State.RUNNING), None)
 
 
-def _refuse_if_retired(ledger: Ledger, spec: StartSpec) -> None:
-    if reason := ledger.retirement(spec):
+def _refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
+    if reason := cache.retirement(spec):
         raise WeightlineError.of(reason)

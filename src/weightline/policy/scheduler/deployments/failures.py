@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
-from weightline.policy.scheduler.ledger import Ledger
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start
@@ -45,22 +45,22 @@ def _pause_s(rounds: int) -> float:
 class Failures:
     """What one deployment's failures have shown since its target last changed."""
 
-    def __init__(self, ledger: Ledger, deployment: Deployment) -> None:
-        self._ledger = ledger
+    def __init__(self, cache: SchedulerCache, deployment: Deployment) -> None:
+        self._cache = cache
         self.of_target, self.of_stand_ins = BackOff(deployment.rounds), BackOff()
         if deployment.failures:
-            self.of_target.until_s = ledger.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
+            self.of_target.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
         self.reason = deployment.reason if deployment.failures or deployment.crashes else None
         """The latest failure, while it still matters."""
-        self._crashed_s = ledger.working_s
+        self._crashed_s = cache.working_s
 
     def record(self, deployment: Deployment, start: Start, running_since: dict[str, float]) -> Deployment:
         """The deployment after this replica of it has failed."""
-        ledger, reason, now_s = self._ledger, start.reason, self._ledger.working_s
+        cache, reason, now_s = self._cache, start.reason, self._cache.working_s
         since_s = running_since.get(start.name, now_s)
         if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
             return deployment
-        others = ledger.state.starts_of_deployment[deployment.name]
+        others = cache.state.starts_of_deployment[deployment.name]
         healthy = sum(
             other.spec == start.spec and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
             for name, other in others.items()
@@ -86,7 +86,7 @@ class Failures:
 
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that its target serves at full count."""
-        quiet = self._ledger.working_s - self._crashed_s >= STEADY_AFTER_S
+        quiet = self._cache.working_s - self._crashed_s >= STEADY_AFTER_S
         crashes = 0 if quiet else deployment.crashes
         if not crashes:
             self.of_target = BackOff()
@@ -110,7 +110,7 @@ class Failures:
 
     def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
         """A server that ends across a restart of its agent was most likely ended with that agent."""
-        machine = self._ledger.state.machines.get(start.machine or "")
+        machine = self._cache.state.machines.get(start.machine or "")
         restarted = machine is None or machine.incarnation != start.incarnation
         return reason.code in _MACHINE_FAULTS or (start.placed_at is not None and restarted)
 
@@ -126,7 +126,7 @@ class Failures:
             rolling and (deployment.failures >= limit or (repeats and total >= limit))
         )
         fallback = deployment.last_good if rolling else deployment.previous
-        if not bad or deployment.halted or fallback is None or self._ledger.retirement(fallback):
+        if not bad or deployment.halted or fallback is None or self._cache.retirement(fallback):
             return deployment
         message = (
             f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "

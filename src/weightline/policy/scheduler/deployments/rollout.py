@@ -23,11 +23,11 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.failures import Failures
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.ledger import Ledger
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import work_on
@@ -49,7 +49,7 @@ STARTS_PER_STEP = 1_000
 class Context:
     """The parts of the scheduler that every rollout uses."""
 
-    ledger: Ledger
+    cache: SchedulerCache
     planner: Planner
     starts: Starts
     drains: Drains
@@ -62,7 +62,7 @@ class Rollout:
 
     def __init__(self, context: Context, deployment: Deployment, running_since: dict[str, float]) -> None:
         self.target = deployment.target
-        self.failures = Failures(context.ledger, deployment)
+        self.failures = Failures(context.cache, deployment)
         self.running_since = running_since
         self.to_warm: list[str] = []
         """Machines that should fetch the target while their old replicas still serve."""
@@ -71,9 +71,9 @@ class Rollout:
         """The last pass left replicas for the next to start."""
         self.next_look_s = 0.0
         """When it needs a pass even if nothing changes."""
-        self._context, self._ledger = context, context.ledger
+        self._context, self._cache = context, context.cache
         self._deployment = deployment
-        self._began_s = context.ledger.working_s
+        self._began_s = context.cache.working_s
         self._most_old = 0
         self._clearing: dict[str, str] = {}
         """The machine of each replica that was stopped for lack of room, until it has gone."""
@@ -84,7 +84,7 @@ class Rollout:
         """Makes one pass, and returns the deployment's record as it should now be."""
         context, self._deployment = self._context, deployment
         census = self._census = Census(
-            deployment, self.running_since, self._ledger, context.liveness, context.health
+            deployment, self.running_since, self._cache, context.liveness, context.health
         )
         self.running_since = census.running_since
         leaving = {start.name for start in census.leaving}
@@ -167,12 +167,12 @@ class Rollout:
 
     def _is_warm(self, start: Start) -> bool:
         """Whether its machine has the target version, or is not going to get it while this replica stays."""
-        ledger, version = self._ledger, self.target.version
-        if start.machine in ledger.state.holders[version]:
+        cache, version = self._cache, self.target.version
+        if start.machine in cache.state.holders[version]:
             return True
-        fetching = work_on(ledger.reports.get(start.machine or ""), version)
+        fetching = work_on(cache.reports.get(start.machine or ""), version)
         declined = fetching is None or (fetching.reason and fetching.reason.code is Code.NO_DISK_SPACE)
-        return bool(declined) and ledger.working_s - self._began_s > WARM_GRACE_S
+        return bool(declined) and cache.working_s - self._began_s > WARM_GRACE_S
 
     # Starting
 
@@ -182,7 +182,7 @@ class Rollout:
 
     @property
     def _paused(self) -> bool:
-        return self._ledger.working_s < self.failures.of_target.until_s
+        return self._cache.working_s < self.failures.of_target.until_s
 
     def _headroom(self, after_drains: bool = False) -> int:
         """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count."""
@@ -213,12 +213,12 @@ class Rollout:
         return refusal
 
     def _lasting_refusal(self) -> Reason | None:
-        reason = self._ledger.retirement(self.target) or self._context.planner.could_ever_place(self.target)
+        reason = self._cache.retirement(self.target) or self._context.planner.could_ever_place(self.target)
         return reason and Reason(reason.code, reason.message, UNPLACEABLE)
 
     def _start_stand_ins(self, count: int) -> None:
         good = self._deployment.last_good
-        if good and good != self.target and self._ledger.working_s >= self.failures.of_stand_ins.until_s:
+        if good and good != self.target and self._cache.working_s >= self.failures.of_stand_ins.until_s:
             self._start(good, count, self._census.old, avoid=list(self._clearing.values()))
 
     def _start(
@@ -233,7 +233,7 @@ class Rollout:
         admitted, refusal = context.starts.admit(spec, min(count, STARTS_PER_STEP), name, avoid or ())
         self.unfinished |= len(admitted) == STARTS_PER_STEP < count
         if admitted:
-            context.planner.requested(spec, len(admitted), self._ledger.now)
+            context.planner.requested(spec, len(admitted), self._cache.now)
         group += admitted
         return refusal
 
@@ -313,8 +313,8 @@ class Rollout:
             deployment = self.failures.forgive(deployment, census)
         on_probation = bool(deployment.replicas and (deployment.previous or deployment.crashes))
         pause_s = 0.0 if not settled else PROBATION_LOOK_S if on_probation else math.inf
-        self.next_look_s = self._ledger.working_s + pause_s
-        if deployment.halted and not self._ledger.retirement(self.target):
+        self.next_look_s = self._cache.working_s + pause_s
+        if deployment.halted and not self._cache.retirement(self.target):
             return deployment
         reason = self._reason(refusal) if deployment.replicas else None
         if held_back and reason is None:
@@ -324,7 +324,7 @@ class Rollout:
 
     def _reason(self, refusal: Reason | None) -> Reason | None:
         census, health = self._census, self._context.health
-        if retired := self._ledger.retirement(self.target):
+        if retired := self._cache.retirement(self.target):
             message = f"{retired.message}, so no replica can be replaced; roll to another version"
             return Reason(retired.code, message, refusal.cause if refusal else None)
         if refusal and (refusal.cause == UNPLACEABLE or not census.old):

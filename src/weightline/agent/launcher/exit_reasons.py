@@ -1,0 +1,51 @@
+"""Turns a server's exit status and last output into the reason of its start."""
+
+import re
+import signal
+
+from weightline.agent.launcher.keeper_record import CANNOT_LAUNCH
+from weightline.records.reasons import Code, Reason
+
+OUTPUT_BYTES = 64 * 1024
+"""How much of the end of the output is searched."""
+KEEPER_KILLED = Reason(Code.SERVER_EXITED, "the server's keeper process was killed", "keeper_killed")
+
+_LINE_CHARACTERS = 300
+_NEARBY_LINES = 400
+_COLOUR = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
+_PREFIX = re.compile(r"^(\([\w ]+ pid=\d+\) ?)*(\[rank\d+\]: ?)?((ERROR|CRITICAL) [\d:. -]+\[[^]]*\] ?)?")
+"""What vLLM and PyTorch put before each line of a traceback."""
+_EXCEPTION = re.compile(r"^([\w.]*\.)?(\w*(Error|Exception))(: .*)$")
+_ERROR = re.compile(r"(?i)\b(error|fatal|panic\w*|failed|out of memory|cannot|unable to)\b")
+_HARMLESS = re.compile(r"(?i)^\W*(info|debug|warn)|warning|\" \d{3} |^\s+(File \"|raise )")
+_POINTS_ELSEWHERE = re.compile(r"(?i)root cause|see stack trace|see above|EngineDeadError")
+
+
+def describe_exit(status: int) -> str:
+    if status < 0:
+        return f"the server was ended by signal {-status} ({signal.strsignal(-status)})"
+    return "the server " + (
+        "could not be launched" if status == CANNOT_LAUNCH else f"exited with status {status}"
+    )
+
+
+def exit_reason(status: int, output: str) -> Reason:
+    quoted = " ... ".join(line[:_LINE_CHARACTERS] for line in _telling_lines(output))
+    printable = "".join(character if character.isprintable() else " " for character in quoted)
+    return Reason(Code.SERVER_EXITED, describe_exit(status) + (f": {printable}" if printable else ""))
+
+
+def _telling_lines(output: str) -> list[str]:
+    """The errors that most likely ended it, and its last line. That line alone is often only an afterword."""
+    lines = [_PREFIX.sub("", line).rstrip() for line in _COLOUR.sub("", output).splitlines()]
+    lines = [line for line in lines if line][-_NEARBY_LINES:]
+    errors = []
+    for line, following in zip(lines, [*lines[1:], ""], strict=False):
+        if (match := _EXCEPTION.match(line)) and not _POINTS_ELSEWHERE.search(line):
+            # Pydantic gives its complaint on the next line, indented.
+            errors.append(match[2] + match[4] + (f": {following.strip()}" if following[:1] == " " else ""))
+    errors = errors or [line for line in lines if _ERROR.search(line) and not _HARMLESS.search(line)]
+    # The first error is usually the cause of the later ones, unless the server got over it.
+    chosen = [line.strip() for line in (*errors[:1], *errors[-1:])]
+    last = [line.strip() for line in lines[-1:] if not _EXCEPTION.match(line) or not errors]
+    return list(dict.fromkeys(chosen + last))

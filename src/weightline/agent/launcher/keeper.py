@@ -1,0 +1,311 @@
+"""The keeper: it holds one start's pin, and runs its server. It needs no agent, and outlives any.
+
+At the launch it becomes two processes. The child is the server's parent, and the first process of its PID
+namespace, so it ends only when every descendant has. It never touches a disk. The original process writes
+the log, so a slow disk holds up no signal and no news. Both import little: each server has its own.
+
+Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte after each new note; argv[1] is
+the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
+"""
+
+import os
+import select
+import sys
+import time
+
+from weightline.agent import kernel
+from weightline.agent.launcher import confinement
+from weightline.agent.launcher.keeper_record import (
+    CANNOT_LAUNCH,
+    EXIT,
+    LOG,
+    OLDER_LOG,
+    LaunchSpec,
+    add_notes,
+    read_record,
+)
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    import signal
+else:
+    # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
+    import _signal as signal
+
+_CANNOT_CONFINE = "cannot confine the server (the agent needs root, or unprivileged user namespaces)"
+_PIECE_BYTES = 1 << 16
+_BACKLOG_BYTES = 1 << 20
+_LOG_WAIT_S = 1.0
+"""How long anything waits for the log's disk. After that the oldest unwritten output may be dropped."""
+
+
+class BoundedLog:
+    """Two files, of which the older is dropped whenever the newer is full."""
+
+    def __init__(self, files: str, limit_bytes: int) -> None:
+        self._files = files
+        self._half = limit_bytes // 2
+        self._size = 0
+
+    def write(self, data: bytes) -> None:
+        data = data[max(0, len(data) - self._half) :]
+        try:
+            if self._size + len(data) > self._half:
+                self._size = 0
+                os.replace(self._files + LOG, self._files + OLDER_LOG)
+            self._size += len(data)
+            with open(self._files + LOG, "ab", buffering=0) as file:
+                file.write(data)
+        except OSError:
+            pass  # A full disk loses lines, not the server.
+
+
+class _LogFeed:
+    """Passes output to the process that writes the log, a piece at a time, and never blocks."""
+
+    def __init__(self, pipe: int, receipts: int) -> None:
+        os.set_blocking(pipe, False)
+        self._pipe = pipe
+        self.receipts = receipts
+        self.writer_alive = True
+        self.tail = b""
+        self._backlog = bytearray()
+        self._sent_at: float | None = None
+
+    @property
+    def busy(self) -> bool:
+        """Whether a piece is being written, by a disk that has not stalled."""
+        return self._sent_at is not None and time.monotonic() - self._sent_at < _LOG_WAIT_S
+
+    @property
+    def full(self) -> bool:
+        return self.busy and len(self._backlog) >= _BACKLOG_BYTES - 2 * _PIECE_BYTES
+
+    def add(self, data: bytes) -> None:
+        self.tail = (self.tail + data)[-_PIECE_BYTES:]
+        self._backlog += data
+        del self._backlog[:-_BACKLOG_BYTES]
+        self._send()
+
+    def take_receipt(self) -> None:
+        self.writer_alive = bool(os.read(self.receipts, 4096))
+        self._sent_at = None
+        self._send()
+
+    def _send(self) -> None:
+        if self._backlog and self._sent_at is None:
+            try:
+                del self._backlog[: os.write(self._pipe, self._backlog[:_PIECE_BYTES])]
+                self._sent_at = time.monotonic()
+            except OSError:
+                return
+
+
+class _Parent:
+    """The server's parent: it relays output, passes on a stop, and reaps every descendant."""
+
+    def __init__(self, launch_spec: LaunchSpec, record: int, log: _LogFeed) -> None:
+        self._launch_spec = launch_spec
+        self._record = record
+        self._log = log
+        self._unmatched: bytes | None = b"" if launch_spec.ready_text else None
+        self._ready_by: float | None = None
+        self._status: int | None = None
+        self._kill_at: float | None = None
+
+    def run(self) -> None:
+        (self._stdout, stdout), (stderr_end, stderr), (self._outcome, failed) = (os.pipe() for _ in range(3))
+        self._signals, wakeup = os.pipe()
+        os.set_blocking(wakeup, False)
+        signal.set_wakeup_fd(wakeup, warn_on_full_buffer=False)
+        for number in (signal.SIGTERM, signal.SIGCHLD):
+            signal.signal(number, lambda *_: None)
+        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        for descriptor in (stdout, stderr, failed):
+            os.close(descriptor)
+        self._pipes = [self._stdout, stderr_end, self._outcome]
+        while self._reap():
+            if self._kill_at is not None and time.monotonic() >= self._kill_at:
+                self._signal_all(signal.SIGKILL)
+            self._wait()
+        # A daemon may have been handed the server's output, so its end is not awaited.
+        while self._log.busy or select.select(self._pipes, [], [], 0)[0]:
+            self._wait()
+        _tell(self._record, output=self._log.tail)
+
+    def _wait(self) -> None:
+        log = self._log
+        watched = [self._signals, *([log.receipts] if log.writer_alive else ())]
+        timed = self._kill_at is not None or self._ready_by is not None or log.busy
+        watched += () if log.full else self._pipes
+        for pipe in select.select(watched, [], [], 0.05 if timed else None)[0]:
+            if pipe == self._signals:
+                if signal.SIGTERM in os.read(pipe, 4096):
+                    self._stop()
+            elif pipe == log.receipts:
+                log.take_receipt()
+                if not log.writer_alive:
+                    _tell(self._record, killed=True)
+                    self._kill_at = time.monotonic()
+            else:
+                self._relay(pipe)
+        # Whoever sees the start running should find the ready line in its log.
+        if self._ready_by is not None and (not log.busy or time.monotonic() >= self._ready_by):
+            self._ready_by = None
+            _tell(self._record, ready=True)
+
+    def _reap(self) -> bool:
+        """Whether any descendant is left. Orphans become this process's children, however they detach."""
+        try:
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                if ended[0] == self._server and self._status is None:
+                    self._status = os.waitstatus_to_exitcode(ended[1])
+                    _tell(self._record, status=self._status)
+                    self._kill_at = self._kill_at or time.monotonic() + self._launch_spec.stop_grace_s
+                    self._signal_all(signal.SIGTERM)
+        except ChildProcessError:
+            return False
+        return True
+
+    def _stop(self) -> None:
+        if self._kill_at is None:
+            self._kill_at = time.monotonic() + self._launch_spec.stop_grace_s
+            _tell(self._record, stopped=True)
+            # The server alone, since it needs its workers to finish the requests in flight.
+            os.kill(self._server, signal.SIGTERM)
+
+    def _signal_all(self, number: int) -> None:
+        try:
+            # Only in a PID namespace does -1 mean this start's processes. A built-in server has no children.
+            if os.getpid() == 1:
+                os.kill(-1, number)
+            elif self._status is None:
+                os.kill(self._server, number)
+        except ProcessLookupError:
+            return
+
+    def _relay(self, pipe: int) -> None:
+        data = os.read(pipe, _PIECE_BYTES)
+        if pipe == self._outcome or not data:
+            self._pipes.remove(pipe)
+            is_ready = pipe == self._outcome and not data and not self._launch_spec.ready_text
+        else:
+            self._log.add(data)
+            is_ready = pipe == self._stdout and self._completes_ready_text(data)
+        if is_ready:
+            self._ready_by = time.monotonic() + _LOG_WAIT_S
+
+    def _completes_ready_text(self, data: bytes) -> bool:
+        if self._unmatched is None:
+            return False
+        wanted, seen = self._launch_spec.ready_text, self._unmatched + data
+        self._unmatched = None if wanted in seen else seen[-len(wanted) :]
+        return self._unmatched is None
+
+
+def _become_server(launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int) -> int:
+    """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
+    failure = _CANNOT_CONFINE
+    try:
+        signal.set_wakeup_fd(-1)
+        os.setpgid(0, 0)
+        stdin = kernel.memfd_create("stdin")
+        os.pwrite(stdin, launch_spec.stdin, 0)
+        for number, descriptor in enumerate((stdin, stdout, stderr)):
+            os.dup2(descriptor, number)
+        if launch_spec.confinement:
+            confinement.confine(*launch_spec.confinement)
+        failure = f"cannot run {launch_spec.command[0]}"
+        confinement.prctl(confinement.PR_SET_PDEATHSIG, signal.SIGKILL)
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGPIPE, signal.SIGXFSZ):
+            signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        os.execvpe(launch_spec.command[0], launch_spec.command, launch_spec.environment)
+    except (OSError, ValueError) as error:
+        os.write(2, f"{failure}: {getattr(error, 'strerror', error)}\n".encode(errors="replace"))
+    finally:
+        os.write(failed, b"!")
+        os._exit(CANNOT_LAUNCH)
+
+
+def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
+    """Starts the server's parent, and writes the log until that has ended. Returns the server's status."""
+    (output, feed), (receipts, receipt) = os.pipe(), os.pipe()
+    log, failure = BoundedLog(launch_spec.files, launch_spec.log_bytes), _CANNOT_CONFINE
+    try:
+        if launch_spec.confinement:
+            confinement.begin_pid_namespace()
+        failure = "cannot start a process"
+        parent = os.fork()
+    except OSError as error:
+        message = f"{failure}: {error.strerror}\n".encode()
+        _tell(record, status=CANNOT_LAUNCH, output=message)
+        _delete(launch_spec.stale_files)
+        log.write(message)
+        return CANNOT_LAUNCH
+    if not parent:
+        try:
+            os.close(output)
+            os.close(receipt)
+            _Parent(launch_spec, record, _LogFeed(feed, receipts)).run()
+        finally:
+            os._exit(0)
+    _tell(record, parent=parent)
+    os.close(feed)
+    _delete(launch_spec.stale_files)
+    while data := os.read(output, _PIECE_BYTES):
+        log.write(data)
+        os.write(receipt, b".")
+    if (status := read_record(record)[1].status) is None:
+        _tell(record, killed=True)
+    os.waitpid(parent, 0)
+    return status
+
+
+def _tell(record: int, **notes: object) -> None:
+    add_notes(record, **notes)
+    try:
+        os.write(1, b"\n")
+    except BrokenPipeError:
+        return  # No agent is running. The next one reads the notes.
+
+
+def _delete(paths: list[str]) -> None:
+    for path in paths:
+        try:
+            os.unlink(path)
+        except OSError:
+            continue
+
+
+def _mark_exit(launch_spec: LaunchSpec, status: int) -> bool:
+    try:
+        os.close(os.open(f"{launch_spec.files}{EXIT}{status}", os.O_CREAT, 0o644))
+    except OSError:
+        return False
+    return True
+
+
+def main() -> None:
+    record = int(sys.argv[1])
+    os.set_inheritable(record, False)
+    os.read(0, 1)
+    match read_record(record)[0]:
+        case bytes():
+            # The agent died before the launch. The next one takes the pin, and ends this process.
+            signal.pause()
+        case LaunchSpec(command=[]):
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            _tell(record, ready=True)
+            signal.sigwait([signal.SIGTERM])
+            _tell(record, stopped=True, status=0)
+        case LaunchSpec() as launch_spec:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            status = _run_server(launch_spec, record)
+            # An exit that was asked for is no failure of the server, so it leaves no marker.
+            told = status is not None and (read_record(record)[1].stopped or _mark_exit(launch_spec, status))
+            if not told or launch_spec.needs_clean_up:
+                # The notes are all that an agent has to go by, so they stay until one has read them.
+                signal.sigwait([signal.SIGTERM])
+    os._exit(0)

@@ -1,0 +1,209 @@
+"""Turns a start and its runtime into the exact process to run."""
+
+import marshal
+import os
+import re
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import json
+from msgspec.structs import replace
+
+from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
+from weightline.agent.launcher.keeper_record import LaunchSpec
+from weightline.agent.launcher.processes import DIR_VARIABLE, START_VARIABLE
+from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
+from weightline.common.config import AgentConfig
+from weightline.common.light_python import light_python
+from weightline.records.base import Data
+from weightline.records.machines import copy_folder
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start
+
+INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "LANG", "LC_ALL", "TZ", "TMPDIR", "LD_LIBRARY_PATH")
+"""All else in the agent's environment, such as a cloud key, stays there."""
+_KEY_FILE_VARIABLES = (
+    "AWS_SHARED_CREDENTIALS_FILE",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AZURE_FEDERATED_TOKEN_FILE",
+    "GOOGLE_APPLICATION_CREDENTIALS",
+    "GOOGLE_SERVICE_ACCOUNT",
+    "GOOGLE_SERVICE_ACCOUNT_PATH",
+)
+"""The files that these name would let a server read every version from the origin."""
+_GPU_ORDER = "CUDA_DEVICE_ORDER"
+"""Inherited too, since it decides which GPU a number means."""
+
+
+class CleanUp(Data):
+    """A runtime's `daemon` commands, with their placeholders filled."""
+
+    stop: list[str]
+    check: list[str]
+    environment: dict[str, str]
+
+
+class Launched(Data):
+    """What an agent needs to look after a server, whichever agent launched it.
+
+    The defaults describe a server that release 0.3.0 launched.
+    """
+
+    start: Start
+    port: int | None
+    ready_http: str | None
+    ready_on_stdout: bool
+    ready_timeout_s: float
+    log_bytes: int
+    unhealthy_timeout_s: float = 30.0
+    stop_grace_s: float = MIN_GRACE_S
+    runtime_digest: str | None = None
+    devices: tuple[str, ...] | None = None
+    """Its CUDA_VISIBLE_DEVICES."""
+    cache_dir: str | None = None
+    clean_up: CleanUp | None = None
+
+    @property
+    def keeps_notes(self) -> bool:
+        """A keeper of release 0.3.0 leaves marker files instead."""
+        return self.runtime_digest is not None
+
+
+class Allotment(NamedTuple):
+    """What the machine gives one server."""
+
+    copies: Mapping[str, str]
+    """The folder of each version that it has pinned."""
+    devices: tuple[str, ...]
+    listen: str
+    port: int | None
+    cache_dir: str | None
+    log_files: str
+    log_bytes: int
+    stale_files: list[str]
+
+
+class LaunchSpecBuilder:
+    """Writes the launch_specs of one machine's servers."""
+
+    def __init__(self, config: AgentConfig, root: Path, config_file: Path | None) -> None:
+        self._config = config
+        self._root = root
+        credentials = Path(config.credentials).resolve()
+        self.caches = Path(config.cache_dir or credentials.parent / "caches").resolve()
+        if not self.caches.is_relative_to(root):
+            # Made now, since a folder that appears after a launch is not hidden from that server.
+            with suppress(OSError):
+                self.caches.mkdir(mode=0o700, parents=True, exist_ok=True)
+        elif config.cache_dir:
+            raise WeightlineError(Code.BAD_CONFIG, "`cache_dir` must lie outside the agent's `dir`")
+        # A folder that also holds the store may hold anything else, such as the servers' programs.
+        key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
+        private = (config.origin.token_file, config_file, config.runtimes_file, key, self.caches)
+        cloud_keys = map(os.environ.get, _KEY_FILE_VARIABLES)
+        self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
+        self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
+
+    def draft(
+        self, start: Start, name: str, runtime: Runtime, manifest: Manifest, given: Allotment
+    ) -> tuple[Launched, LaunchSpec]:
+        # The built-in servers only read, so they also run where the kernel allows no namespaces.
+        confined = name not in BUILT_IN
+        folders = {
+            version: (path, f"models/{copy_folder(version)}") for version, path in given.copies.items()
+        }
+        if given.cache_dir:
+            folders["cache_dir"] = given.cache_dir, "cache"
+        binds: list[Bind] = []
+        seen_at = {}
+        for key, (path, private) in folders.items():
+            binds += [(path, target, key == "cache_dir") for target in (path, f"{SERVER_HOME}/{private}")]
+            # A daemon is outside the server's namespace, and knows only the machine's own paths.
+            seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
+        values = self._values(start, name, runtime, given, seen_at)
+        environment = {
+            **{key: os.environ[key] for key in (*INHERITED, _GPU_ORDER) if key in os.environ},
+            "PYTHONUNBUFFERED": "1",
+            **{variable: fill(value, values) for variable, value in runtime.env.items()},
+            "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.version],
+            "WEIGHTLINE_SCRATCH_DIR": SCRATCH,
+            "WEIGHTLINE_VERSION": start.spec.version,
+            "WEIGHTLINE_MACHINE": self._config.name,
+            "CUDA_VISIBLE_DEVICES": ",".join(given.devices),
+            START_VARIABLE: start.name,
+        }
+        launched = Launched(
+            start,
+            given.port,
+            runtime.ready.http,
+            runtime.ready.stdout is not None,
+            runtime.ready_timeout_s,
+            given.log_bytes,
+            runtime.unhealthy_timeout_s,
+            runtime.stop_grace_s,
+            runtime.digest,
+            given.devices,
+            given.cache_dir,
+        )
+        if daemon := runtime.daemon:
+            stop, check = (
+                [fill(word, values) for word in words or ()] for words in (daemon.stop, daemon.check)
+            )
+            launched = replace(launched, clean_up=CleanUp(stop, check, environment))
+        confinement = str(self._root), [*self._hidden, *runtime.hide], binds, runtime.scratch_bytes
+        launch_spec = LaunchSpec(
+            adoption=json.encode(launched),
+            command=[fill(word, values) for word in runtime.command],
+            environment=environment | {DIR_VARIABLE: str(self._root)},
+            stdin=b"",
+            confinement=confinement if confined else None,
+            ready_text=(runtime.ready.stdout or "").encode(),
+            stop_grace_s=runtime.stop_grace_s,
+            files=given.log_files,
+            log_bytes=given.log_bytes,
+            stale_files=given.stale_files,
+            needs_clean_up=daemon is not None,
+        )
+        if name == CHECKSUM:
+            launch_spec.command = self._checksum
+            launch_spec.stdin = marshal.dumps(
+                [(f.path, f.bytes, f.chunk_bytes, f.digest) for f in manifest.files]
+            )
+        elif name == PIN_ONLY:
+            launch_spec.command = []
+        return launched, launch_spec
+
+    def _values(
+        self, start: Start, name: str, runtime: Runtime, given: Allotment, seen_at: dict[str, str]
+    ) -> dict[str, object]:
+        spec = start.spec
+        if unknown := spec.params.keys() - runtime.params.keys():
+            raise WeightlineError(Code.UNKNOWN_PARAM, f"the runtime {name} has no param {min(unknown)!r}")
+        for param in sorted(runtime.params_in_scripts & spec.params.keys()):
+            if not re.fullmatch(r"[\w./:@,+-]*", spec.params[param]):
+                message = f"{name} puts the param {param} in a script, so it may hold only a plain word"
+                raise WeightlineError(Code.UNKNOWN_PARAM, message, "unsafe_param")
+        further = {WITH + key: seen_at[version] for key, version in spec.with_versions.items()}
+        if missing := {each for each in runtime.placeholders if each.startswith(WITH)} - further.keys():
+            message = f"the runtime {name} needs --with {min(missing).removeprefix(WITH)}=VERSION"
+            raise WeightlineError(Code.UNKNOWN_PARAM, message, "missing_version")
+        return {
+            "model_dir": seen_at[spec.version],
+            "scratch_dir": SCRATCH,
+            "cache_dir": seen_at.get("cache_dir"),
+            "port": given.port,
+            "host": given.listen,
+            "gpus": len(start.gpus),
+            "gpu_devices": ",".join(given.devices),
+            "start_id": start.name,
+            "version": spec.version,
+            "deployment": start.deployment or spec.version.rpartition(":")[0],
+            "machine": self._config.name,
+            **further,
+            **runtime.params,
+            **spec.params,
+        }

@@ -1,0 +1,130 @@
+"""Checks that a start's endpoint leads to its own server, and that the server answers there."""
+
+import asyncio
+import errno
+import os
+import sys
+import time
+from contextlib import suppress
+from ipaddress import ip_address
+from typing import NamedTuple
+
+from weightline.agent.launcher.ports import ServerNetwork, endpoint
+from weightline.agent.launcher.processes import descendants
+from weightline.common.config import is_loopback
+from weightline.common.threads import in_thread
+
+PROBE_TIMEOUT_S = 5.0
+_SEARCH_EVERY_S = 5.0
+"""While connections are refused, the kernel's table of sockets is searched for the cause no more often."""
+_BODY_WAIT_S = 0.02
+_LISTEN = "0A"
+_OWN_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS)
+
+
+class Failure(NamedTuple):
+    message: str
+    absent: bool = False
+    """Nothing listens on the port, as is normal while a server loads."""
+
+
+class Probe:
+    """Probes one server's port."""
+
+    def __init__(self, host: ServerNetwork, port: int, path: str | None) -> None:
+        self._host = host
+        self._port = port
+        self._path = path
+        self._own_socket: tuple[str, str] | None = None
+        """A descriptor's path under /proc, and the listening socket that it held."""
+        self._refusal: tuple[float, Failure] | None = None
+
+    async def check(self, parent: int | None) -> Failure | None:
+        """The listener must descend from `parent`, if given. Raises OSError if the agent cannot tell."""
+        address = (await self._host.addresses()).probe
+        where = endpoint(address, self._port)
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                failure = await self._ask(address)
+        except TimeoutError:
+            return Failure(f"{where} gave no answer in {PROBE_TIMEOUT_S:g} s")
+        except OSError as error:
+            if error.errno in _OWN_SHORTAGES:
+                raise
+            # With several addresses, as `localhost` has, the error has no number.
+            if error.errno not in (errno.ECONNREFUSED, None):
+                return Failure(f"{where} cannot be reached: {os.strerror(error.errno or 0)}")
+            if self._refusal is None or time.monotonic() - self._refusal[0] > _SEARCH_EVERY_S:
+                self._refusal = time.monotonic(), await in_thread("probe", self._explain_refusal, where)
+            return self._refusal[1]
+        if parent is None or self._still_listens():
+            return failure
+        return await in_thread("probe", self._check_owner, parent) or failure
+
+    async def _ask(self, address: str) -> Failure | None:
+        reader, writer = await asyncio.open_connection(address, self._port)
+        try:
+            if self._path is None:
+                return None
+            host = endpoint(self._host.name, self._port)
+            writer.write(f"GET {self._path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n".encode())
+            with suppress(ValueError):
+                version, status, *_ = (await reader.readline()).decode("ascii", "replace").split()
+                if version.startswith("HTTP/") and status.isdigit():
+                    # Closing with a part of the reply unread would make the server log a reset.
+                    with suppress(OSError):
+                        async with asyncio.timeout(_BODY_WAIT_S):
+                            await reader.read(1 << 16)
+                    return None if status[0] == "2" else Failure(f"GET {self._path} answers {status[:3]}")
+            return Failure(f"GET {self._path} gets no HTTP reply")
+        finally:
+            writer.close()
+
+    def _explain_refusal(self, where: str) -> Failure:
+        if listening := sorted(set(_listeners(self._port).values())):
+            return Failure(f"nothing listens on {where}; that port is open only on {', '.join(listening)}")
+        return Failure(f"nothing listens on {where}", absent=True)
+
+    def _still_listens(self) -> bool:
+        """While the server keeps the socket that it was seen with, nobody else can have the port."""
+        with suppress(OSError):
+            return self._own_socket is not None and os.readlink(self._own_socket[0]) == self._own_socket[1]
+        return False
+
+    def _check_owner(self, parent: int) -> Failure | None:
+        listeners = _listeners(self._port)
+        if listeners and not is_loopback(self._host.name) and all(map(is_loopback, listeners.values())):
+            return Failure(f"port {self._port} is open only on loopback, so other machines cannot reach it")
+        strangers = set(listeners)
+        for pid in descendants(parent):
+            try:
+                numbers = os.listdir(f"/proc/{pid}/fd")
+            except PermissionError:
+                return None  # The server has made itself unreadable, so its answer has to do.
+            except (FileNotFoundError, ProcessLookupError):
+                continue
+            for path in (f"/proc/{pid}/fd/{number}" for number in numbers):
+                with suppress(OSError):
+                    strangers.discard(held := os.readlink(path))
+                    if listeners and not strangers:
+                        self._own_socket = path, held
+                        return None
+        return Failure(f"a program that is no part of the server has taken port {self._port}")
+
+
+def _listeners(port: int) -> dict[str, str]:
+    """The sockets that listen on the port, named as under /proc/PID/fd, with their addresses."""
+    found = {}
+    for table in ("/proc/self/net/tcp", "/proc/self/net/tcp6"):
+        with suppress(FileNotFoundError), open(table) as rows:
+            next(rows)
+            for fields in map(str.split, rows):
+                if fields[3] != _LISTEN:
+                    break  # Listeners come first.
+                address, _, its_port = fields[1].partition(":")
+                if int(its_port, 16) == port:
+                    words = (int(address[i : i + 8], 16) for i in range(0, len(address), 8))
+                    packed = b"".join(word.to_bytes(4, sys.byteorder) for word in words)
+                    parsed = ip_address(packed)
+                    found[f"socket:[{fields[9]}]"] = str(getattr(parsed, "ipv4_mapped", None) or parsed)
+    return found

@@ -1,0 +1,252 @@
+"""The server commands that a machine offers."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import re
+from collections.abc import Iterator, Mapping
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, field, json
+from msgspec.structs import replace
+
+from weightline.common.config import Config, FilePath, Size, load
+from weightline.common.threads import in_thread
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import parse_seconds
+
+log = logging.getLogger(__name__)
+
+CHECKSUM = "checksum"
+PIN_ONLY = "pin"
+PLACEHOLDERS = (
+    "model_dir",
+    "scratch_dir",
+    "cache_dir",
+    "port",
+    "host",
+    "gpus",
+    "gpu_devices",
+    "start_id",
+    "version",
+    "deployment",
+    "machine",
+)
+WITH = "with."
+MIN_GRACE_S = 10.0
+_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment"}
+"""Runtimes written for release 0.3.0 may have params of these names, which then take their place."""
+_PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
+_LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
+_CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")
+_INTERPRETER = re.compile(r"(ba|da|a|k|z)?sh|python[\d.]*")
+_LOOK_EVERY_S = 0.5
+
+Text = Annotated[str, Meta(min_length=1)]
+Word = str | int | float
+Command = Annotated[tuple[Word, ...], Meta(min_length=1)]
+
+
+class Readiness(Config, kw_only=True):
+    http: Text | None = None
+    stdout: Text | None = None
+
+    def __post_init__(self) -> None:
+        if self.http and self.stdout:
+            raise ValueError("`ready` takes `http` or `stdout`, not both")
+        if self.http and not re.fullmatch(r"/[!-~]*", self.http):
+            raise ValueError(f'`ready.http` is {self.http!r}; write a path, like "/health"')
+
+
+class Daemon(Config, kw_only=True):
+    """For a command that only asks a daemon to run the server, as `docker run` does."""
+
+    stop: Command
+    check: Command | None = None
+    """Succeeds and prints nothing once nothing is left. Without it, `stop` must succeed."""
+
+
+class Runtime(Config, kw_only=True):
+    """One table of the runtimes file. docs/runtimes.md explains the keys."""
+
+    command: Command | str
+    params: dict[str, Word] = {}
+    env: dict[str, Word] = {}
+    ready: Readiness = field(default_factory=Readiness)
+    """With neither key, a server is ready once its port takes connections, or at once if it has none."""
+    ready_timeout: float | str = 900.0
+    unhealthy_timeout: float | str = 30.0
+    stop_grace: float | str = MIN_GRACE_S
+    scratch_bytes: Size = 8 * 1024**3
+    hide: tuple[FilePath, ...] = ()
+    daemon: Daemon | None = None
+
+    def __post_init__(self) -> None:
+        if isinstance(self.command, str):
+            raise ValueError('no shell is involved, so write `command` as a list, like ["vllm", "serve"]')
+        if min(self.ready_timeout_s, self.unhealthy_timeout_s) <= 0:
+            raise ValueError("`ready_timeout` and `unhealthy_timeout` must be above 0")
+        if self.stop_grace_s < MIN_GRACE_S:
+            raise ValueError(f"`stop_grace` must be at least {MIN_GRACE_S:g} s")
+        if taken := (self.params.keys() & PLACEHOLDERS) - _NEW_PLACEHOLDERS:
+            raise ValueError(f"the agent itself sets {{{min(taken)}}}, so it cannot be a param")
+        for command in self._commands():
+            if self.params.keys() & _PLACEHOLDER.findall(str(command[0])):
+                raise ValueError("the program cannot be a param, or any client could choose what runs")
+        if self.ready.http and not self.uses_port:
+            raise ValueError("`ready.http` needs {port} in `command` or `env`")
+        for word in self._words():
+            self._refuse_slips(word)
+
+    @property
+    def ready_timeout_s(self) -> float:
+        return _seconds("ready_timeout", self.ready_timeout)
+
+    @property
+    def unhealthy_timeout_s(self) -> float:
+        return _seconds("unhealthy_timeout", self.unhealthy_timeout)
+
+    @property
+    def stop_grace_s(self) -> float:
+        return _seconds("stop_grace", self.stop_grace)
+
+    @property
+    def placeholders(self) -> set[str]:
+        """The names in braces that it uses, other than its params."""
+        return {name for word in self._words() for name in _PLACEHOLDER.findall(word)} - self.params.keys()
+
+    @property
+    def params_in_scripts(self) -> set[str]:
+        """The params that stand in the script of a command like `sh -c`, where their text would be code."""
+        names = set()
+        for command in self._commands():
+            interpreted = False
+            for option, word in pairwise(map(str, command)):
+                interpreted |= bool(_INTERPRETER.fullmatch(os.path.basename(option)))
+                if interpreted and re.fullmatch(r"-[A-Za-z]*c", option):
+                    names.update(_PLACEHOLDER.findall(word))
+                    interpreted = False
+        return names & self.params.keys()
+
+    @property
+    def uses_port(self) -> bool:
+        return "port" in self.placeholders
+
+    @property
+    def digest(self) -> str:
+        """Changes with whatever would make a server run differently, but not with time limits."""
+        definition = json.encode((self.command, self.params, self.env), order="sorted")
+        return hashlib.sha256(definition).hexdigest()[:12]
+
+    def _commands(self) -> Iterator[tuple[Word, ...]]:
+        yield tuple(self.command)
+        if self.daemon:
+            yield from filter(None, (self.daemon.stop, self.daemon.check))
+
+    def _words(self) -> Iterator[str]:
+        for words in (*self._commands(), self.env.values()):
+            yield from map(str, words)
+
+    def _refuse_slips(self, word: str) -> None:
+        """In JSON or a script, braces are a slip only if they hold a misspelling of a known name."""
+        known = (*PLACEHOLDERS, *self.params)
+        is_code = re.search(r"""[\s"'(;]""", _LOOKS_LIKE_PLACEHOLDER.sub("", word))
+        for match in _LOOKS_LIKE_PLACEHOLDER.finditer(word):
+            name = match[0][1:-1]
+            if name in known or re.fullmatch(rf"{re.escape(WITH)}[\w.-]+", name):
+                continue
+            meant = [each for each in known if _letters(each) == _letters(name)]
+            if not is_code or (meant and not name.isupper()):
+                fix = f"give it a default in `params`, or use one of {', '.join(PLACEHOLDERS)}, {WITH}NAME"
+                fix = f"did you mean {{{meant[0]}}}?" if meant else fix
+                raise ValueError(f"{match[0]} is not a placeholder; {fix}")
+
+
+def _letters(name: str) -> str:
+    return re.sub(r"[\W_]", "", name).lower()
+
+
+def _seconds(key: str, value: float | str) -> float:
+    try:
+        return parse_seconds(value)
+    except WeightlineError as error:
+        raise ValueError(f"`{key}`: {error}") from None
+
+
+class _RuntimesFile(Config, kw_only=True):
+    runtimes: dict[str, Runtime] = {}
+
+
+BUILT_IN = {
+    CHECKSUM: Runtime(command=(CHECKSUM,), ready=Readiness(stdout="ready")),
+    PIN_ONLY: Runtime(command=(PIN_ONLY,)),
+}
+
+
+def fill(template: object, values: Mapping[str, object]) -> str:
+    """One pass, so a value is never searched for placeholders. Other braces, as in JSON or code, stay."""
+    return _PLACEHOLDER.sub(lambda match: str(values.get(match[1], match[0])), str(template))
+
+
+def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
+    """The built-in runtimes and those of the file."""
+    defined = load(path, _RuntimesFile).runtimes if path else {}
+    if taken := defined.keys() & BUILT_IN:
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"{path}: the runtime {min(taken)} is built in; use another name"
+        )
+    return BUILT_IN | {name: _with_container_clean_up(runtime) for name, runtime in defined.items()}
+
+
+def _with_container_clean_up(runtime: Runtime) -> Runtime:
+    """Gives a plain `docker run` its `daemon`, since killing the client leaves the container on its GPUs."""
+    client, *words = map(str, runtime.command)
+    if runtime.daemon or os.path.basename(client) not in _CONTAINER_CLIENTS or words[:1] != ["run"]:
+        return runtime
+    label = "weightline.start={start_id}"
+    daemon = Daemon(
+        stop=("sh", "-c", '"$0" ps --quiet --filter "$1" | xargs -r "$0" kill', client, f"label={label}"),
+        check=(client, "ps", "--quiet", "--filter", f"label={label}"),
+    )
+    return replace(runtime, command=(client, "run", "--label", label, *words[1:]), daemon=daemon)
+
+
+class RuntimesWatcher:
+    """Holds the runtimes in force, and reloads them when their file changes."""
+
+    def __init__(self, path: str | None) -> None:
+        self._path = path
+        self._seen = self._look()
+        self.runtimes = self._announced = load_runtimes(path)
+
+    def refresh(self) -> bool:
+        """Whether other runtimes have been loaded since the last call."""
+        before, self._announced = self._announced, self.runtimes
+        return before is not self._announced
+
+    async def watch(self) -> None:
+        while self._path:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            await in_thread("runtimes", self._reload)
+
+    def _reload(self) -> None:
+        """A bad file leaves the last good runtimes in force."""
+        seen, self._seen = self._seen, self._look()
+        if seen == self._seen:
+            return
+        try:
+            self.runtimes = load_runtimes(self._path)
+        except WeightlineError as error:
+            log.error("keeping the earlier runtimes: %s", error)
+        else:
+            log.info("reloaded the runtimes: %s", ", ".join(self.runtimes))
+
+    def _look(self) -> tuple[int, int, int] | None:
+        try:
+            status = os.stat(self._path or "")
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_ctime_ns

@@ -1,0 +1,129 @@
+"""Servers' logs and exit markers, within a fixed share of the disk."""
+
+import os
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from weightline.agent.launcher.exit_reasons import OUTPUT_BYTES, exit_reason
+from weightline.agent.launcher.keeper_record import EXIT, LOG, OLDER_LOG
+from weightline.common.threads import in_thread
+from weightline.policy.footprint import BLOCK_BYTES, in_blocks
+from weightline.records.reasons import Reason
+
+MAX_LOG_BYTES = 16 * 1024 * 1024
+MAX_ENDED_LOGS = 256
+_SMALLEST_LOG_BYTES = 2 * BLOCK_BYTES
+"""A block for each of its two files."""
+_READY = ".ready"
+"""A keeper of release 0.3.0 marks readiness with such a file."""
+
+
+class _Remains(NamedTuple):
+    paths: list[str]
+    cost: int
+
+
+class ServerLogs:
+    """A live server is charged all that it may write. Ended ones keep what is left over, newest first.
+
+    Once it is made, only its coroutines touch the disk, and they do so in threads.
+    """
+
+    def __init__(self, folder: Path, budget_bytes: int, live: dict[str, int]) -> None:
+        self._folder = folder
+        self._budget_bytes = budget_bytes
+        self._live = live
+        self.stale_files: list[str] = []
+        """Given up, and perhaps not yet deleted. A new keeper deletes them before it writes."""
+        found = self._paths_by_start()
+        self._ended = {start_id: _weigh(found[start_id]) for start_id in sorted(found.keys() - live)}
+        self._trim()
+        _delete(self.stale_files)
+        self.stale_files = []
+        self.earlier_exits = {
+            start_id: reason
+            for start_id, remains in self._ended.items()
+            if (reason := self._marked_exit(start_id, remains.paths))
+        }
+        """How servers ended before this agent began."""
+
+    def files(self, start_id: str) -> str:
+        return f"{self._folder}/{start_id}"
+
+    def knows(self, start_id: str) -> bool:
+        return start_id in self._live or start_id in self._ended
+
+    def admit(self, start_id: str) -> int:
+        """How much a new server's log may hold. Most is left for the next."""
+        unpromised = max(0, self._budget_bytes - sum(self._live.values()))
+        share = min(max(unpromised // 16, _SMALLEST_LOG_BYTES), unpromised, MAX_LOG_BYTES)
+        self._live[start_id] = share - share % _SMALLEST_LOG_BYTES
+        self._trim()
+        return self._live[start_id]
+
+    async def retire(self, start_id: str) -> None:
+        """For a server whose keeper has exited."""
+        stale = self.stale_files.copy()
+
+        def tidy() -> _Remains:
+            _delete(stale)
+            return _weigh(self._paths_by_start()[start_id])
+
+        self._ended[start_id] = await in_thread("logs", tidy)
+        self._live.pop(start_id, None)
+        self.stale_files = [path for path in self.stale_files if path not in stale]
+
+    async def read(self, start_id: str, max_bytes: int) -> str:
+        return await in_thread("logs", self._tail, start_id, max_bytes)
+
+    async def marked_ready(self, start_id: str) -> bool:
+        return await in_thread("logs", os.path.exists, self.files(start_id) + _READY)
+
+    async def marked_exit(self, start_id: str) -> Reason | None:
+        """None unless its keeper saw the last of its processes end."""
+        return await in_thread("logs", lambda: self._marked_exit(start_id, self._paths_by_start()[start_id]))
+
+    def _marked_exit(self, start_id: str, paths: list[str]) -> Reason | None:
+        for path in paths:
+            if path.startswith(prefix := self.files(start_id) + EXIT):
+                return exit_reason(int(path.removeprefix(prefix)), self._tail(start_id, OUTPUT_BYTES))
+        return None
+
+    def _tail(self, start_id: str, max_bytes: int) -> str:
+        text = b""
+        for suffix in (LOG, OLDER_LOG):
+            with suppress(OSError), open(self.files(start_id) + suffix, "rb") as file:
+                file.seek(max(0, os.fstat(file.fileno()).st_size - (max_bytes - len(text))))
+                text = file.read(max(0, max_bytes - len(text))) + text
+        return text.decode(errors="replace")
+
+    def _paths_by_start(self) -> defaultdict[str, list[str]]:
+        found = defaultdict(list)
+        with suppress(OSError):
+            for name in os.listdir(self._folder):
+                found[name.rpartition(".")[0]].append(f"{self._folder}/{name}")
+        return found
+
+    def _trim(self) -> None:
+        room = self._budget_bytes - sum(self._live.values())
+        while self._ended and (
+            len(self._ended) > MAX_ENDED_LOGS or sum(remains.cost for remains in self._ended.values()) > room
+        ):
+            self.stale_files += self._ended.pop(next(iter(self._ended))).paths
+
+
+def _weigh(paths: list[str]) -> _Remains:
+    cost = 0
+    for path in paths:
+        with suppress(OSError):
+            cost += in_blocks(os.lstat(path).st_size)
+    # Even with no output, its marker takes room in the folder.
+    return _Remains(paths, max(cost, BLOCK_BYTES))
+
+
+def _delete(paths: list[str]) -> None:
+    for path in paths:
+        with suppress(OSError):
+            os.unlink(path)

@@ -1,0 +1,256 @@
+"""Launches, stops and adopts servers, each through its keeper. Nothing here waits for a disk."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from msgspec import json
+
+from weightline.agent.launcher import ports, processes
+from weightline.agent.launcher.caches import Caches
+from weightline.agent.launcher.gpus import Gpus
+from weightline.agent.launcher.keeper_record import LaunchSpec
+from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
+from weightline.agent.launcher.processes import Keeper, NewKeeper
+from weightline.agent.launcher.runtimes import RuntimesWatcher
+from weightline.agent.launcher.server_logs import ServerLogs
+from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
+from weightline.common.config import AgentConfig
+from weightline.policy.agent import events, layout
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Start
+
+log = logging.getLogger(__name__)
+
+PREPARE_AFTER_S = (0.5, 2.5)
+"""While a fetch begins, the machine has better things to do than start a keeper."""
+MAX_SPARE_KEEPERS = 8
+CACHE = "cache"
+"""The further version of this name fills `{cache_dir}`."""
+_STRAYS_WAIT_S = 3.0
+
+
+class Servers:
+    """The launcher: it carries out the state machine's actions on servers, and emits their events."""
+
+    def __init__(
+        self,
+        config: AgentConfig,
+        root: Path,
+        builder: LaunchSpecBuilder,
+        watcher: RuntimesWatcher,
+        tasks: asyncio.TaskGroup,
+        emit: Callable[[events.Event], None],
+    ) -> None:
+        self._config = config
+        self._root = root
+        self._builder = builder
+        self._watcher = watcher
+        self._tasks = tasks
+        self._emit = emit
+        self.gpus = Gpus(config)
+        self._host = ports.ServerNetwork(config.host, may_be_translated=config.listen_peer is not None)
+        self._caches = Caches(builder.caches, config.cache_bytes)
+        self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
+        self._launching: dict[str, asyncio.Task[None]] = {}
+        self._supervisors: dict[str, Supervisor] = {}
+        self._devices: dict[str, tuple[str, ...]] = {}
+        """The GPUs of every start that has a process."""
+        self._pins_before: list[tuple[Start, Keeper]] = []
+        self._found: list[tuple[Keeper, Launched]] = []
+        self._survivors = processes.survivors(root)
+        for pid, record_number in self._survivors.keepers.values():
+            with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                self._inherit(Keeper.find(pid, record_number))
+        self.logs = ServerLogs(
+            root / layout.LOGS,
+            layout.DiskBudget.of_cap(config.disk_bytes).logs_bytes,
+            {launched.start.name: launched.log_bytes for _, launched in self._found},
+        )
+
+    async def boot(self) -> None:
+        """Tells the state machine of the servers that earlier agents left."""
+        self._tasks.create_task(self._host.track())
+        self._tasks.create_task(self._watcher.watch())
+        self._tasks.create_task(self._caches.trim())
+        if strays := self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}:
+            killing = [self._tasks.create_task(self._kill_strays(start_id)) for start_id in strays]
+            await asyncio.wait(killing, timeout=_STRAYS_WAIT_S)
+        adopted = []
+        for keeper, launched in self._found:
+            log.info("adopted the server of %s", launched.start.name)
+            held = ExitStack()
+            if launched.port:
+                with suppress(OSError):
+                    held.callback(ports.Port(launched.port).release)
+            gpus = tuple(map(str, launched.start.gpus))
+            self._hold_devices(launched.start.name, launched.devices or gpus, held)
+            if launched.cache_dir:
+                self._hold_cache(launched.cache_dir, held)
+            adopted.append(events.Adoption(launched.start, *self._facts(launched)))
+            self._supervise(keeper, launched, held)
+        pins = tuple(start for start, _ in self._pins_before)
+        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
+
+    def prepare(self, start_id: str, soon: bool) -> None:
+        """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
+        if len(self._spares) < MAX_SPARE_KEEPERS:
+            delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
+            self._spares[start_id] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start_id)
+
+    def record_pin(self, start: Start) -> None:
+        """In the keeper's memory: unlike a disk, that takes no sync and cannot come back from the past."""
+        with suppress(OSError):  # The start then fails if this agent dies before the launch.
+            keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+            keeper.record(json.encode(start))
+
+    def discard(self, start_id: str) -> None:
+        self._void_earlier_pin(start_id)
+        if keeper := self._take_spare(start_id):
+            self._dismiss(keeper)
+
+    def launch(self, start: Start, manifest: Manifest, folders: Mapping[str, str] | None = None) -> None:
+        """`folders` gives each version's place under the agent's directory, if that is not its usual one."""
+        places = {version: layout.copy_path(version) for version in start.spec.versions} | dict(folders or {})
+        copies = {version: f"{self._root}/{place}" for version, place in places.items()}
+        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, copies))
+
+    def stop(self, start_id: str) -> None:
+        if launching := self._launching.pop(start_id, None):
+            launching.cancel()
+            self._fail(start_id, Reason(Code.SERVER_EXITED, "it was stopped before its launch"))
+        elif supervisor := self._supervisors.get(start_id):
+            supervisor.stop()
+
+    def _inherit(self, keeper: Keeper) -> None:
+        match keeper.read():
+            case LaunchSpec() as launch_spec:
+                self._found.append((keeper, json.decode(launch_spec.adoption, type=Launched)))
+            case bytes(pin):
+                self._pins_before.append((json.decode(pin, type=Start), keeper))
+            case None:
+                self._tasks.create_task(keeper.close())
+
+    async def _kill_strays(self, start_id: str) -> None:
+        with ExitStack() as held:
+            self._hold_devices(start_id, tuple(self._survivors.starts[start_id].split(",")), held)
+            await processes.kill_strays(self._root, start_id)
+
+    def _void_earlier_pin(self, start_id: str) -> None:
+        for start, keeper in self._pins_before.copy():
+            if start.name == start_id:
+                keeper.void()
+                self._pins_before.remove((start, keeper))
+                self._tasks.create_task(keeper.close())
+
+    def _prepare(self, start_id: str) -> None:
+        del self._spares[start_id]
+        with suppress(OSError):
+            self._spares[start_id] = NewKeeper(self._root)
+
+    def _take_spare(self, start_id: str) -> NewKeeper | None:
+        match self._spares.pop(start_id, None):
+            case NewKeeper() as keeper if keeper.alive:
+                return keeper
+            case NewKeeper() as keeper:
+                self._dismiss(keeper)
+            case None:
+                pass
+            case timer:
+                timer.cancel()
+        return None
+
+    def _dismiss(self, keeper: NewKeeper) -> None:
+        keeper.release(None)
+        self._tasks.create_task(keeper.close())
+
+    async def _launch(self, start: Start, manifest: Manifest, copies: dict[str, str]) -> None:
+        name = start.spec.runtime or self._config.default_runtime or ""
+        try:
+            with ExitStack() as held:
+                if (runtime := self._watcher.runtimes.get(name)) is None:
+                    raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
+                listen = (await self._host.addresses()).listen if "host" in runtime.placeholders else ""
+                cache = None
+                if "cache_dir" in runtime.placeholders:
+                    self._hold_cache(cache := self._caches.folder(name, start.spec.version), held)
+                    contents = copies.get(start.spec.with_versions.get(CACHE, ""))
+                    await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
+                busy = {device for devices in self._devices.values() for device in devices}
+                self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
+                if port := runtime.uses_port and ports.Port.choose():
+                    held.callback(port.release)
+                log_bytes = self.logs.admit(start.name)
+                logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
+                given = Allotment(copies, devices, listen, port.number if port else None, cache, *logs)
+                launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
+                keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+                self._void_earlier_pin(start.name)
+                keeper.release(launch_spec)
+                del self._spares[start.name], self._launching[start.name]
+                self._supervise(keeper, launched, held.pop_all())
+        except (WeightlineError, OSError) as error:
+            del self._launching[start.name]
+            why = error.reason if isinstance(error, WeightlineError) else Reason(Code.SERVER_EXITED, "")
+            self._fail(start.name, Reason(why.code, f"cannot launch the server: {error}", why.cause))
+        else:
+            log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
+            self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
+
+    async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
+        if self._caches.root.is_relative_to(self._root):
+            raise WeightlineError(
+                Code.BAD_CONFIG, "set the agent's `cache_dir` to a folder outside its `dir`"
+            )
+        slow = Reason(Code.NOT_READY, f"its cache folder {cache} is still being prepared", "filling_cache")
+        trouble = events.ServerTrouble(start_id, slow)
+        timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
+        try:
+            async with asyncio.timeout(limit_s):
+                await self._caches.prepare(cache, contents)
+        except TimeoutError:
+            raise WeightlineError.of(slow) from None
+        finally:
+            timer.cancel()
+        self._emit(events.ServerTrouble(start_id, None))
+
+    def _fail(self, start_id: str, reason: Reason) -> None:
+        self.discard(start_id)
+        if self.logs.knows(start_id):
+            self._tasks.create_task(self.logs.retire(start_id))
+        self._emit(events.ServerExited(start_id, reason))
+
+    def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
+        self._devices[start_id] = devices
+        held.callback(self._devices.pop, start_id)
+
+    def _hold_cache(self, folder: str, held: ExitStack) -> None:
+        self._caches.hold(folder)
+        held.callback(self._caches.release, folder)
+
+    def _supervise(self, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
+        start_id = launched.start.name
+        supervisor = Supervisor(keeper, launched, self._root, self._host, self.logs, self._emit)
+        self._supervisors[start_id] = supervisor
+
+        async def until_it_ends() -> None:
+            with held:
+                reason = await supervisor.run()
+            del self._supervisors[start_id]
+            log.info("%s ended: %s", start_id, reason.message)
+            self._emit(events.ServerExited(start_id, reason))
+            await keeper.close()
+            await self.logs.retire(start_id)
+            if launched.cache_dir:
+                await self._caches.trim()
+
+        self._tasks.create_task(until_it_ends())
+
+    def _facts(self, launched: Launched) -> tuple[str | None, float, str | None, str | None]:
+        """The fields that `ServerLaunched` and `Adoption` share."""
+        endpoint = ports.endpoint(self._config.host, launched.port) if launched.port else None
+        return endpoint, launched.ready_timeout_s, launched.runtime_digest, launched.cache_dir

@@ -1,0 +1,236 @@
+"""Looks after one launched server: its readiness, its health, and its end."""
+
+import asyncio
+import logging
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from weightline.agent.launcher import processes
+from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, describe_exit, exit_reason
+from weightline.agent.launcher.launch_specs import CleanUp, Launched
+from weightline.agent.launcher.ports import ServerNetwork
+from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
+from weightline.agent.launcher.processes import Keeper
+from weightline.agent.launcher.server_logs import ServerLogs
+from weightline.common.threads import in_thread
+from weightline.policy.agent import events
+from weightline.records.reasons import Code, Reason
+
+log = logging.getLogger(__name__)
+
+READY_POLL_S = 0.025
+HEALTH_PERIOD_S = 2.0
+EXPLAIN_AFTER_S = 5.0
+"""A wait that is normal at first, such as a server's loading, gets a reason after this long."""
+_FEWEST_FAILURES = 3
+_DISK_WAIT_S = 5.0
+_COMMAND_TIMEOUT_S = 60.0
+
+
+class Supervisor:
+    """Reports what becomes of one server, which this agent launched or adopted."""
+
+    def __init__(
+        self,
+        keeper: Keeper,
+        launched: Launched,
+        root: Path,
+        host: ServerNetwork,
+        logs: ServerLogs,
+        emit: Callable[[events.Event], None],
+    ) -> None:
+        self._keeper = keeper
+        self._launched = launched
+        self._id = launched.start.name
+        self._root = root
+        self._logs = logs
+        self._emit = emit
+        self._probe = Probe(host, launched.port, launched.ready_http) if launched.port else None
+        self._has_listened = False
+        self._said_ready = asyncio.Event()
+        self._ending = asyncio.Event()
+        self._trouble: Reason | None = None
+
+    def stop(self) -> None:
+        self._trouble = None
+        self._ending.set()
+        self._keeper.stop()
+
+    async def run(self) -> Reason:
+        """Returns how the server ended, once nothing of it is left."""
+        async with asyncio.TaskGroup() as tasks:
+            watching = tasks.create_task(self._watch())
+            explaining = tasks.create_task(self._explain_ending(watching))
+            await self._keeper.follow(self._read_notes)
+            self._ending.set()
+            watching.cancel()
+            reason = await self._exit_reason()
+            if reason is KEEPER_KILLED:
+                await processes.kill_strays(self._root, self._id, self._keeper.own_session())
+            explaining.cancel()
+        if self._launched.clean_up:
+            await self._clean_up(self._launched.clean_up)
+        return reason
+
+    def _read_notes(self) -> None:
+        notes = self._keeper.notes
+        if notes.ready:
+            self._said_ready.set()
+        if notes.status is not None or notes.killed:
+            self._ending.set()
+
+    def _report(self, reason: Reason | None) -> None:
+        if reason != self._trouble:
+            self._trouble = reason
+            log.info("%s: %s", self._id, reason.message if reason else "its probe succeeds")
+            self._emit(events.ServerTrouble(self._id, reason))
+
+    async def _watch(self) -> None:
+        if not self._keeper.notes.has_served:
+            await self._await_ready()
+            log.info("%s is ready", self._id)
+            self._keeper.note_has_served()
+            self._report(None)
+        elif failure := await self._check():
+            self._report(_unhealthy(failure))
+        self._emit(events.ServerReady(self._id))
+        await self._check_health()
+
+    async def _await_ready(self) -> None:
+        launched = self._launched
+        patience_s = min(EXPLAIN_AFTER_S, launched.ready_timeout_s / 2)
+        began = time.monotonic()
+        if launched.ready_on_stdout or not self._probe:
+            while not await self._has_said_ready(patience_s):
+                what = "printed its ready line" if launched.ready_on_stdout else "begun to run"
+                # A marker of release 0.3.0 may have been lost with the disk, so its absence proves nothing.
+                if launched.keeps_notes:
+                    self._report(Reason(Code.NOT_READY, f"the server has not {what} yet", "loading"))
+        while failure := await self._check():
+            waited_s = time.monotonic() - began
+            if waited_s >= patience_s:
+                cause = "loading" if failure.absent else "probe_failed"
+                self._report(Reason(Code.NOT_READY, failure.message, cause))
+            if waited_s > launched.ready_timeout_s + EXPLAIN_AFTER_S:
+                # Only a server that release 0.3.0 found ready gets this far.
+                self._emit(events.ServerTrouble(self._id, self._trouble, fatal=True))
+            await asyncio.sleep(min(READY_POLL_S, max(0.005, waited_s / 20)))
+
+    async def _has_said_ready(self, timeout_s: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                if self._launched.keeps_notes:
+                    return await self._said_ready.wait()
+                while not await self._logs.marked_ready(self._id):
+                    await asyncio.sleep(0.2)
+                return True
+        return False
+
+    async def _check(self) -> Failure | None:
+        launched = self._launched
+        while self._probe:
+            # What a daemon runs is no descendant, and release 0.3.0 did not record whether one is involved.
+            verifiable = launched.keeps_notes and not launched.clean_up
+            try:
+                failure = await self._probe.check(self._keeper.session if verifiable else None)
+            except OSError as error:
+                log.warning("cannot probe %s: %s", self._id, error)
+                await asyncio.sleep(HEALTH_PERIOD_S)
+                continue
+            absent = failure is not None and failure.absent
+            self._has_listened |= failure is None
+            # A runtime that is ready by its output makes no promise about when it listens.
+            return None if absent and launched.ready_on_stdout and not self._has_listened else failure
+        return None
+
+    async def _check_health(self) -> None:
+        failures, failing_s = 0, 0.0
+        while self._probe:
+            began = time.monotonic()
+            await asyncio.sleep(HEALTH_PERIOD_S)
+            if (failure := await self._check()) is None:
+                failures, failing_s = 0, 0.0
+                self._report(None)
+                continue
+            # A pause of the whole machine is not the server's failure.
+            failing_s += min(time.monotonic() - began, HEALTH_PERIOD_S + PROBE_TIMEOUT_S) if failures else 0
+            failures += 1
+            if failures >= _FEWEST_FAILURES and failing_s >= self._launched.unhealthy_timeout_s:
+                message = f"the server was stopped after {failing_s:.0f} s of failed health checks"
+                reason = Reason(Code.NOT_READY, f"{message}: {failure.message}", "unhealthy")
+                return self._emit(events.ServerTrouble(self._id, reason, fatal=True))
+            self._report(_unhealthy(failure))
+        return None
+
+    async def _explain_ending(self, watching: asyncio.Task[None]) -> None:
+        """Says why a server that is ending still holds its GPUs."""
+        await self._ending.wait()
+        watching.cancel()
+        began = time.monotonic()
+        while True:
+            await asyncio.sleep(1)
+            notes = self._keeper.notes
+            killed_after_s = 0 if notes.killed else self._launched.stop_grace_s
+            if time.monotonic() - began > killed_after_s + EXPLAIN_AFTER_S:
+                message = (
+                    "a process of the server has outlived SIGKILL, so it is stuck in the kernel, as in a GPU "
+                    "driver or on a dead mount; its GPUs stay booked until it ends or the machine restarts"
+                )
+                self._report(Reason(Code.STALLED, message, "unkillable"))
+            elif notes.killed or notes.status is not None:
+                ended = KEEPER_KILLED.message if notes.killed else describe_exit(notes.status or 0)
+                message = f"{ended}; some of its processes have not ended yet"
+                self._report(Reason(Code.SERVER_EXITED, message, "processes_remain"))
+
+    async def _exit_reason(self) -> Reason:
+        notes = self._keeper.notes
+        if self._launched.keeps_notes:
+            if notes.killed or notes.status is None:
+                return KEEPER_KILLED
+            if notes.stopped:
+                # If this agent asked for the stop, the state machine has a reason of its own.
+                return Reason(Code.MACHINE_RESTARTED, "the server was told to stop", "stopped_on_machine")
+            return exit_reason(notes.status, notes.output.decode(errors="replace"))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_DISK_WAIT_S):
+                return await self._logs.marked_exit(self._id) or KEEPER_KILLED
+        return KEEPER_KILLED
+
+    async def _clean_up(self, commands: CleanUp) -> None:
+        delay_s = 0.1
+        while problem := await in_thread("clean-up", _stop_and_check, commands):
+            message = f"what a daemon runs for it may still be running, so its GPUs stay booked: {problem}"
+            self._report(Reason(Code.STALLED, message, "daemon_not_stopped"))
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
+
+
+def _unhealthy(failure: Failure) -> Reason:
+    return Reason(Code.NOT_READY, f"its health check fails: {failure.message}", "unhealthy")
+
+
+def _stop_and_check(commands: CleanUp) -> str | None:
+    """None once nothing is left."""
+    problem = _run(commands.stop, commands.environment, must_be_silent=False)
+    return _run(commands.check, commands.environment, must_be_silent=True) if commands.check else problem
+
+
+def _run(command: list[str], environment: dict[str, str], must_be_silent: bool) -> str | None:
+    try:
+        done = subprocess.run(
+            command,
+            env=environment,
+            cwd="/",
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            timeout=_COMMAND_TIMEOUT_S,
+        )
+    except (OSError, ValueError, subprocess.TimeoutExpired) as error:
+        return f"{command[0]} failed: {error}"
+    if done.returncode or (must_be_silent and done.stdout.strip()):
+        said = " ".join((done.stdout + done.stderr).decode(errors="replace").split())[-300:]
+        return f"{command[0]} exited with status {done.returncode}" + (f" and said {said!r}" if said else "")
+    return None

@@ -1,0 +1,168 @@
+"""The agent's directory as the state machine sees it. Every call blocks, so all run in threads."""
+
+import errno
+import os
+import stat
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from weightline.agent.store import files
+from weightline.agent.store.delays import Delays
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.leases import lease_largest, release
+from weightline.agent.store.reclaiming import Reclaimer
+from weightline.common.files import sync
+from weightline.policy.agent import layout
+from weightline.policy.agent.actions import (
+    DiskJob,
+    Link,
+    MakeFolder,
+    OwnFile,
+    Prune,
+    Remove,
+    Rename,
+    Step,
+    Sync,
+    Write,
+)
+from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Stamps
+from weightline.policy.footprint import Room, subfolders, total_of
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason, WeightlineError
+
+_FULL = (errno.ENOSPC, errno.EDQUOT)
+
+
+class Disk:
+    """Performs the state machine's jobs. The fake disk of the tests is held to the same contract."""
+
+    def __init__(self, directory: Directory, fill_bytes_per_s: int | None = None) -> None:
+        """`fill_bytes_per_s` is the most that fetches can write, if that is known."""
+        self.directory = directory
+        self.root = directory.root
+        self.delays = Delays()
+        self.reclaimer = Reclaimer(fill_bytes_per_s)
+
+    def path(self, relative: str) -> str:
+        return f"{self.root}/{relative}"
+
+    def perform(self, job: DiskJob) -> DiskDone:
+        """Raises OSError."""
+        if self.directory.was_replaced():
+            raise OSError(errno.ESTALE, "it was emptied, or another disk was mounted on it")
+        sizes = {path: stamp.bytes for path, stamp in self.stamps(job.watched).items()}
+        guards = lease_largest(sizes, str(self.root), writing=False)
+        try:
+            before = self.stamps(guards)
+            for step in job.steps:
+                self.delays.patiently(partial(self._take, step))
+        finally:
+            after = release(guards)
+            if any(isinstance(step, Remove) for step in job.steps):
+                self.reclaimer.get_ahead()
+        return DiskDone(job.job, before, after)
+
+    def survey(self, job: int) -> DiskScanned:
+        """Raises OSError."""
+        self.directory.claim()
+        stamps, folders, manifests = {}, [], []
+        for path, status in files.walk(str(self.root), skip=(layout.LOGS, "lost+found")):
+            if stat.S_ISDIR(status.st_mode):
+                folders.append(path)
+                continue
+            stamps[path] = files.stamp_of(status)
+            if path.startswith(f"{layout.MANIFESTS}/") and stat.S_ISREG(status.st_mode):
+                manifests.append(self._read_manifest(path))
+        return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)))
+
+    def stamps(self, paths: Iterable[str]) -> Stamps:
+        found = {}
+        for path in paths:
+            with self.delays.timing():
+                if status := files.status_of(self.path(path)):
+                    found[path] = files.stamp_of(status)
+        return found
+
+    def folder_fault(self, manifest: Manifest) -> str | None:
+        """Names a stray entry or a missing folder in the copy, if any. It also mends folders' modes."""
+        root = self.path(layout.copy_path(manifest.version))
+        paths, folders = {file.path for file in manifest.files}, {"", *subfolders(manifest)}
+        try:
+            for path, status in (("", os.lstat(root)), *files.walk(root)):
+                if stat.S_ISDIR(status.st_mode) and path in folders:
+                    folders.remove(path)
+                    if stat.S_IMODE(status.st_mode) != files.FOLDER_MODE:
+                        with suppress(OSError):
+                            os.chmod(f"{root}/{path}", files.FOLDER_MODE)
+                elif not (stat.S_ISREG(status.st_mode) and path in paths):
+                    return f"{path!r} is no part of it"
+        except (FileNotFoundError, NotADirectoryError):
+            return "its folder is gone"
+        return f"the folder {min(folders)} is gone" if folders else None
+
+    def free(self) -> Room | None:
+        """What this process may still write, whatever the cap says. None if that cannot be told."""
+        if self.reclaimer.busy:
+            return None
+        status = os.statvfs(self.root)
+        blocks, inodes = (
+            (status.f_bavail, status.f_favail) if os.geteuid() else (status.f_bfree, status.f_ffree)
+        )
+        return (
+            Room(blocks * status.f_frsize, inodes if status.f_files else sys.maxsize)
+            if status.f_blocks
+            else None
+        )
+
+    def failure(self, job: int, error: OSError | WeightlineError, folder: str | None) -> Failed:
+        """The event for a job that raised this while working on that staged folder."""
+        if isinstance(error, OSError):
+            code = Code.NO_DISK_SPACE if error.errno in _FULL else Code.DISK_ERROR
+            reason = Reason(code, f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}")
+        else:
+            reason = error.reason
+        self.reclaimer.finish()
+        available = None
+        with suppress(OSError):
+            if reason.code is Code.NO_DISK_SPACE and (available := self.free()) and folder:
+                inside = (status for _, status in files.walk(self.path(folder)))
+                own = (status for status in inside if status.st_nlink == 1 or stat.S_ISDIR(status.st_mode))
+                available = available.plus(total_of(Room(status.st_blocks * 512, 1) for status in own))
+        return Failed(job, reason, available)
+
+    def _take(self, step: Step) -> None:
+        """Each step can be repeated. Those that take longer for more bytes are not timed."""
+        match step:
+            case Write():
+                Path(self.path(step.path)).write_bytes(step.content)
+            case MakeFolder():
+                with self.delays.timing():
+                    files.make_folder(self.path(step.path))
+            case Prune():
+                files.prune(self.path(step.path), step.files, step.folders)
+            case Link():
+                files.remove(self.path(step.path))
+                os.link(self.path(step.existing), self.path(step.path), follow_symlinks=False)
+            case OwnFile():
+                files.own_file(self.path(step.path), step.bytes, before_copying=self.reclaimer.finish)
+            case Rename():
+                with suppress(*[OSError] * step.optional), self.delays.timing():
+                    os.rename(self.path(step.existing), self.path(step.path))
+            case Remove():
+                files.remove(self.path(step.path), self.reclaimer.unlink)
+            case Sync():
+                for path in step.paths:
+                    with self.delays.timing():
+                        sync(self.path(path))
+
+    def _read_manifest(self, path: str) -> Manifest | None:
+        """One that cannot be read is as good as rotten, and costs only its own copy."""
+        try:
+            return layout.decode_manifest(Path(self.path(path)).read_bytes())
+        except OSError as error:
+            if self.delays.is_shortage(error):
+                raise
+            return None

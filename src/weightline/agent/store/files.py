@@ -1,0 +1,137 @@
+"""Single operations on the store's files. They block, and none follows a symbolic link."""
+
+import os
+import stat
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from typing import BinaryIO
+
+from weightline.common.files import sync
+from weightline.policy.agent.events import Stamp
+
+FOLDER_MODE = 0o755
+_PROGRAM_MARKS = (b"#!", b"\x7fELF")
+_COPY_BYTES = 16 * 1024 * 1024
+
+
+def open_file(path: str, flags: int = os.O_RDONLY) -> BinaryIO:
+    """It does not wait for a pipe or a lease. The result closes its descriptor."""
+    descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o644)
+    try:
+        return open(descriptor, "rb" if flags == os.O_RDONLY else "r+b", buffering=0)
+    except OSError:
+        os.close(descriptor)
+        raise
+
+
+def open_first(paths: Iterable[str]) -> BinaryIO:
+    *earlier, last = paths
+    for path in earlier:
+        with suppress(FileNotFoundError):
+            return open_file(path)
+    return open_file(last)
+
+
+def status_of(path: str) -> os.stat_result | None:
+    try:
+        return os.lstat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def stamp_of(status: os.stat_result) -> Stamp:
+    return Stamp(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_nlink)
+
+
+def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:
+    """Parents come first. Unlike os.walk, it passes over no error."""
+    with os.scandir(f"{root}/{below}") as scan:
+        entries = [entry for entry in scan if entry.name not in skip]
+    for entry in entries:
+        yield below + entry.name, entry.stat(follow_symlinks=False)
+        if entry.is_dir(follow_symlinks=False):
+            yield from walk(root, below=f"{below}{entry.name}/")
+
+
+def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
+    """Removes a file or a whole folder, if it is there."""
+    status = status_of(path)
+    if status and stat.S_ISDIR(status.st_mode):
+        for name in os.listdir(path):
+            remove(f"{path}/{name}", unlink)
+        os.rmdir(path)
+    elif status:
+        unlink(path)
+
+
+def make_folder(path: str) -> None:
+    status = status_of(path)
+    if status is None or not stat.S_ISDIR(status.st_mode):
+        remove(path)
+        os.mkdir(path)
+    os.chmod(path, FOLDER_MODE)
+
+
+def prune(folder: str, files: frozenset[str], folders: frozenset[str]) -> None:
+    there = status_of(folder)
+    if there is None or not stat.S_ISDIR(there.st_mode):
+        remove(folder)
+        return
+    parents = set()
+    for path, status in list(walk(folder)):
+        mode = status.st_mode
+        if not ((stat.S_ISREG(mode) and path in files) or (stat.S_ISDIR(mode) and path in folders)):
+            remove(f"{folder}/{path}")
+            parents.add(os.path.dirname(f"{folder}/{path}"))
+    for parent in filter(status_of, parents):
+        sync(parent)
+
+
+def own_file(path: str, most_bytes: int, before_copying: Callable[[], None]) -> None:
+    """Leaves a file with one link. One that had more is copied, since a server may be reading it."""
+    status = status_of(path)
+    if status and status.st_nlink > 1:
+        before_copying()
+        with open_file(path) as shared:
+            os.unlink(path)
+            with open_file(path, os.O_RDWR | os.O_CREAT) as own:
+                copy_bytes(shared, own, most_bytes)
+    elif status is None:
+        open_file(path, os.O_RDWR | os.O_CREAT).close()
+    else:
+        os.chmod(path, stat.S_IMODE(status.st_mode) | stat.S_IRUSR | stat.S_IWUSR)
+        if status.st_size > most_bytes:
+            os.truncate(path, most_bytes)
+
+
+def copy_bytes(source: BinaryIO, target: BinaryIO, size: int, go_on: Callable[[int], bool] = bool) -> None:
+    """Copies up to `size` bytes. `go_on` is told of each piece, and can stop it."""
+    while size > 0:
+        sent = os.sendfile(target.fileno(), source.fileno(), None, min(size, _COPY_BYTES))
+        if not sent or not go_on(sent):
+            return
+        size -= sent
+
+
+def settle_mode(descriptor: int) -> None:
+    """A file's mode follows from its bytes: all may read it, and run it if it is a script or a program."""
+    mode = 0o755 if os.pread(descriptor, 4, 0).startswith(_PROGRAM_MARKS) else 0o644
+    if stat.S_IMODE(os.fstat(descriptor).st_mode) != mode:
+        # Some file systems have no modes, and a read-only one can still serve its copies.
+        with suppress(OSError):
+            os.fchmod(descriptor, mode)
+
+
+def save_chunk_list(path: str, hashes: bytes) -> None:
+    """Peers may be reading it, so a right one is left alone."""
+    with suppress(FileNotFoundError), open(path, "rb") as file:
+        if file.read() == hashes:
+            return
+    with open(path, "wb") as file:
+        file.write(hashes)
+
+
+def uncache(path: str) -> None:
+    """Sound pages in the cache would hide from a repair what has rotted beneath them."""
+    with suppress(OSError), open_file(path) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

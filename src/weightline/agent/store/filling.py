@@ -1,0 +1,164 @@
+"""Fills the files of a staged copy: from this machine where it can, and otherwise by a transfer."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from weightline.agent.store import files
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.importing import import_files
+from weightline.agent.store.leases import Lease, lease_largest, release
+from weightline.common.threads import in_thread
+from weightline.policy.agent import layout
+from weightline.policy.agent.actions import BeginFetch, SteerFetch
+from weightline.policy.agent.events import Fetched, Stamps
+from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
+from weightline.records.reports import CopyWork, Phase
+from weightline.transfer.service import Fetch, Transfers
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class Filling:
+    """One BeginFetch. Use it from the event loop; it touches the disk only in threads."""
+
+    def __init__(
+        self, disk: Disk, transfers: Transfers, import_dirs: Sequence[str], order: BeginFetch
+    ) -> None:
+        self.order = order
+        self._disk = disk
+        self._transfers = transfers
+        self._import_dirs = import_dirs
+        self._steering: BeginFetch | SteerFetch = order
+        self._firsts = {file.digest: file for file in reversed(order.files)}
+        """Each digest is fetched into one file, and copied from there to any others."""
+        self._paths = {digest: f"{order.folder}/{file.path}" for digest, file in self._firsts.items()}
+        self._total_bytes = order.manifest.bytes
+        self._done_bytes = self._total_bytes - sum(file.bytes for file in order.files)
+        self._leases: dict[str, Lease] = {}
+        self._fetch: Fetch | None = None
+        self._thread: asyncio.Future[Any] | None = None
+        self._copying = self._cancelled = False
+
+    def work(self) -> CopyWork:
+        if self._fetch and not self._copying:
+            return self._fetch.work()
+        done = min(self._done_bytes, self._total_bytes)
+        return CopyWork(self.order.manifest.version, Phase.FETCHING, done, self._total_bytes)
+
+    def steer(self, steering: SteerFetch) -> None:
+        self._steering = steering
+        if self._fetch:
+            self._fetch.update(steering.plan, steering.urgent)
+
+    def admit_intruders(self) -> None:
+        """Whoever opens a leased file is held up until this has run."""
+        for lease in self._leases.values():
+            if not lease.intact:
+                lease.release()
+
+    async def run(self) -> Fetched:
+        """Raises WeightlineError or OSError."""
+        log.info("fetching %d of the files of %s", len(self._paths), self.order.manifest.version)
+        await self._in_thread(self._prepare)
+        self.admit_intruders()
+        chunk_lists = await self._transfer()
+        stamps = await self._in_thread(partial(self._finish, chunk_lists))
+        if len(self.order.files) > len(self._firsts):
+            repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
+            self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
+            await self._in_thread(self._copy_repeats)
+        log.info("fetched %s", self.order.manifest.version)
+        return Fetched(self.order.job, stamps)
+
+    def cancel(self) -> None:
+        self._cancelled = True
+
+    async def close(self) -> None:
+        """Call it once `run` has ended or been cancelled. No file is touched or held after it."""
+        self.cancel()
+        if self._thread:
+            await asyncio.gather(self._thread, return_exceptions=True)
+        if self._fetch:
+            await self._fetch.close()
+        leases, self._leases = self._leases, {}
+        if leases:
+            await in_thread("disk", _let_go, list(leases.values()))
+
+    async def _transfer(self) -> dict[str, bytes]:
+        targets = {digest: Path(self._disk.path(path)) for digest, path in self._paths.items()}
+        handles = {digest: self._leases[path] for digest, path in self._paths.items() if path in self._leases}
+        plan, urgent = self._steering.plan, self._steering.urgent
+        self._fetch = self._transfers.fetch(self.order.manifest, targets, plan, urgent, handles)
+        return await self._fetch.wait()
+
+    async def _in_thread(self, work: Callable[[], T]) -> T:
+        patiently = self._disk.delays.patiently
+        thread: asyncio.Task[T] = asyncio.create_task(
+            in_thread("disk", patiently, work, lambda: self._cancelled)
+        )
+        self._thread = thread
+        return await asyncio.shield(thread)
+
+    def _go_on(self, copied_bytes: int) -> bool:
+        self._done_bytes += copied_bytes
+        return not self._cancelled
+
+    def _prepare(self) -> None:
+        """The transfer hashes whatever is put in the files here, and keeps only what is right."""
+        disk, wanted = self._disk, {}
+        local = {source.file.digest: source for source in self.order.local}
+        for digest, file in self._firsts.items():
+            path = disk.path(self._paths[digest])
+            if self._cancelled:
+                return
+            if os.lstat(path).st_size:
+                files.uncache(path)
+            elif digest in local:
+                # The other copy may have been evicted or damaged since.
+                with suppress(OSError):
+                    self._copy([disk.path(each) for each in local[digest].paths], path, file.bytes)
+                    continue
+            wanted[path] = file
+        import_files(self._import_dirs, wanted, self._go_on)
+        sizes = {self._paths[digest]: file.bytes for digest, file in self._firsts.items()}
+        self._leases = lease_largest(sizes, str(disk.root), writing=True)
+
+    def _finish(self, chunk_lists: dict[str, bytes]) -> Stamps:
+        for digest, path in self._paths.items():
+            if stored_list_bytes(self._firsts[digest]):
+                files.save_chunk_list(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
+            if lease := self._leases.get(path):
+                files.settle_mode(lease.fileno())
+            else:
+                with files.open_file(self._disk.path(path)) as file:
+                    files.settle_mode(file.fileno())
+        return release(self._leases)
+
+    def _copy_repeats(self) -> None:
+        """They get no stamp, so they are read before a pin."""
+        for file in self.order.files:
+            if file is not self._firsts[file.digest] and not self._cancelled:
+                target = self._disk.path(f"{self.order.folder}/{file.path}")
+                self._copy([self._disk.path(self._paths[file.digest])], target, file.bytes)
+
+    def _copy(self, sources: list[str], target: str, size: int) -> None:
+        if size > SMALL_FILE_BYTES:
+            self._disk.reclaimer.finish()
+        with files.open_first(sources) as source, files.open_file(target, os.O_RDWR) as copy:
+            files.copy_bytes(source, copy, size, self._go_on)
+            files.settle_mode(copy.fileno())
+
+
+def _let_go(leases: list[Lease]) -> None:
+    """Their files may be deleted next, and the space counted on."""
+    for lease in leases:
+        lease.release()
+        lease.abandon()

@@ -1,0 +1,86 @@
+"""Gives back the space of deleted files just ahead of the fetch that needs it, instead of all before it.
+
+Freeing a large file takes the kernel a while, and the fetch would wait for that. No fetch fills space faster
+than a capped link, so a head start and a higher rate keep the blocks in use within the disk's cap too.
+"""
+
+import os
+import sys
+import threading
+import time
+from collections import deque
+from contextlib import suppress
+
+from weightline.agent.store.leases import Lease, spare_leases
+from weightline.common.threads import try_to_start
+
+HEAD_START_S = 1.0
+SPEED_OVER_LINK = 1.5
+STEP_S = 0.25
+MIN_BYTES = 1024 * 1024
+
+
+class Reclaimer:
+    """Deletes files. Their names go at once, and their blocks at a rate that stays ahead of the link."""
+
+    def __init__(self, link_bytes_per_s: int | None) -> None:
+        """With no cap on the link, files are freed as they are deleted."""
+        self._link_bytes_per_s = link_bytes_per_s or 0
+        self._deleted: deque[Lease] = deque()
+        self._lock = threading.Lock()
+        self._running = False
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._deleted)
+
+    def unlink(self, path: str) -> None:
+        status = os.lstat(path)
+        worth_it = status.st_size >= MIN_BYTES and status.st_nlink == 1 and spare_leases() > 0
+        lease = None
+        if self._link_bytes_per_s and worth_it:
+            with suppress(OSError):
+                lease = Lease(path, writing=True)
+        os.unlink(path)
+        # Only a file that nobody else can see may be cut short. Any other is freed when they are done.
+        if lease and (alone := lease.release()) and not alone.st_nlink:
+            self._deleted.append(lease)
+
+    def get_ahead(self) -> None:
+        """Call it after deleting, and before fetching."""
+        with self._lock:
+            if self._free(self._link_bytes_per_s * HEAD_START_S) and not self._running:
+                self._running = try_to_start("reclaim", self._keep_ahead)
+                if not self._running:
+                    self._free(sys.maxsize)
+
+    def finish(self) -> None:
+        """Frees all that is left, for a write that is faster than the link or that found no room."""
+        with self._lock:
+            self._free(sys.maxsize)
+
+    def _keep_ahead(self) -> None:
+        freed_at = time.monotonic()
+        while True:
+            time.sleep(STEP_S)
+            elapsed_s = time.monotonic() - freed_at
+            freed_at += elapsed_s
+            with self._lock:
+                self._running = self._free(self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s)
+                if not self._running:
+                    return
+
+    def _free(self, amount: float) -> bool:
+        """Whether anything is left."""
+        while self._deleted and amount > 0:
+            descriptor = self._deleted[0].fileno()
+            try:
+                before = os.fstat(descriptor)
+                size = max(0, before.st_size - max(int(amount), MIN_BYTES))
+                os.ftruncate(descriptor, size)
+                amount -= (before.st_blocks - os.fstat(descriptor).st_blocks) * 512
+            except OSError:
+                size = 0
+            if not size:
+                self._deleted.popleft()
+        return bool(self._deleted)

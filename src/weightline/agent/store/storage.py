@@ -1,0 +1,191 @@
+"""Performs the state machine's actions on the disk and the transfer service, in the order that it needs."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from weightline.agent.store import files
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.filling import Filling
+from weightline.agent.store.flushing import Flush
+from weightline.agent.store.leases import BREAK_SIGNAL
+from weightline.agent.store.rereading import Pass, inspect
+from weightline.common.chunks import hash_chunks
+from weightline.common.config import AgentConfig
+from weightline.common.rate_limiter import RateLimiter
+from weightline.common.threads import in_thread
+from weightline.policy.agent import actions, events, layout
+from weightline.policy.footprint import stored_list_bytes
+from weightline.records.manifests import FileEntry
+from weightline.records.reasons import WeightlineError
+from weightline.transfer.service import Transfers
+
+log = logging.getLogger(__name__)
+
+
+class Storage:
+    """It lives on the event loop, and leaves every disk call to a thread."""
+
+    def __init__(
+        self,
+        config: AgentConfig,
+        disk: Disk,
+        transfers: Transfers,
+        tasks: asyncio.TaskGroup,
+        emit: Callable[[events.Event], None],
+    ) -> None:
+        self._import_dirs = config.import_dirs
+        self._disk = disk
+        self._transfers = transfers
+        self._tasks = tasks
+        self._emit = emit
+        self._limiter = RateLimiter(config.disk_bytes_per_s)
+        self._queue: asyncio.Queue[actions.StoreAction] = asyncio.Queue()
+        self._skipping = False
+        self._surveyed = False
+        """Whether the last survey that was ordered has succeeded, and still holds."""
+        self._fillings: dict[int, Filling] = {}
+        self._flushes: dict[int, Flush] = {}
+        self._running: dict[int, asyncio.Task[None]] = {}
+        self._inspections: dict[int, Pass] = {}
+
+    def tick(self) -> events.Tick:
+        counting: dict[int, Pass | Flush] = {**self._inspections, **self._flushes}
+        return events.Tick(
+            {job: filling.work() for job, filling in self._fillings.items() if job in self._running},
+            {job: each.done_bytes for job, each in counting.items()},
+            self._transfers.fetched_bytes,
+            self._disk.delays.take_longest_s(),
+            self._disk.delays.shortage,
+        )
+
+    def enqueue(self, action: actions.StoreAction) -> None:
+        if isinstance(action, actions.BeginFetch):
+            self._fillings[action.job] = Filling(self._disk, self._transfers, self._import_dirs, action)
+        elif isinstance(action, actions.ScanDisk):
+            self._surveyed = False
+        self._queue.put_nowait(action)
+
+    def steer(self, action: actions.SteerFetch) -> None:
+        self._fillings[action.job].steer(action)
+
+    def inspect(self, order: actions.Inspect) -> None:
+        self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently)
+        self._tasks.create_task(self._inspect(order))
+
+    def cancel_inspection(self, job: int) -> None:
+        if reading := self._inspections.get(job):
+            reading.cancel()
+
+    async def check_directory(self) -> None:
+        """Call it every second or so. It also finds a disk that has stopped answering while idle."""
+
+        def look() -> bool:
+            with suppress(OSError), self._disk.delays.timing():
+                return self._disk.directory.was_replaced()
+            return False
+
+        if self._surveyed and await in_thread("disk", look) and self._surveyed:
+            log.warning("%s was emptied, or another disk was mounted on it; taking stock", self._disk.root)
+            self._emit(events.StoreReplaced())
+
+    async def run(self) -> NoReturn:
+        asyncio.get_running_loop().add_signal_handler(BREAK_SIGNAL, self._admit_intruders)
+        try:
+            while True:
+                await self._perform(await self._queue.get())
+        finally:
+            for filling in self._fillings.values():
+                filling.cancel()
+
+    async def _perform(self, action: actions.StoreAction) -> None:
+        disk = self._disk
+        match action:
+            case actions.ScanDisk():
+                self._skipping = False
+                surveying = in_thread("disk", disk.delays.patiently, partial(disk.survey, action.job))
+                outcome = await self._outcome(action.job, None, surveying)
+                self._surveyed = isinstance(outcome, events.DiskScanned)
+                self._emit(outcome)
+            case actions.Withdraw():
+                for digest in action.digests:
+                    self._transfers.withdraw(digest)
+            case actions.EndJob():
+                await self._end(action.job)
+            case _ if self._skipping:
+                pass
+            case actions.DiskJob():
+                outcome = await self._outcome(
+                    action.job, action.folder, in_thread("disk", disk.perform, action)
+                )
+                if isinstance(outcome, events.Failed):
+                    self._skipping = action.frees
+                    await self.check_directory()
+                self._emit(outcome)
+            case actions.BeginFetch():
+                self._begin(action, self._fillings[action.job].run)
+            case actions.BeginFlush():
+                self._flushes[action.job] = Flush(disk, action)
+                self._begin(action, partial(self._flush, action.job))
+            case actions.Offer():
+                for source in action.sources:
+                    paths = [disk.path(path) for path in source.paths]
+                    self._transfers.offer(source.file, paths, partial(self._chunk_list, source.file, paths))
+
+    def _begin(
+        self, order: actions.BeginFetch | actions.BeginFlush, work: Callable[[], Awaitable[events.Event]]
+    ) -> None:
+        async def run() -> None:
+            outcome = await self._outcome(order.job, order.folder, work())
+            self._emit(self.tick())
+            self._emit(outcome)
+
+        self._running[order.job] = self._tasks.create_task(run())
+
+    async def _flush(self, job: int) -> events.Flushed:
+        await in_thread("flush", self._flushes[job].run)
+        return events.Flushed(job)
+
+    async def _end(self, job: int) -> None:
+        task, filling = self._running.pop(job, None), self._fillings.pop(job, None)
+        if filling:
+            if task:
+                task.cancel()
+            await filling.close()
+        elif task:
+            self._flushes[job].cancelled = True
+            await task
+            del self._flushes[job]
+
+    async def _outcome(self, job: int, folder: str | None, work: Awaitable[events.Event]) -> events.Event:
+        try:
+            return await work
+        except (OSError, WeightlineError) as error:
+            failure = await in_thread("disk", self._disk.failure, job, error, folder)
+        log.warning("work on %s failed: %s", folder or "the store", failure.reason.message)
+        return failure
+
+    def _chunk_list(self, file: FileEntry, paths: list[str]) -> bytes:
+        """It is called from the threads that serve peers."""
+        if stored_list_bytes(file):
+            return Path(self._disk.path(layout.chunk_list_path(file.digest))).read_bytes()
+        with files.open_first(paths) as small:
+            return hash_chunks(small.read(file.bytes), file.chunk_bytes)
+
+    def _admit_intruders(self) -> None:
+        for filling in self._fillings.values():
+            filling.admit_intruders()
+
+    async def _inspect(self, order: actions.Inspect) -> None:
+        outcome: events.Event
+        try:
+            outcome = await inspect(self._disk, order, self._inspections[order.job])
+        except OSError as error:
+            message = f"cannot read {error.filename or self._disk.root}: {error.strerror}"
+            outcome = events.InspectionFailed(order.job, message)
+        del self._inspections[order.job]
+        self._emit(outcome)

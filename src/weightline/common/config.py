@@ -1,0 +1,253 @@
+"""Each node's configuration file, in TOML. Relative paths are taken from the file's own folder."""
+
+import ipaddress
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar, dataclass_transform
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta, Struct, field, inspect
+
+from weightline.common.files import write_secret
+from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
+from weightline.records.limits import MAX_GPUS
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import parse_seconds, parse_setting
+
+T = TypeVar("T")
+
+CONFIG_NAME = "config.toml"
+
+Size = Annotated[int, Meta(gt=0, extra={"kind": "size"})]
+"""Bytes, or bytes a second if its key ends in `_per_s`. A file may write it with units."""
+FilePath = Annotated[str, Meta(min_length=1, extra={"kind": "path"})]
+Address = Annotated[str, Meta(extra={"kind": "address"})]
+Seconds = Annotated[float, Meta(gt=0, extra={"kind": "duration"})]
+
+
+@dataclass_transform(frozen_default=True, kw_only_default=True, field_specifiers=(field,))
+class Config(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    pass
+
+
+class OriginAccess(Config, kw_only=True):
+    url: str
+    token_file: FilePath | None = None
+    options: dict[str, str] = {}
+    """Passed to obstore, for example `region`."""
+    ca_file: FilePath | None = None
+
+    def __post_init__(self) -> None:
+        refuse_plain_http("origin.url", self.url)
+
+
+class MemberConfig(Config, kw_only=True):
+    """A controller's addresses, as others reach them."""
+
+    name: str
+    api: str
+    address: Address
+    """Where agents and the other controllers connect."""
+    etcd_client: Address
+    etcd_peer: Address
+
+    def __post_init__(self) -> None:
+        refuse_plain_http("members.api", self.api)
+
+
+class ControllerConfig(Config, kw_only=True):
+    name: str
+    dir: FilePath
+    credentials: FilePath
+    etcd_credentials: FilePath
+    members: tuple[MemberConfig, ...]
+    tokens_file: FilePath
+    origin: OriginAccess
+    authority: FilePath | None = None
+    """The folder of the node authority. Without it this controller enrols no machines."""
+    agent_origin: OriginAccess | None = None
+    """Read-only access that agents are given at enrolment."""
+    listen_api: Address | None = None
+    listen: Address | None = None
+    listen_etcd_client: Address | None = None
+    listen_etcd_peer: Address | None = None
+    etcd_binary: FilePath | None = None
+    dead_after_s: Seconds = 300.0
+    stall_timeout_s: Seconds = 300.0
+    policy: Literal["weightline"] = "weightline"
+    """Has no effect. Release 0.3.0 wrote it into every local cluster's configuration."""
+    link_bytes_per_s: Size | None = None
+    """The fleet's nominal link. Without it the rate is learnt from reports."""
+    rack_bytes_per_s: Size | None = None
+    origin_bytes_per_s: Size | None = None
+    warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
+    warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
+    gate_file: FilePath | None = None
+    local: bool = False
+    """Made by `weightline up`."""
+
+    def __post_init__(self) -> None:
+        names = [member.name for member in self.members]
+        if self.name not in names or len(set(names)) < len(names):
+            raise ValueError(f"`members` must list each controller once, {self.name!r} included: has {names}")
+        if self.listen_api and urlsplit(self.member.api).scheme == "http":
+            refuse_plain_http("listen_api", f"http://{self.listen_api}")
+
+    @property
+    def member(self) -> MemberConfig:
+        return next(member for member in self.members if member.name == self.name)
+
+
+class AgentConfig(Config, kw_only=True):
+    name: str
+    dir: FilePath
+    credentials: FilePath
+    controllers: Annotated[tuple[Address, ...], Meta(min_length=1)]
+    rack: str
+    gpus: Annotated[int, Meta(ge=0, le=MAX_GPUS)]
+    disk_bytes: Size
+    peer_address: Address
+    host: str
+    """The host in servers' endpoints."""
+    origin: OriginAccess
+    listen_peer: Address | None = None
+    labels: dict[str, str] = {}
+    gpu_indexes: tuple[Annotated[int, Meta(ge=0, lt=MAX_GPUS)], ...] = ()
+    """The GPUs that servers may use. Default: those in CUDA_VISIBLE_DEVICES, or else the first `gpus`."""
+    cache_dir: FilePath | None = None
+    """Where servers' `{cache_dir}` folders go. Default: `caches`, beside the credentials folder."""
+    cache_bytes: Size = 10 * 10**9
+    hide: tuple[FilePath, ...] = ()
+    """More files and folders that no server may read."""
+    runtimes_file: FilePath | None = None
+    default_runtime: str | None = None
+    link_bytes_per_s: Size | None = None
+    disk_bytes_per_s: Size | None = None
+    """Throttles re-reads, so that a local cluster can imitate a real disk."""
+    encrypt_transfers: bool = True
+    rack_link_file: FilePath | None = None
+    """A token bucket that a local cluster's rack shares, filled at `rack_bytes_per_s`."""
+    rack_bytes_per_s: Size | None = None
+    metrics_address: Address | None = None
+    gate_file: FilePath | None = None
+    import_dirs: tuple[FilePath, ...] = ()
+    """Folders searched for identical files before fetching."""
+    scrub_period_s: Annotated[float, Meta(ge=0, extra={"kind": "duration"})] = 7 * 86_400.0
+    """Each copy is re-read once in this time. 0 turns that off."""
+    api: tuple[str, ...] = ()
+    """The controllers' API, where the agent renews its certificate."""
+
+    def __post_init__(self) -> None:
+        if self.metrics_address:
+            refuse_plain_http("metrics_address", f"http://{self.metrics_address}")
+
+
+class OriginConfig(Config, kw_only=True):
+    dir: FilePath
+    listen: Address
+    tokens_file: FilePath
+    read_token_file: FilePath
+    bytes_per_s: Size | None = None
+    gate_file: FilePath | None = None
+    credentials: FilePath | None = None
+    """With it the origin serves HTTPS."""
+
+    def __post_init__(self) -> None:
+        if self.credentials is None and not is_loopback(urlsplit(f"//{self.listen}").hostname or ""):
+            raise ValueError("`listen` is not a loopback address, so set `credentials` to serve HTTPS")
+
+
+Token = Annotated[str, Meta(min_length=16)]
+
+
+class Tokens(Config, kw_only=True):
+    """Each role takes several, so that a new token can be handed out before the old one is withdrawn."""
+
+    metrics: tuple[Token, ...] = ()
+    read: tuple[Token, ...] = ()
+    start: tuple[Token, ...] = ()
+    admin: tuple[Token, ...] = ()
+    join: tuple[Token, ...] = ()
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def refuse_plain_http(key: str, url: str) -> None:
+    parts = urlsplit(url)
+    if parts.scheme == "http" and not is_loopback(parts.hostname or ""):
+        raise ValueError(f"`{key}` is {url}, but plain HTTP is for loopback only; use https://")
+
+
+def load(path: Path | str, kind: type[T]) -> T:
+    path = Path(path)
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot read {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise WeightlineError(Code.BAD_CONFIG, f"{path} is not UTF-8 text; save it as UTF-8") from None
+    except ValueError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"{path} is not valid TOML: {error}") from None
+    try:
+        return convert(table, kind, path.absolute().parent)
+    except WeightlineError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"{path}: {error}") from None
+
+
+def convert(table: dict[str, Any], kind: type[T], folder: Path) -> T:
+    try:
+        return msgspec.convert(_normalise(table, inspect.type_info(kind), "", folder), kind)
+    except ValueError as error:
+        raise WeightlineError(Code.BAD_CONFIG, str(error).replace("`$.", "`")) from None
+
+
+def save(path: Path, config: Config, *, durable: bool = False) -> None:
+    write_secret(path, msgspec.toml.encode(config), durable=durable)
+
+
+def _normalise(value: Any, expected: inspect.Type, key: str, folder: Path) -> Any:
+    """Reads units and paths, and explains the mistakes that a type check alone would put badly."""
+    match expected, value:
+        case _, None:
+            return None
+        case inspect.UnionType(types=(only, inspect.NoneType())), _:
+            return _normalise(value, only, key, folder)
+        case inspect.Metadata(extra={"kind": "size" | "duration" as kind}), str() | int() | float():
+            try:
+                return parse_setting(key, value) if kind == "size" else parse_seconds(value)
+            except WeightlineError as error:
+                raise ValueError(f"`{key}`: {error}") from None
+        case inspect.Metadata(extra={"kind": "path"}), str() if value:
+            return str(folder / Path(value).expanduser())
+        case inspect.Metadata(extra={"kind": "address"}), _:
+            host, _, port = str(value).rpartition(":")
+            if not host or "/" in host or not port.isdecimal() or int(port) > 65535:
+                raise ValueError(f'`{key}` is {value!r}; write it as "host:port", like "10.0.0.5:7402"')
+        case inspect.VarTupleType() | inspect.ListType(), list() | tuple():
+            return [_normalise(v, expected.item_type, f"{key}[{i}]", folder) for i, v in enumerate(value)]
+        case inspect.DictType(), dict():
+            return {k: _normalise(v, expected.value_type, f"{key}.{k}", folder) for k, v in value.items()}
+        case inspect.StructType(), dict():
+            return _normalise_table(value, expected, f"{key}." if key else "", folder)
+    return value
+
+
+def _normalise_table(
+    table: dict[str, Any], expected: inspect.StructType, prefix: str, folder: Path
+) -> dict[str, Any]:
+    fields = {known.encode_name: known for known in expected.fields}
+    for name in sorted(table.keys() - fields.keys()):
+        from difflib import get_close_matches
+
+        near = get_close_matches(name, fields, n=1, cutoff=0.55)
+        fix = f"did you mean `{near[0]}`?" if near else f"the keys are {', '.join(fields)}"
+        raise ValueError(f"`{prefix}{name}` is not a known key; {fix}")
+    if missing := [f"`{prefix}{name}`" for name in fields if fields[name].required and name not in table]:
+        raise ValueError(f"add {', '.join(missing)}, which must be set")
+    return {name: _normalise(v, fields[name].type, prefix + name, folder) for name, v in table.items()}

@@ -1,0 +1,88 @@
+"""Threads that last only as long as their work. If the system has none to give, the work waits."""
+
+import asyncio
+import logging
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from operator import length_hint
+from typing import TypeVar
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 0.2
+
+T = TypeVar("T")
+
+
+def try_to_start(name: str, work: Callable[[], object]) -> bool:
+    try:
+        threading.Thread(target=work, name=name, daemon=True).start()
+    except RuntimeError:
+        return False
+    return True
+
+
+async def start(name: str, work: Callable[[], object]) -> None:
+    if not try_to_start(name, work):
+        log.warning("waiting for a %s thread; raise kernel.pid_max or this service's limit on tasks", name)
+        await asyncio.sleep(RETRY_S)
+        while not try_to_start(name, work):
+            await asyncio.sleep(RETRY_S)
+
+
+async def in_thread(name: str, work: Callable[..., T], *arguments: object) -> T:
+    """Cancelling it does not stop work that has begun."""
+    outcome: Future[T] = Future()
+    await start(name, partial(_settle, outcome, partial(work, *arguments)))
+    return await asyncio.wrap_future(outcome)
+
+
+def _settle(outcome: Future[T], work: Callable[[], T]) -> None:
+    if outcome.set_running_or_notify_cancel():
+        try:
+            outcome.set_result(work())
+        except BaseException as error:
+            outcome.set_exception(error)
+
+
+class WorkerPool:
+    """A fixed number of helper threads, for all the blocking jobs of one kind together."""
+
+    def __init__(self, name: str, size: int) -> None:
+        self._name = name
+        self._free = threading.Semaphore(size)
+
+    def share(self, work: Callable[[Iterator[T]], object], items: Iterable[T], threads: int) -> None:
+        """Runs `work` here and in up to `threads - 1` helpers, which all draw on the same items.
+
+        The caller needs no helper to finish, and takes them on as they come free.
+        """
+        queue = iter(list(items))
+        helpers: list[Future[object]] = []
+
+        def recruiting() -> Iterator[T]:
+            for item in queue:
+                while len(helpers) < threads - 1 and length_hint(queue):
+                    if not (helper := self._recruit(partial(work, queue))):
+                        break
+                    helpers.append(helper)
+                yield item
+
+        try:
+            work(recruiting())
+        finally:
+            failures = [failure for helper in helpers if (failure := helper.exception())]
+        if failures:
+            raise failures[0]
+
+    def _recruit(self, work: Callable[[], object]) -> Future[object] | None:
+        if not self._free.acquire(blocking=False):
+            return None
+        outcome: Future[object] = Future()
+        outcome.add_done_callback(lambda _: self._free.release())
+        if try_to_start(self._name, partial(_settle, outcome, work)):
+            return outcome
+        self._free.release()
+        return None

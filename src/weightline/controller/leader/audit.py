@@ -1,0 +1,260 @@
+"""Keeping the catalog's record of damage at the origin true.
+
+An agent's report or an examination flags a version, and machines then keep its copies. Only an examination
+clears the flag. Any controller examines on request, and the leader also goes through all versions slowly.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from contextlib import suppress
+
+from weightline.catalog.catalog import Catalog
+from weightline.origin.examiner import Examiner
+from weightline.policy.state import Transition
+from weightline.records.commands import Command, Outcome, RecordDamage
+from weightline.records.machines import Duty, Machine
+from weightline.records.manifests import FileEntry
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import MAX_DAMAGE, Damage, Version
+
+POLL_S = 0.5
+RETRY_S = 5.0
+ROUND_PAUSE_S = 10.0
+FILE_PAUSE_S = 0.5
+"""A file costs two requests, so the audit makes about four a second."""
+MOST_VERSION_PAUSE_S = 300.0
+UNCACHED_A_ROUND = 20
+"""Versions that no machine has can no longer be rescued, so they take turns."""
+SCRUB_BYTES_PER_S = 1024 * 1024
+SCRUB_AFTER_S = 3600.0
+"""Files that were uploaded more recently have only just been hashed."""
+SAVE_WAITS_S = 5.0
+FORGET_WAITS_S = 2.0
+VERIFY_BYTES = 20 * 1000**3
+VERIFY_UNCACHED = 200
+MOST_NOTICES = 5
+
+log = logging.getLogger(__name__)
+
+
+class Audit:
+    def __init__(
+        self,
+        catalog: Catalog,
+        examiner: Examiner,
+        submit: Callable[[Command], Awaitable[Outcome]],
+        leads: Callable[[], bool],
+        now: Callable[[], float],
+    ) -> None:
+        self._catalog = catalog
+        self._examiner = examiner
+        self._submit = submit
+        self._leads = leads
+        self._now = now
+        self._broken: set[str] = set()
+        self._due: set[str] = set()
+        """Versions that the leader examines at once."""
+        self._changed_files: set[str] = set()
+        """SHA-256s that one version has lost or regained, and that others may share."""
+        self._to_read: asyncio.Queue[str] = asyncio.Queue()
+        """Versions with one damaged file, whose other files are then read too."""
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for step in (self._follow_up, self._go_round, self._read_the_rest, self._scrub):
+                tasks.create_task(self._while_leading(step))
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        for old, new in transitions:
+            if isinstance(new, Machine) and new.duty is Duty.DRAINING:
+                if not (isinstance(old, Machine) and old.duty is Duty.DRAINING):
+                    self._due.update(self._held_on([new.name]))
+            elif isinstance(version := new or old, Version):
+                before = old.damage if isinstance(old, Version) else ()
+                self._changed_files.update(each.sha256 for each in {*before} ^ {*version.damage})
+                if new and version.origin_broken and not version.purged:
+                    if version.name not in self._broken or version.damage != before:
+                        self._due.add(version.name)
+                    self._broken.add(version.name)
+                else:
+                    self._broken.discard(version.name)
+
+    def notices(self) -> list[str]:
+        versions = self._catalog.state.versions
+        broken = [versions[name] for name in sorted(self._broken) if name in versions]
+        notices = [self.describe(version.name, version.damage) for version in broken[:MOST_NOTICES]]
+        if more := len(broken) - len(notices):
+            notices.append(
+                f"{more} more versions are damaged at the origin; `weightline versions` shows them"
+            )
+        return notices
+
+    def describe(self, name: str, damage: Sequence[Damage]) -> str:
+        files = (shown(damage[0].path) + (" and other files" if damage[1:] else "")) if damage else "a file"
+        if holders := self._catalog.state.holders.get(name):
+            source = f"the copy on {min(holders)} (`weightline copies {name}` gives its path)"
+        else:
+            source = "the model's original folder or URL, since no machine has a copy"
+        return (
+            f"the origin has lost or damaged {files} of {name}; to repair it, run `weightline publish {name} "
+            f"SOURCE`, where SOURCE is {source}; to give the version up, retire and purge it"
+        )
+
+    async def examine(self, name: str, read: Collection[str] = ()) -> list[Damage]:
+        """Checks the sizes of a version's files, and the bytes of those in `read` or under suspicion."""
+        version = self._catalog.state.versions.get(name)
+        if version is None or version.purged:
+            return []
+        damage = await self._examiner.damage_in(version.manifest.files, {*read, *_suspects(version)})
+        # Those that are not marked at the origin would be forgotten if they were left out.
+        found = tuple(sorted(damage, key=lambda each: each.marked)[:MAX_DAMAGE])
+        if (bool(found), found) != (version.origin_broken, version.damage) and self._catalog.format >= 2:
+            await self._submit(RecordDamage(name, version.damage, found))
+        return damage
+
+    async def settle(self, hashes: Collection[str]) -> None:
+        """Returns once each of these files that is under suspicion is known to be sound, or is marked."""
+        try:
+            async with asyncio.timeout(SAVE_WAITS_S):
+                for name in sorted(self._broken):
+                    version = self._catalog.state.versions.get(name)
+                    if version is None or _suspects(version).isdisjoint(hashes):
+                        continue
+                    if any(not each.marked and each.sha256 in hashes for each in await self.examine(name)):
+                        message = f"{name} has a damaged file, and controllers cannot write to the origin"
+                        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+        except TimeoutError:
+            message = "a file of this version may be damaged at the origin, and is being read; try again soon"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "origin_being_read") from None
+
+    async def verify(
+        self, version: str | None, machines: Collection[str]
+    ) -> tuple[dict[str, list[Damage]], int]:
+        """The damage in each version, and how many of them were too large to be read as well."""
+        if version:
+            names = [version]
+        else:
+            names = self._held_on(machines) if machines else self._cached()
+            names += [] if machines else self._uncached(VERIFY_UNCACHED)
+        budget, unread = VERIFY_BYTES, 0
+        seen: set[str] = set()
+        findings = {}
+        for name in names:
+            sizes = {f.sha256: f.bytes for f in self._files(name) if f.sha256 not in seen}
+            if version or sum(sizes.values()) <= budget:
+                budget -= sum(sizes.values())
+                seen.update(sizes)
+                findings[name] = await self.examine(name, sizes)
+            else:
+                unread += 1
+                findings[name] = await self.examine(name)
+        return findings, unread
+
+    async def before_losing(self, machines: Collection[str]) -> None:
+        """Examines the versions that only these machines have, as far as a caller can wait."""
+        leaving, holders = set(machines), self._catalog.state.holders
+        with suppress(TimeoutError, WeightlineError):
+            async with asyncio.timeout(FORGET_WAITS_S):
+                for name in self._held_on(leaving):
+                    if leaving.issuperset(holders[name]):
+                        await self.examine(name)
+
+    async def _while_leading(self, step: Callable[[], Awaitable[None]]) -> None:
+        while True:
+            await asyncio.sleep(POLL_S)
+            try:
+                if self._catalog.loaded and self._leads():
+                    await step()
+            except Exception:  # Nothing that the origin answers may stop the controller.
+                log.exception("the audit of the origin failed")
+                await asyncio.sleep(RETRY_S)
+
+    async def _try(self, name: str, read: Collection[str] = ()) -> list[Damage] | None:
+        """One version's trouble, such as a bucket that refuses us, does not hold up the others."""
+        try:
+            return await self.examine(name, read)
+        except WeightlineError as error:
+            log.info("cannot examine %s at the origin: %s", name, error)
+            return None
+
+    async def _follow_up(self) -> None:
+        if changed := self._changed_files:
+            self._changed_files = set()
+            for name in {*self._cached(), *self._broken}:
+                if any(file.sha256 in changed for file in self._files(name)):
+                    self._due.add(name)
+                await asyncio.sleep(0)
+        due, self._due = self._due, set()
+        for name in due:
+            before = self._catalog.state.versions.get(name)
+            damage = await self._try(name)
+            if damage is None:
+                self._due.add(name)
+            elif damage and before and not all(each.marked for each in before.damage):
+                self._to_read.put_nowait(name)
+        if self._due & due:
+            await asyncio.sleep(RETRY_S)
+
+    async def _go_round(self) -> None:
+        await asyncio.sleep(ROUND_PAUSE_S)
+        names = list({*self._cached(), *self._broken, *self._uncached(UNCACHED_A_ROUND)})
+        # In a random order, so that changes of leader do not keep the last ones from their turn.
+        for name in random.sample(names, len(names)):
+            if not self._leads():
+                return
+            await self._try(name)
+            files = len(self._files(name))
+            await asyncio.sleep(min(MOST_VERSION_PAUSE_S, files * FILE_PAUSE_S))
+
+    async def _read_the_rest(self) -> None:
+        name = await self._to_read.get()
+        await self._try(name, {file.sha256 for file in self._files(name)})
+
+    async def _scrub(self) -> None:
+        """Reads one file, since wrong bytes of the right size show in no other way."""
+        await asyncio.sleep(ROUND_PAUSE_S)
+        versions = self._catalog.state.versions
+        if old := [
+            name for name in self._cached() if self._now() - versions[name].published_at > SCRUB_AFTER_S
+        ]:
+            name = random.choice(old)
+            file = random.choice(self._files(name))
+            with suppress(WeightlineError):
+                if await self._examiner.damage_in([file], [file.sha256]):
+                    self._to_read.put_nowait(name)
+            await asyncio.sleep(file.bytes / SCRUB_BYTES_PER_S)
+
+    def _files(self, name: str) -> tuple[FileEntry, ...]:
+        """A restore may have taken the version away meanwhile."""
+        version = self._catalog.state.versions.get(name)
+        return version.manifest.files if version else ()
+
+    def _cached(self) -> list[str]:
+        """Those with the fewest copies first."""
+        holders = self._catalog.state.holders
+        return self._unpurged(
+            sorted((name for name in holders if holders[name]), key=lambda n: len(holders[n]))
+        )
+
+    def _uncached(self, most: int) -> list[str]:
+        state = self._catalog.state
+        names = self._unpurged(name for name in state.versions if not state.holders.get(name))
+        return random.sample(names, min(most, len(names)))
+
+    def _held_on(self, machines: Iterable[str]) -> list[str]:
+        inventories = filter(None, map(self._catalog.state.inventories.get, machines))
+        return self._unpurged(sorted({name for inventory in inventories for name in inventory.versions}))
+
+    def _unpurged(self, names: Iterable[str]) -> list[str]:
+        versions = self._catalog.state.versions
+        return [name for name in names if name in versions and not versions[name].purged]
+
+
+def _suspects(version: Version) -> set[str]:
+    """The files that were reported, of which the origin knows nothing yet. Release 0.3.0 named none."""
+    if version.origin_broken and not version.damage:
+        return {file.sha256 for file in version.manifest.files}
+    return {each.sha256 for each in version.damage if not each.marked}

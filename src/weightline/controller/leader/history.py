@@ -1,0 +1,127 @@
+"""Records outside the mirror: indexing them as they are written, and deleting them when they are old."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec import msgpack
+
+from weightline.catalog.catalog import Catalog
+from weightline.records.catalog import Change, Deletion, Expiry
+from weightline.records.starts import EndedStart, Request
+
+DAY_S = 86_400.0
+START_KEY_PREFIX = "start/"
+ONCE_KEY_PREFIX = "once/"
+CLOCK = "head/clock"
+SAVE_CLOCK_S = 60.0
+MAX_START_KEYS = 18_000_000
+"""A day at over 200 requests a second. They take about half of the catalog's quota."""
+INDEX_PAGE = 500
+NAMES_AN_EXPIRY = 1_000
+MAX_DELETIONS_A_BATCH = 1_000
+"""Beyond twice the number that the batch adds, so that deleting always keeps up."""
+_STORED_BYTES = 150
+"""What a record takes besides its value: its key, its line in an expiry and etcd's own fields."""
+
+
+@dataclass
+class _Series:
+    name: str
+    kind: type[EndedStart | Request]
+    prefix: str
+    keep_s: float
+    keep_newest: int | None = None
+    keep_bytes: float = math.inf
+    total: int = 0
+    total_bytes: int = 0
+    oldest: deque[Expiry] = field(default_factory=deque)
+    read_up_to: str | None = None
+    read_again_at: float = 0.0
+
+    @property
+    def head(self) -> str:
+        """Names a record of the running total, which a new leader reads instead of the whole series."""
+        return f"head/{self.name}"
+
+    def is_expired(self, expiry: Expiry, now: float) -> bool:
+        surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
+        return (
+            surplus
+            or self.total_bytes - expiry.total_bytes > self.keep_bytes
+            or now - expiry.at > self.keep_s
+        )
+
+
+class History:
+    """Lives for one term of leadership.
+
+    Records age by a clock that each leader takes over from the last, so no wrong wall clock can expire them.
+    """
+
+    def __init__(self, catalog: Catalog, monotonic: Callable[[], float], quota_bytes: int) -> None:
+        self._catalog = catalog
+        self._monotonic = monotonic
+        self._offset = 0.0
+        self._saved_at = 0.0
+        self._start_keys = _Series("start/", Request, START_KEY_PREFIX, DAY_S)
+        self._series = [
+            _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 8),
+            self._start_keys,
+            _Series(
+                "once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 32
+            ),
+        ]
+
+    @property
+    def has_room_for_keys(self) -> bool:
+        keys = self._start_keys
+        return not keys.oldest or keys.total - keys.oldest[0].total < MAX_START_KEYS
+
+    async def open(self) -> None:
+        heads = await self._catalog.read(Expiry, [CLOCK, *(series.head for series in self._series)])
+        self._saved_at = max((head.at for head in heads.values()), default=0.0)
+        self._offset = self._saved_at - self._monotonic()
+        for series in self._series:
+            if head := heads.get(series.head):
+                series.total, series.total_bytes = head.total, head.total_bytes
+
+    async def read_ahead(self) -> None:
+        now = self._offset + self._monotonic()
+        for series in self._series:
+            if not series.oldest and now >= series.read_again_at:
+                page = await self._catalog.scan(Expiry, series.read_up_to, INDEX_PAGE, prefix=series.name)
+                series.oldest.extend(page)
+                series.read_up_to = page[-1].name if page else series.read_up_to
+                series.read_again_at = now if len(page) == INDEX_PAGE else now + 1.0
+
+    def upkeep(self, batch: list[Change]) -> list[Change]:
+        """What to commit along with `batch`."""
+        upkeep: list[Change] = []
+        now = self._offset + self._monotonic()
+        if now - self._saved_at > SAVE_CLOCK_S:
+            self._saved_at = now
+            upkeep.append(Expiry(CLOCK, now, (), 0))
+        for series in self._series:
+            added = {
+                change.name: change
+                for change in batch
+                if type(change) is series.kind and change.name.startswith(series.prefix)
+            }
+            listed = list(added)
+            for first in range(0, len(listed), NAMES_AN_EXPIRY):
+                names = tuple(listed[first : first + NAMES_AN_EXPIRY])
+                series.total += len(names)
+                series.total_bytes += sum(len(msgpack.encode(added[name])) + _STORED_BYTES for name in names)
+                totals = series.total, series.total_bytes
+                upkeep.append(Expiry(f"{series.name}{series.total:016x}", now, names, *totals))
+            if added:
+                upkeep.append(Expiry(series.head, now, (), series.total, series.total_bytes))
+            deleted, most = 0, MAX_DELETIONS_A_BATCH + 2 * len(added)
+            while series.oldest and deleted < most and series.is_expired(series.oldest[0], now):
+                expiry = series.oldest.popleft()
+                upkeep.append(Deletion(Expiry, expiry.name))
+                upkeep += [Deletion(series.kind, name) for name in expiry.names if name not in added]
+                deleted += len(expiry.names)
+        return upkeep

@@ -1,0 +1,223 @@
+"""Keeping a scheduler warm, and taking the lead when the fence stands still or its holder is slow."""
+
+import asyncio
+import logging
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from random import Random
+
+from weightline.catalog.catalog import Catalog
+from weightline.common.config import ControllerConfig
+from weightline.controller.clock import Clock
+from weightline.controller.leader.term import DeposedError, Term
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import Decided, Guide, Submit
+from weightline.policy.planner import PlannerSettings
+from weightline.policy.scheduler import Scheduler, SchedulerSettings
+from weightline.policy.scheduler.settings import Amendment
+from weightline.policy.state import Transition
+from weightline.policy.telemetry import Telemetry
+from weightline.records.catalog import Deletion, Fence
+from weightline.records.guidance import Guidance
+from weightline.records.machines import Inventory
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Presence, Report
+
+PATIENCE_S = 0.8
+PATIENCE_IF_GONE_S = 0.35
+PATIENCE_IF_ISOLATED_S = 1.0
+PATIENCE_IF_IN_TOUCH_S = 1.6
+"""A leader that still talks and listens is probably waiting for the catalog, as its successor would."""
+PATIENCE_A_RECENT_TERM_S = 0.4
+"""If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
+REMEMBER_OUSTING_S = 30.0
+"""For this long, each such leader that was replaced doubles that patience: the catalog itself is slow."""
+CAMPAIGN_TIMEOUT_S = 2.0
+RECENT_S = 8.0
+STAGGER_S = 0.15
+WATCH_S = 0.025
+
+log = logging.getLogger(__name__)
+
+
+class Leadership:
+    def __init__(
+        self,
+        config: ControllerConfig,
+        clock: Clock,
+        catalog: Catalog,
+        mesh: Mesh,
+        telemetry: Telemetry,
+        amend: Amendment | None = None,
+    ) -> None:
+        planner = PlannerSettings(
+            link_bytes_per_s=config.link_bytes_per_s,
+            origin_bytes_per_s=config.origin_bytes_per_s,
+            warming_writes_per_day=config.warming_writes_per_day,
+            warming_share=config.warming_share,
+        )
+        self._settings = SchedulerSettings(
+            config.dead_after_s, config.stall_timeout_s, config.rack_bytes_per_s, planner
+        )
+        if amend:
+            self._settings = amend(self._settings)
+        self.scheduler = Scheduler(self._settings, Random())
+        self._clock = clock
+        self._catalog = catalog
+        self._mesh = mesh
+        self._telemetry = telemetry
+        self._term: Term | None = None
+        self._fence: Fence | None = None
+        self._fence_moved_s = 0.0
+        self._terms_began_s: deque[float] = deque(maxlen=8)
+        self._ousted_s: deque[float] = deque(maxlen=3)
+        self._reachable_s = 0.0
+        self._quick_s = 0.0
+        self._broken = False
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(WATCH_S)
+            if self._broken:
+                self._rebuild()
+            if self._catalog.loaded and self._is_time_to_campaign():
+                with suppress(WeightlineError):
+                    if fence := await self._campaign():
+                        await self._lead(fence)
+
+    def submit(self, sender: str, submit: Submit) -> None:
+        if self._term:
+            self._term.submit(submit, lambda *decided: self._mesh.send(sender, Decided(submit.id, *decided)))
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        catalog, now = self._catalog, self._clock.now()
+        if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
+            self._terms_began_s.append(self._clock.awake_s)
+            self._reachable_s = self._quick_s = self._clock.awake_s
+            if self._mesh.is_in_touch_with(self._fence.leader) and self._fence.leader not in catalog.slow:
+                self._ousted_s.append(self._clock.awake_s)
+        # The fence stands still while a large commit is staged, but the revision does not.
+        self._fence, self._fence_moved_s = catalog.fence, self._clock.awake_s
+        with self._guard():
+            for old, new in transitions if self._term is None else ():
+                if new:
+                    self.scheduler.observe(new, now)
+                elif old:
+                    self.scheduler.observe(Deletion(type(old), old.name), now)
+            self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
+
+    def start_over(self) -> None:
+        self._broken = True
+
+    def hear(self, news: list[Report | Inventory]) -> None:
+        def hear_each(now: float) -> None:
+            for item in news:
+                self.scheduler.hear(item, now)
+
+        self._tell(hear_each)
+
+    def set_presence(self, machine: str, presence: Presence) -> None:
+        self._tell(lambda now: self.scheduler.set_presence(machine, presence, now))
+
+    def reconnected(self, machine: str) -> None:
+        self._tell(lambda _: self.scheduler.reconnected(machine))
+
+    def _tell(self, call: Callable[[float], None]) -> None:
+        with self._guard():
+            call(self._clock.now())
+        if self._term:
+            self._term.wake()
+
+    def _is_time_to_campaign(self) -> bool:
+        awake_s, fence = self._clock.awake_s, self._catalog.fence
+        slow = self._catalog.slow
+        if self._mesh.name in slow:
+            self._reachable_s = self._quick_s = awake_s
+            return False
+        # A leader can go on committing although no command or report reaches it.
+        if fence is None or not self._mesh.is_isolated(fence.leader):
+            self._reachable_s = awake_s
+        if fence is None or fence.leader not in slow:
+            self._quick_s = awake_s
+        elif awake_s - self._quick_s >= self._stagger_s():
+            return True
+        isolated = awake_s - self._reachable_s >= PATIENCE_IF_ISOLATED_S + self._stagger_s()
+        return isolated or awake_s - self._fence_moved_s >= self._patience_s() + self._stagger_s()
+
+    def _stagger_s(self) -> float:
+        fence, mesh = self._catalog.fence, self._mesh
+        rivals = [
+            m.name
+            for m in self._catalog.members
+            if mesh.hears(m.name) and not (fence and m.name == fence.leader)
+        ]
+        return STAGGER_S * sum(name < mesh.name for name in rivals)
+
+    def _patience_s(self) -> float:
+        fence, mesh = self._catalog.fence, self._mesh
+        if fence is None or mesh.has_hung_up(fence.leader):
+            return PATIENCE_IF_GONE_S
+        recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
+        if mesh.is_in_touch_with(fence.leader):
+            ousted = sum(self._clock.awake_s - ousted_s < REMEMBER_OUSTING_S for ousted_s in self._ousted_s)
+            return PATIENCE_IF_IN_TOUCH_S * 2.0**ousted
+        return PATIENCE_S + PATIENCE_A_RECENT_TERM_S * max(recent_terms - 1, 0)
+
+    async def _campaign(self) -> Fence | None:
+        catalog = self._catalog
+        old = catalog.fence
+        new = Fence(self._mesh.name, old.epoch + 1 if old else 1, 0)
+        # Winning proves that the mirror is whole: no other write can have followed the fence that it shows.
+        if await catalog.commit(old, new, [], CAMPAIGN_TIMEOUT_S) is None:
+            await catalog.barrier()
+            last = catalog.fence
+            # An election in etcd commits the old leader's last transaction, which is no sign of life.
+            if old and last and last.epoch == old.epoch and not self._mesh.is_in_touch_with(last.leader):
+                await catalog.commit(last, new, [], CAMPAIGN_TIMEOUT_S)
+        return new if catalog.fence == new else None
+
+    async def _lead(self, new: Fence) -> None:
+        catalog = self._catalog
+        log.info("leading", extra={"epoch": new.epoch})
+        self._term = Term(new, self._clock, catalog, self.scheduler, self._send_guidance)
+        with self._guard(), suppress(DeposedError):
+            await self._term.run()
+        log.info("no longer leading", extra={"epoch": new.epoch})
+        self._term = None
+        self._fence_moved_s = self._clock.awake_s
+        with self._guard():
+            self.scheduler.follow(catalog.state, self._clock.now())
+
+    def _send_guidance(self, guidance: dict[str, Guidance]) -> None:
+        if self._broken:
+            raise DeposedError
+        by_controller: defaultdict[str, dict[str, Guidance]] = defaultdict(dict)
+        for machine, advice in guidance.items():
+            for controller in self._telemetry.homes(machine):
+                by_controller[controller][machine] = advice
+        for controller, share in by_controller.items():
+            self._mesh.send(controller, Guide(share))
+
+    @contextmanager
+    def _guard(self) -> Iterator[None]:
+        """A defect in deciding would stop every controller in turn. The scheduler is only derived state."""
+        try:
+            yield
+        except Exception:
+            if not self._broken:
+                log.exception("the scheduler failed, and will be rebuilt from the catalog")
+            self._broken = True
+
+    def _rebuild(self) -> None:
+        catalog, telemetry, now = self._catalog, self._telemetry, self._clock.now()
+        earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random())
+        self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
+        self.scheduler.follow(catalog.state, now)
+        self.scheduler.continue_drains_of(earlier)
+        latest: list[Inventory | Report] = [*telemetry.inventories.values(), *telemetry.reports.values()]
+        for news in latest:
+            self.scheduler.hear(news, now)
+        for machine in catalog.state.machines:
+            self.scheduler.set_presence(machine, telemetry.presence(machine), now)
+        self._broken = False

@@ -1,0 +1,250 @@
+"""One term of leadership: take commands, decide, commit under the fence, answer."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from operator import attrgetter
+from typing import TypeVar
+
+from blake3 import blake3
+from msgspec import msgpack
+from msgspec.structs import replace
+from prometheus_client import Histogram
+
+from weightline.catalog.catalog import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.leader.history import MAX_START_KEYS, START_KEY_PREFIX, History
+from weightline.controller.messages import Submit
+from weightline.policy.scheduler import Scheduler
+from weightline.records.catalog import STILL_RECOVERING, Change, Fence
+from weightline.records.commands import Command, CreateStarts, Outcome, SaveVersion, SetDeployment
+from weightline.records.guidance import Guidance
+from weightline.records.limits import MAX_COMMIT_BYTES
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import EndedStart, Request, Start
+
+T = TypeVar("T")
+
+BEAT_S = 0.15
+"""The fence moves at least this often, which is how standbys know that the leader lives."""
+IDLE_STEP_S = 0.004
+COMMIT_TIMEOUT_S = 2.0
+MAX_WAITING = 5_000
+BATCH_DECIDING_S = 0.04
+MAX_BATCH_COMMANDS = 500
+START_BYTES = 600
+"""About what a new start takes in a commit, apart from its spec."""
+YIELD_S_A_CALL = 0.004
+"""A command lets later ones pass for this long, for each call in its caller's backlog."""
+
+DECIDING = Histogram("weightline_scheduler_decide_seconds", "Time to decide one batch")
+COMMITTING = Histogram("weightline_scheduler_commit_seconds", "Time to commit one batch")
+_canonical = msgpack.Encoder(order="deterministic").encode
+
+
+class DeposedError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    submit: Submit
+    replies: dict[int, Callable[[Outcome, int], None]]
+    """By the id of each copy of the call."""
+    due_at: float
+
+
+class Term:
+    def __init__(
+        self,
+        fence: Fence,
+        clock: Clock,
+        catalog: Catalog,
+        scheduler: Scheduler,
+        send_guidance: Callable[[dict[str, Guidance]], None],
+    ) -> None:
+        self.fence = fence
+        self._clock = clock
+        self._catalog = catalog
+        self._scheduler = scheduler
+        self._send_guidance = send_guidance
+        self._generation = catalog.generation
+        self._monotonic = asyncio.get_running_loop().time
+        self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes)
+        self._waiting: deque[_Waiting] = deque()
+        self._unanswered: dict[str, _Waiting] = {}
+        self._woken = asyncio.Event()
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def submit(self, submit: Submit, reply: Callable[[Outcome, int], None]) -> None:
+        # While commits are stuck, callers repeat themselves. Their copies must not fill the queue.
+        earlier = self._unanswered.get(submit.key)
+        if earlier and earlier.submit.command == submit.command:
+            earlier.replies[submit.id] = reply
+        elif len(self._waiting) >= MAX_WAITING:
+            reply(Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full")), 0)
+        else:
+            due_at = self._monotonic() + submit.backlog * YIELD_S_A_CALL
+            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply}, due_at)
+            self._waiting.append(self._unanswered[submit.key])
+            self.wake()
+
+    async def run(self) -> None:
+        """Ends with DeposedError."""
+        await self._persist(self._history.open)
+        self._scheduler.lead(self.fence.epoch, self._clock.now())
+        beat_at = 0.0
+        while True:
+            self._woken.clear()
+            taken = self._take_commands()
+            keys = list(dict.fromkeys(key for waiting in taken for key in _keys_of(waiting.submit)))
+            used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
+            with DECIDING.time():
+                outcomes, changes = self._decide(taken, used)
+            # Even a refusal waits for a commit: only that proves that this scheduler's view was current.
+            if changes or outcomes or self._monotonic() >= beat_at:
+                beat_at = self._monotonic() + BEAT_S
+                with COMMITTING.time():
+                    revision = await self._commit(changes)
+                for waiting, outcome in zip(taken, outcomes, strict=False):
+                    self._unanswered.pop(waiting.submit.key, None)
+                    for reply in waiting.replies.values():
+                        reply(outcome, revision)
+                with suppress(WeightlineError):
+                    await self._history.read_ahead()
+            else:
+                await asyncio.sleep(IDLE_STEP_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(beat_at):
+                    await self._woken.wait()
+
+    def _take_commands(self) -> list[_Waiting]:
+        taken: list[_Waiting] = []
+        held: list[_Waiting] = []
+        # Just after a restart, a start would be refused for want of machines that are about to report.
+        settled = self._scheduler.liveness.settled
+        self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
+        while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
+            waiting = self._waiting.popleft()
+            must_hold = not settled and isinstance(waiting.submit.command, CreateStarts)
+            (held if must_hold else taken).append(waiting)
+        self._waiting.extendleft(reversed(held))
+        if len(taken) == MAX_BATCH_COMMANDS:
+            self.wake()
+        return taken
+
+    def _decide(self, taken: list[_Waiting], used: dict[str, Request]) -> tuple[list[Outcome], list[Change]]:
+        outcomes: list[Outcome] = []
+        changes: list[Change] = []
+        began = self._clock.now()
+        for waiting in taken:
+            outcomes.append(self._apply_once(waiting.submit, used, changes))
+            if self._clock.now() - began > BATCH_DECIDING_S:
+                self._waiting.extendleft(reversed(taken[len(outcomes) :]))
+                self.wake()
+                break
+        step = self._scheduler.step(self._clock.now())
+        self._send_guidance(step.guidance)
+        if step.unfinished:
+            self.wake()
+        changes += step.changes
+        return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
+
+    def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
+        encoded = _canonical(submit.command)
+        digest = blake3(encoded).hexdigest(16)
+        keys = _keys_of(submit)
+        if earlier := next(filter(None, map(used.get, keys)), None):
+            if earlier.body_digest == digest:
+                return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal)
+            message = "this key was already used for a different request; choose a new key"
+            return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
+        if refusal := self._refusal_for_room(submit.command, len(encoded)):
+            return Outcome(refusal=refusal)
+        outcome = self._scheduler.submit(submit.command, self._clock.now())
+        refusal = outcome.refusal
+        if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
+            return Outcome(refusal=STILL_RECOVERING)
+        if refusal is None or refusal.code is not Code.OVERLOADED:
+            key = keys[-1] if refusal else keys[0]
+            request = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            used[key] = request.shortened() if self._catalog.format > 1 else request
+            changes.append(used[key])
+        return outcome
+
+    def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
+        if size > MAX_COMMIT_BYTES:
+            return Reason(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
+        if isinstance(command, CreateStarts):
+            if command.replicas > (most := MAX_COMMIT_BYTES // (size + START_BYTES)):
+                message = f"at most {most:,} replicas with these params and labels fit in one request"
+                return Reason(Code.TOO_LARGE, message)
+            if not self._history.has_room_for_keys:
+                return Reason(
+                    Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached"
+                )
+        if (shortage := self._catalog.shortage) and self._is_new_work(command):
+            return Reason(Code.OVERLOADED, shortage, "catalog_full")
+        return None
+
+    def _is_new_work(self, command: Command) -> bool:
+        state = self._scheduler.state
+        match command:
+            case SaveVersion():
+                return command.manifest.version not in state.versions and not self._catalog.recovering
+            case SetDeployment():
+                return command.name not in state.deployments
+        return isinstance(command, CreateStarts)
+
+    async def _commit(self, changes: list[Change]) -> int:
+        """Sending a batch again is safe: the fence lets it through at most once."""
+        catalog, expected = self._catalog, self.fence
+        new = replace(expected, sequence=expected.sequence + 1)
+        revision = await self._persist(lambda: catalog.commit(expected, new, changes, COMMIT_TIMEOUT_S))
+        if revision is None:
+            await self._persist(catalog.barrier)
+            if catalog.fence != new:
+                raise DeposedError
+        self.fence = new
+        return revision or catalog.revision
+
+    async def _persist(self, call: Callable[[], Awaitable[T]]) -> T:
+        """Outlasts an election or an outage, but not a new leader or a restore."""
+        catalog = self._catalog
+        while catalog.generation == self._generation and not (
+            catalog.fence and catalog.fence.epoch > self.fence.epoch
+        ):
+            try:
+                return await call()
+            except WeightlineError as error:
+                if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                    raise
+                await asyncio.sleep(0.02)
+        raise DeposedError
+
+
+def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcome]:
+    """A start can change again within its batch, and nobody may be shown a state that is never committed."""
+    if not any(outcome.starts for outcome in outcomes):
+        return outcomes
+    final = {change.name: change for change in changes if type(change) is Start}
+    final |= {change.name: change.start for change in changes if type(change) is EndedStart}
+    return [
+        replace(outcome, starts=tuple(final.get(start.name, start) for start in outcome.starts))
+        for outcome in outcomes
+    ]
+
+
+def _keys_of(submit: Submit) -> list[str]:
+    """A refusal is kept under the call's key, the last, so that a late copy of the call is refused too.
+
+    It leaves a start's own key free: the same request can be made again once the cause is mended.
+    """
+    if isinstance(submit.command, CreateStarts):
+        return [START_KEY_PREFIX + submit.command.key, submit.key]
+    return [submit.key]

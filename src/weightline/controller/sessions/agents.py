@@ -1,0 +1,335 @@
+"""This controller's share of the agents: their connections, heartbeats and orders."""
+
+import asyncio
+import logging
+from collections import OrderedDict, deque
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass, field
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from weightline.catalog.catalog import Catalog
+from weightline.controller.clock import Clock
+from weightline.controller.health import Health
+from weightline.controller.sessions.relay import Relay
+from weightline.controller.sessions.revocations import Revocations
+from weightline.controller.sessions.tls_proxy import HEARTBEAT
+from weightline.net.channel import Channel, frame
+from weightline.policy.orders import adoption_for, orders_for
+from weightline.policy.state import Transition, machines_in
+from weightline.protocol.messages import (
+    Answer,
+    FromAgent,
+    Heartbeat,
+    Hello,
+    Manifests,
+    Question,
+    Rejection,
+    Welcome,
+)
+from weightline.records.commands import AdoptServers, Command, Outcome, RegisterAgent
+from weightline.records.guidance import Guidance
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.orders import Orders
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Presence, Report
+from weightline.records.starts import EndedStart
+
+SILENT_AFTER_S = 2.0
+ABANDONED_AFTER_S = 30.0
+GREETINGS_A_TICK = 200
+CROWD = 50
+"""With this many Hellos in a second, handshakes that can wait do so."""
+INVITATION_S = 3.0
+"""An agent that has not moved by then cannot reach the other controller."""
+
+_CROWDED = frame(Heartbeat(crowded=True))
+DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Session:
+    name: str
+    channel: Channel[FromAgent]
+    incarnation: int = 0
+    orders: Orders | None = None
+    versions_in_orders: set[str] = field(default_factory=set)
+    versions_in_guidance: set[str] = field(default_factory=set)
+    adopting: bool = False
+    takes_revoked: bool = False
+    """Otherwise the agent is of level 1, and needs the whole list in a Welcome."""
+    open_questions: int = 0
+    """A move would have them asked again, and some take hours."""
+
+
+class AgentSessions:
+    def __init__(
+        self,
+        clock: Clock,
+        catalog: Catalog,
+        health: Health,
+        relay: Relay,
+        submit: Callable[[Command], Awaitable[Outcome]],
+    ) -> None:
+        self.on_answer: Callable[[str, Answer], None] = lambda *_: None
+        self._clock = clock
+        self._catalog = catalog
+        self._health = health
+        self._relay = relay
+        self._submit = submit
+        self._sessions: dict[str, _Session] = {}
+        self._heard_s: OrderedDict[str, float] = OrderedDict()
+        """Oldest first, so that finding the silent ones scans nothing."""
+        self._silent_s: dict[str, float] = {}
+        self._waiting: OrderedDict[_Session, Hello] = OrderedDict()
+        self._greetings_left = GREETINGS_A_TICK
+        self._hellos_s: deque[float] = deque(maxlen=CROWD)
+        self._leaving: dict[_Session, tuple[str, float]] = {}
+        """Where each was asked to go, and when. Oldest first."""
+        self._invitations_left = 0
+        self._invite_to = ""
+        self._early_guidance: dict[str, Guidance] = {}
+        self._directory: tuple[tuple[str, ...], ...] = ((), (), ())
+        """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
+        self._revocations = Revocations()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def __len__(self) -> int:
+        return len(self._sessions)
+
+    @property
+    def leaving(self) -> int:
+        return len(self._leaving)
+
+    @property
+    def crowded(self) -> bool:
+        return len(self._hellos_s) == CROWD and self._clock.awake_s - self._hellos_s[0] < 1.0
+
+    def hand_on(self, count: int, address: str) -> None:
+        """The next agents to send a heartbeat are asked to move to that controller."""
+        self._invitations_left, self._invite_to = count, address
+
+    def accept(self, channel: Channel[FromAgent]) -> None:
+        session = _Session(channel.peer.name, channel)
+        channel.decoder = DECODER
+        channel.on_message = lambda message: self._receive(session, message)
+        channel.on_close = lambda: self._closed(session)
+
+    def guide(self, machine: str, guidance: Guidance) -> None:
+        self._early_guidance.pop(machine, None)
+        session = self._sessions.get(machine)
+        if session is None:
+            return
+        versions = {*guidance.wants.fetch, *guidance.plans}
+        if versions <= self._catalog.state.versions.keys():
+            session.channel.send(*self._manifests(session, versions), guidance)
+            session.versions_in_guidance = versions
+        else:
+            self._early_guidance[machine] = guidance
+
+    def ask(self, machine: str, question: Question) -> None:
+        if session := self._sessions.get(machine):
+            session.open_questions += 1
+            self._leaving.pop(session, None)
+            session.channel.send(question)
+
+    def disconnect_all(self) -> None:
+        for session in list(self._sessions.values()):
+            session.channel.close()
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        for _, record in transitions:
+            if isinstance(record, Enrolment):
+                self._revocations.note(record)
+        for machine, guidance in list(self._early_guidance.items()):
+            self.guide(machine, guidance)
+        for name in dict.fromkeys(machines_in(transitions, (Machine,))):
+            if session := self._sessions.get(name):
+                self._send_orders(session)
+
+    def tick(self) -> None:
+        awake_s = self._clock.awake_s
+        self._greetings_left = GREETINGS_A_TICK
+        self._greet_waiting()
+        while self._heard_s and awake_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
+            name, self._silent_s[name] = self._heard_s.popitem(last=False)
+            self._relay.pass_presence(name, Presence.SILENT)
+        while self._silent_s and awake_s - next(iter(self._silent_s.values())) > ABANDONED_AFTER_S:
+            self._sessions[next(iter(self._silent_s))].channel.close()
+        while self._leaving and awake_s - next(iter(self._leaving.values()))[1] > INVITATION_S:
+            del self._leaving[next(iter(self._leaving))]
+        addresses = tuple(member.address for member in self._catalog.members)
+        urls = tuple(member.api for member in self._catalog.members)
+        directory = addresses, self._catalog.replica.barred, urls
+        if directory != self._directory:
+            self._directory = directory
+            for session in list(self._sessions.values()):
+                self._welcome(session)
+        self._announce_revocations()
+
+    def _announce_revocations(self) -> None:
+        if change := self._revocations.update(self._clock.now()):
+            framed = frame(change)
+            for session in list(self._sessions.values()):
+                if session.takes_revoked:
+                    session.channel.send_framed(framed)
+                else:
+                    self._welcome(session)
+
+    def _receive(self, session: _Session, message: FromAgent) -> None:
+        active = self._sessions.get(session.name) is session
+        if active:
+            self._mark_heard(session.name)
+        match message:
+            case Heartbeat() if self._health.fit or self._health.starting:
+                session.channel.send_framed(self._echo_for(session, active))
+            case Hello():
+                self._hellos_s.append(self._clock.awake_s)
+                self._waiting[session] = message
+                self._greet_waiting()
+            # The name comes from the certificate, so no agent can speak for another machine.
+            case Report(machine=session.name, incarnation=session.incarnation) if active:
+                self._relay.pass_news(message)
+                self._adopt_orphans(session, message)
+            case Inventory(name=session.name, incarnation=session.incarnation) if active:
+                self._relay.pass_news(message)
+            case Answer():
+                session.open_questions -= 1
+                self.on_answer(session.name, message)
+
+    def _echo_for(self, session: _Session, active: bool) -> bytes:
+        if self.crowded:
+            return _CROWDED
+        leaving = self._leaving
+        if active and self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
+            self._invitations_left -= 1
+            leaving[session] = self._invite_to, self._clock.awake_s
+        return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT
+
+    def _greet_waiting(self) -> None:
+        """A rationed number in each tick, so that a fleet arriving at once crowds out nothing else."""
+        while self._waiting and self._greetings_left and not self._health.starting:
+            self._greetings_left -= 1
+            self._spawn(self._greet(*self._waiting.popitem(last=False)))
+
+    def _mark_heard(self, name: str) -> None:
+        if name not in self._heard_s:
+            self._silent_s.pop(name, None)
+            self._relay.pass_presence(name, Presence.HEARD)
+        self._heard_s[name] = self._clock.awake_s
+        self._heard_s.move_to_end(name)
+
+    async def _greet(self, session: _Session, hello: Hello) -> None:
+        try:
+            machine = await self._register(session, hello)
+        except WeightlineError as error:
+            return self._reject(session, error.reason)
+        if session.channel.closed:
+            return None
+        earlier = self._sessions.get(session.name)
+        if earlier not in (None, session):
+            earlier.channel.close()
+        self._announce_revocations()
+        self._sessions[session.name] = session
+        session.takes_revoked = hello.revoked_digest is not None
+        if hello.revoked_digest not in (None, self._revocations.digest):
+            session.channel.send(self._revocations.whole())
+        session.incarnation = machine.incarnation
+        self._mark_heard(session.name)
+        self._welcome(session)
+        return self._send_orders(session)
+
+    async def _register(self, session: _Session, hello: Hello) -> Machine:
+        """A process that is only changing controllers is known already, and costs the leader nothing."""
+        state, credential = self._catalog.state, session.channel.peer.credential
+        if not self._health.fit:
+            raise WeightlineError(
+                Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog"
+            )
+        machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
+        known = machine and (machine.process_id, machine.spec) == (hello.process_id, hello.spec)
+        current = hello.generation == self._catalog.generation or not hello.incarnation
+        if not (known and current and enrolment and enrolment.credential == credential):
+            await self._submit(
+                RegisterAgent(
+                    session.name,
+                    credential,
+                    hello.process_id,
+                    hello.incarnation,
+                    hello.generation,
+                    hello.spec,
+                )
+            )
+            machine = state.machines.get(session.name)
+        if machine is None or machine.process_id != hello.process_id:
+            raise WeightlineError(
+                Code.NAME_IN_USE, f"another agent process is running as machine {session.name}"
+            )
+        return machine
+
+    def _welcome(self, session: _Session) -> None:
+        addresses, barred, urls = self._directory
+        revoked = () if session.takes_revoked else tuple(self._revocations.listed)
+        generation = self._catalog.generation
+        session.channel.send(Welcome(generation, session.incarnation, addresses, revoked, barred, urls))
+
+    def _send_orders(self, session: _Session) -> None:
+        catalog = self._catalog
+        machine = catalog.state.machines.get(session.name)
+        if machine is None:
+            # It registers again, and is refused for good only if its key was revoked.
+            self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, f"machine {session.name} was removed"))
+        elif machine.incarnation != session.incarnation:
+            self._reject(
+                session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
+            )
+        else:
+            session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
+            versions = {start.spec.version for start in session.orders.starts}
+            session.channel.send(*self._manifests(session, versions), session.orders)
+            session.versions_in_orders = versions
+
+    def _manifests(self, session: _Session, versions: set[str]) -> list[Manifests]:
+        saved = self._catalog.state.versions
+        new = versions - session.versions_in_orders - session.versions_in_guidance
+        return [Manifests(tuple(saved[name].manifest for name in new if name in saved))] if new else []
+
+    def _adopt_orphans(self, session: _Session, report: Report) -> None:
+        async def adopt(command: AdoptServers) -> None:
+            try:
+                # A start whose end is on record must be stopped, and never adopted.
+                ended = await self._catalog.read(EndedStart, [held.start_id for held in command.holdings])
+                unknown = tuple(held for held in command.holdings if held.start_id not in ended)
+                await self._submit(replace(command, holdings=unknown, ended=tuple(ended)))
+            except WeightlineError as error:
+                # Reconnecting brings a fresh report, and with it another try.
+                self._reject(session, Reason(Code.CATALOG_UNAVAILABLE, str(error)))
+            session.adopting = False
+
+        if session.orders and not session.adopting and (adoption := adoption_for(report, session.orders)):
+            session.adopting = True
+            self._spawn(adopt(adoption))
+
+    def _reject(self, session: _Session, reason: Reason) -> None:
+        if reason.code not in (Code.NAME_IN_USE, Code.UNAUTHORIZED):
+            reason = Reason(Code.CATALOG_UNAVAILABLE, reason.message)
+        else:
+            log.warning("refused agent %s: %s", session.name, reason.message)
+        session.channel.send(Rejection(reason))
+        session.channel.close()
+
+    def _closed(self, session: _Session) -> None:
+        self._waiting.pop(session, None)
+        self._leaving.pop(session, None)
+        if self._sessions.get(session.name) is session:
+            del self._sessions[session.name]
+            self._silent_s.pop(session.name, None)
+            if self._heard_s.pop(session.name, None) is not None:
+                self._relay.pass_presence(session.name, Presence.UNKNOWN)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

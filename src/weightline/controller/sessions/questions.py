@@ -1,0 +1,78 @@
+"""Asking an agent something, through whichever controller it is connected to."""
+
+import asyncio
+import itertools
+import secrets
+
+from weightline.controller.mesh import Mesh
+from weightline.controller.messages import Ask
+from weightline.controller.sessions.agents import AgentSessions
+from weightline.policy.telemetry import Telemetry
+from weightline.protocol.messages import Answer, Question, ReadLogs, VerifyCopies
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Presence
+
+CHECK_S = 0.5
+MAX_ASKINGS = 2
+"""An agent that changes controller drops the question."""
+LOGS_TIMEOUT_S = 5.0
+VERIFY_TIMEOUT_S = 4 * 3600.0
+
+
+class Questions:
+    def __init__(self, mesh: Mesh, sessions: AgentSessions, telemetry: Telemetry) -> None:
+        self._mesh = mesh
+        self._sessions = sessions
+        self._telemetry = telemetry
+        self._ids = itertools.count(secrets.randbits(62))
+        self._asked: dict[int, asyncio.Future[Answer]] = {}
+        self._passed_on: dict[tuple[str, int], str] = {}
+        sessions.on_answer = self._pass_back
+
+    async def ask(self, machine: str, ask: ReadLogs | VerifyCopies) -> Answer:
+        loop = asyncio.get_running_loop()
+        give_up_at = loop.time() + _timeout_s(ask)
+        question_id = next(self._ids)
+        answer: asyncio.Future[Answer] = loop.create_future()
+        self._asked[question_id] = answer
+        try:
+            asked: list[str] = []
+            while not answer.done() and self._may_answer(machine) and loop.time() < give_up_at:
+                homes = self._telemetry.homes(machine)
+                if homes and not (asked and asked[-1] in homes):
+                    if len(asked) == MAX_ASKINGS:
+                        break
+                    asked.append(homes[0])
+                    self._mesh.send(homes[0], Ask(question_id, machine, ask))
+                await asyncio.wait([answer], timeout=CHECK_S)
+        finally:
+            del self._asked[question_id]
+        if not answer.done():
+            raise WeightlineError(Code.MACHINE_SILENT, f"machine {machine} is not answering")
+        return answer.result()
+
+    def pass_on(self, asker: str, ask: Ask) -> None:
+        self._passed_on[ask.machine, ask.id] = asker
+        asyncio.get_running_loop().call_later(
+            _timeout_s(ask.ask), self._passed_on.pop, (ask.machine, ask.id), None
+        )
+        self._sessions.ask(ask.machine, Question(ask.id, ask.ask))
+
+    def answered(self, answer: Answer) -> None:
+        if (waiting := self._asked.get(answer.id)) and not waiting.done():
+            waiting.set_result(answer)
+
+    def _may_answer(self, machine: str) -> bool:
+        """It is heard, or between controllers. A forgotten machine has no report."""
+        presence = self._telemetry.presence(machine)
+        return presence is Presence.HEARD or (
+            presence is Presence.UNKNOWN and machine in self._telemetry.reports
+        )
+
+    def _pass_back(self, machine: str, answer: Answer) -> None:
+        if asker := self._passed_on.pop((machine, answer.id), None):
+            self._mesh.send(asker, answer)
+
+
+def _timeout_s(ask: ReadLogs | VerifyCopies) -> float:
+    return LOGS_TIMEOUT_S if isinstance(ask, ReadLogs) else VERIFY_TIMEOUT_S

@@ -1,0 +1,89 @@
+"""A backup file: a title line, frames of MessagePack with their lengths, an empty frame, and a BLAKE3 hash.
+
+The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
+"""
+
+from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from blake3 import blake3
+from msgspec import msgpack
+
+from weightline.etcd import codec
+from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
+
+Pairs = list[tuple[bytes, bytes]]
+
+_TITLE = b"weightline catalog backup\n"
+_HASH_BYTES = 32
+
+
+class BackupInfo(Data):
+    format: int
+    generation: int
+    revision: int
+    taken_at: float
+    cluster: str = ""
+    """Backups of release 0.3.0 name none."""
+
+
+async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
+    opening = _TITLE + _frame(msgpack.encode(info))
+    hasher = blake3(opening)
+    yield opening
+    async for pairs in pages:
+        frame = _frame(msgpack.encode(pairs))
+        hasher.update(frame)
+        yield frame
+    yield _frame(b"") + hasher.update(_frame(b"")).digest()
+
+
+def check_replaceable(path: Path) -> None:
+    """A new backup may take the place of an older one, and of nothing else."""
+    with suppress(FileNotFoundError), open(path, "rb") as file:
+        if file.read(len(_TITLE)) not in (_TITLE, b""):
+            raise WeightlineError(Code.BAD_REQUEST, f"{path} exists and is not a backup; name another file")
+
+
+def check_backup(path: Path) -> BackupInfo:
+    with open(path, "rb") as file:
+        if file.read(len(_TITLE)) != _TITLE:
+            raise WeightlineError(Code.BAD_REQUEST, "this is not a file made by `weightline catalog backup`")
+        hasher = blake3(_TITLE)
+        left = path.stat().st_size - len(_TITLE) - _HASH_BYTES
+        while left > 0 and (block := file.read(min(left, 1 << 20))):
+            hasher.update(block)
+            left -= len(block)
+        if file.read() != hasher.digest():
+            raise WeightlineError(Code.BAD_REQUEST, "the backup is cut short or damaged; use another")
+    first = next(_frames(path))
+    codec.check_format("the backup", first, Code.BAD_REQUEST)
+    return msgpack.decode(first, type=BackupInfo)
+
+
+def read_backup(path: Path) -> Iterator[Pairs]:
+    """The file must have passed `check_backup`."""
+    frames = _frames(path)
+    next(frames)
+    return (msgpack.decode(frame, type=Pairs) for frame in frames)
+
+
+def versions_in(path: Path) -> Iterator[Version]:
+    """The file must have passed `check_backup`."""
+    prefix = codec.PREFIXES[Version]
+    pairs = (pair for pairs in read_backup(path) for pair in pairs)
+    return (codec.decode(Version, key, value) for key, value in pairs if key.startswith(prefix))
+
+
+def _frame(body: bytes) -> bytes:
+    return len(body).to_bytes(4) + body
+
+
+def _frames(path: Path) -> Iterator[bytes]:
+    with open(path, "rb") as file:
+        file.seek(len(_TITLE))
+        while length := int.from_bytes(file.read(4)):
+            yield file.read(length)

@@ -1,0 +1,116 @@
+"""Records as etcd keys and values.
+
+A record's key is `TAG/NAME`. Its value is MessagePack and a CRC-32C of key and value, since etcd checks its
+log but not its database.
+"""
+
+from typing import Any, get_args
+
+from google_crc32c import extend
+from google_crc32c import value as crc32c
+from msgspec import msgpack
+
+from weightline.etcd.gossip import Membership
+from weightline.records.base import Data
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, Record
+from weightline.records.reasons import Code, WeightlineError
+
+HEADER_KEY = b"header"
+FENCE_KEY = b"fence"
+RECEIPT_KEY = b"receipt"
+"""Random for each commit, so that one which was sent twice knows its own work."""
+ALL_KEYS = (b"\0", b"\xff")
+
+
+class Header(Data):
+    format: int
+    generation: int
+    membership: Membership
+    voters_needed: int
+    """With fewer etcd voters a write could be acknowledged by a minority, so the catalog stays closed."""
+    era: int = 0
+    serials: dict[str, str] = {}
+    """Of each controller's etcd certificate, for the day that it is replaced and can no longer be asked."""
+    cluster: str = ""
+    """Random, and kept through restores. A catalog gets it when its format is raised to 2."""
+    recovering: bool = False
+    """Writes were lost, and the versions that only the origin remembers have yet to be saved again."""
+
+
+class _Format(Data):
+    format: int
+
+
+class DamagedError(WeightlineError):
+    def __init__(self, key: bytes) -> None:
+        super().__init__(Code.CATALOG_UNAVAILABLE, f"this replica's copy of {key!r} is damaged")
+
+
+KINDS: tuple[type[Record], ...] = get_args(Record)
+PREFIXES = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
+_KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
+_DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
+_encode = msgpack.Encoder().encode
+
+
+def key_of(kind: type[Any], name: str) -> bytes:
+    return PREFIXES[kind] + name.encode()
+
+
+def parse_key(key: bytes) -> tuple[type[Record] | None, str]:
+    """The kind is None for keys that hold no record, or one that only a later release knows."""
+    tag, _, name = key.partition(b"/")
+    return _KINDS_BY_TAG.get(tag), name.decode(errors="replace")
+
+
+def seal(key: bytes, content: object) -> bytes:
+    body = _encode(content)
+    return body + int.to_bytes(extend(crc32c(key), body), 4)
+
+
+def write_of(change: Change) -> tuple[bytes, bytes | None]:
+    """Its key and the new value, which is None for a deletion."""
+    if isinstance(change, Deletion):
+        return key_of(change.kind, change.name), None
+    key = key_of(type(change), change.name)
+    return key, seal(key, change)
+
+
+def unseal(key: bytes, value: bytes) -> bytes:
+    body = value[:-4]
+    if extend(crc32c(key), body) != int.from_bytes(value[-4:]):
+        raise DamagedError(key)
+    return body
+
+
+def check(key: bytes, value: bytes) -> None:
+    """Passes over keys that someone else has put."""
+    if key in (HEADER_KEY, FENCE_KEY) or key.partition(b"/")[0] in _KINDS_BY_TAG:
+        unseal(key, value)
+
+
+def decode(kind: type[Any], key: bytes, value: bytes) -> Any:
+    return _DECODERS[kind](unseal(key, value))
+
+
+def decode_fence(value: bytes) -> Fence:
+    return msgpack.decode(unseal(FENCE_KEY, value), type=Fence)
+
+
+def decode_header(value: bytes) -> Header:
+    body = unseal(HEADER_KEY, value)
+    check_format("the catalog", body)
+    return msgpack.decode(body, type=Header)
+
+
+def check_format(what: str, body: bytes, code: Code = Code.BAD_CONFIG) -> None:
+    if (stored := msgpack.decode(body, type=_Format).format) > CATALOG_FORMAT:
+        raise WeightlineError(
+            code,
+            f"{what} has format {stored}, and this release reads up to {CATALOG_FORMAT}; upgrade Weightline",
+        )
+
+
+def prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
+    # No UTF-8 text has this byte.
+    return prefix, prefix + b"\xff"

@@ -1,0 +1,117 @@
+"""What the replicas' supervisors tell each other, several times a second."""
+
+from enum import StrEnum
+
+from msgspec import field
+
+from weightline.common.config import MemberConfig
+from weightline.records.base import Data
+
+
+class ReplicaPhase(StrEnum):
+    STOPPED = "stopped"
+    FOUNDING = "founding"
+    """Starting a one-member cluster, from the freshest disk or from a backup."""
+    LEARNING = "learning"
+    CAUGHT_UP = "caught_up"
+    """A learner whose new copy has replaced its old one."""
+    VOTING = "voting"
+
+
+class Membership(Data):
+    """Which controllers keep the catalog."""
+
+    version: int
+    """0 is the configuration file's list."""
+    members: tuple[MemberConfig, ...]
+    leaving: tuple[MemberConfig, ...] = ()
+    """Replaced, but still holding a vote."""
+    replaced: dict[str, str] = {}
+    """Every controller that has been, and the serial number of its etcd certificate, if that was known."""
+
+    @property
+    def everyone(self) -> tuple[MemberConfig, ...]:
+        return self.members + self.leaving
+
+    @property
+    def barred(self) -> dict[str, str]:
+        """Those of `replaced` that have left. Their certificates are refused."""
+        leaving = {member.name for member in self.leaving}
+        return {name: serial for name, serial in self.replaced.items() if name not in leaving}
+
+
+class LogPosition(Data, order=True):
+    """How far a disk's log goes. The greatest of all holds every committed write."""
+
+    era: int = 0
+    """Each founding begins a later one."""
+    term: int = 0
+    index: int = 0
+    latest_term: int = 0
+    """The last term that it took part in, perhaps without storing an entry."""
+
+
+EMPTY = LogPosition()
+
+
+class Override(Data):
+    """An operator's order to begin a new generation."""
+
+    generation: int
+    absent: tuple[str, ...] = ()
+    """Not waited for."""
+    restorer: str | None = None
+    """The controller that holds the backup to start from. None starts from the freshest disk."""
+
+
+class Ballot(Data):
+    """The stopped replicas that a supervisor sees. Once all see the same, the freshest founds a cluster."""
+
+    run_ids: dict[str, str] = field(name="spells")
+    era: int
+    override: Override | None = None
+
+
+class Invitation(Data):
+    """A place as a learner. It names one run of one replica, so no member id is ever started twice."""
+
+    run_id: str = field(name="spell")
+    member_id: int
+    peers: dict[int, str]
+    """Every member's peer URL, by id."""
+
+
+class Lead(Data):
+    """Sent by the supervisor of the Raft leader, which alone changes etcd's membership."""
+
+    member_ids: tuple[int, ...]
+    invitation: Invitation | None = None
+
+
+class ReplicaNews(Data, tag="replica"):
+    phase: ReplicaPhase
+    run_id: str = field(name="spell")
+    """Random, and new each time that it stops. Its disk does not change while it stays stopped."""
+    membership: Membership
+    generation: int = 0
+    era: int = 0
+    """Of the copy on its disk, as is `generation`."""
+    floor: int = 0
+    """It backs no era up to this one, which covers its promises to ballots other than the present one."""
+    member_id: int = 0
+    """The etcd member that it runs now."""
+    position: LogPosition | None = None
+    """None until it is needed, since reading the log takes time."""
+    may_bootstrap: bool = False
+    ballot: Ballot | None = None
+    override: Override | None = None
+    lead: Lead | None = None
+    serial: str = ""
+    """Of its etcd certificate."""
+    level: int = 1
+    lag_s: float = 0.0
+    """How long a write through it takes, while that is slow."""
+    reading: int = 0
+    """The oldest revision that it is reading page by page."""
+    problem: str = ""
+    """Why it last failed to start or stopped, until it votes again."""

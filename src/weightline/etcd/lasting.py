@@ -1,0 +1,67 @@
+"""Facts that a restore must not undo: which cluster this is, retired versions and revoked machines.
+
+They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
+credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
+"""
+
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec import json
+
+from weightline.common.config import ControllerConfig
+from weightline.common.files import write_secret
+from weightline.records.base import Data
+from weightline.records.machines import Enrolment
+from weightline.records.versions import Version
+
+log = logging.getLogger(__name__)
+
+
+class Lasting(Data):
+    cluster: str = ""
+    """Empty until the catalog has an id."""
+    retired: frozenset[str] = frozenset()
+    revoked: frozenset[tuple[str, str]] = frozenset()
+    """Pairs of a machine's name and a credential."""
+
+    def merged(self, newer: "Lasting") -> "Lasting":
+        """If the two are of different clusters, only `newer` counts."""
+        if self.cluster and newer.cluster and self.cluster != newer.cluster:
+            return newer
+        cluster = newer.cluster or self.cluster
+        return Lasting(cluster, self.retired | newer.retired, self.revoked | newer.revoked)
+
+
+def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
+    retired, revoked = set[str](), set[tuple[str, str]]()
+    for record in records:
+        if type(record) is Version and record.retired:
+            retired.add(record.name)
+        elif type(record) is Enrolment:
+            revoked.update((record.name, credential) for credential in record.revoked)
+    return Lasting(cluster, frozenset(retired), frozenset(revoked))
+
+
+def recall(config: ControllerConfig) -> Lasting:
+    """Blocks."""
+    try:
+        return json.decode(_path(config).read_bytes(), type=Lasting)
+    except FileNotFoundError:
+        pass
+    except (ValueError, OSError):
+        log.error("%s is damaged or unreadable, and counts as missing", _path(config))
+    return Lasting()
+
+
+def remember(config: ControllerConfig, lasting: Lasting) -> None:
+    """Blocks."""
+    try:
+        write_secret(_path(config), json.encode(lasting), durable=True)
+    except OSError as error:
+        log.error("cannot write %s: %s", _path(config), error.strerror)
+
+
+def _path(config: ControllerConfig) -> Path:
+    return Path(config.etcd_credentials) / "lasting.json"

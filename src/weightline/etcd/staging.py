@@ -1,0 +1,129 @@
+"""Commits that are too large for one etcd transaction.
+
+Such a commit is staged: its parts are first stored under `staged/`, where they change nothing. Writing the
+marker then commits it. From there on anyone can finish it, one part a transaction, and no other commit is let
+through until the last part has removed the marker. Mirrors apply all the parts as one change.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+from aetcd import rpc
+from msgspec import msgpack
+
+from weightline.etcd import codec
+from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError, add_put
+from weightline.records.base import Data
+from weightline.records.limits import MAX_COMMIT_BYTES
+
+Write = tuple[bytes, bytes | None]
+"""A key and its new value. None deletes it."""
+
+PREFIX = b"staged/"
+MARKER_KEY = PREFIX + b"committed"
+_PART_BYTES = 2 * 1024 * 1024
+_OVERHEAD_BYTES = 24
+"""What etcd's encoding adds to one write, at most."""
+
+
+class _Marker(Data):
+    parts: int
+    fence: bytes | None
+    """The fence that the commit replaces, as it is stored."""
+
+
+def is_too_large(writes: Iterable[Write]) -> bool:
+    return sum(map(_size, writes)) > MAX_COMMIT_BYTES
+
+
+def parts_of(writes: Iterable[Write]) -> Iterator[list[Write]]:
+    """In order. Only a part of a single write can be larger than `_PART_BYTES`."""
+    part: list[Write] = []
+    total = 0
+    for write in writes:
+        size = _size(write)
+        if part and total + size > _PART_BYTES:
+            yield part
+            part, total = [], 0
+        part.append(write)
+        total += size
+    if part:
+        yield part
+
+
+def add_writes(transaction: Any, writes: Iterable[Write]) -> Any:
+    for key, value in writes:
+        if value is None:
+            transaction.success.add().request_delete_range.key = key
+        else:
+            add_put(transaction, key, value)
+    return transaction
+
+
+def guarded(fence: bytes | None) -> Any:
+    """An empty transaction that needs this fence, and no staged commit to be unfinished."""
+    return rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, fence), _holds(MARKER_KEY, None)])
+
+
+async def commit(etcd: Etcd, fence: bytes | None, writes: Sequence[Write]) -> None:
+    """Applies all the writes or, if the fence is another, none. The last ones must replace the fence.
+
+    Only the fence's holder may call this, since two commits that were staged at once would mix their parts.
+    """
+    staged = [(_part_key(index), part) for index, part in enumerate(parts_of(writes))]
+    for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), fence))]:
+        request = add_writes(guarded(fence), [(key, codec.seal(key, content))])
+        if not (await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)).succeeded:
+            break
+    await finish(etcd)
+
+
+async def finish(etcd: Etcd) -> int:
+    """Finishes a staged commit, if there is one. Returns a current revision that is not inside one."""
+    while True:
+        revision = await etcd.latest_revision(SLOW_CALL_S)
+        if (stored := await etcd.get(MARKER_KEY, revision)) is None:
+            return revision
+        marker = msgpack.decode(codec.unseal(MARKER_KEY, stored), type=_Marker)
+        if await etcd.get(codec.FENCE_KEY, revision) != marker.fence:
+            # A leader of release 0.3.0, which ignores markers, has gone on. The parts would undo its work.
+            request = add_clearing(rpc.TxnRequest(compare=[_holds(MARKER_KEY, stored)]))
+            await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)
+            continue
+        for index in range(marker.parts):
+            key = _part_key(index)
+            if part := await etcd.get(key, revision):
+                await _apply(etcd, marker, key, part, last=index == marker.parts - 1)
+            elif index == marker.parts - 1:
+                raise UnavailableError("a staged commit lacks its last part")
+
+
+async def _apply(etcd: Etcd, marker: _Marker, key: bytes, part: bytes, last: bool) -> None:
+    """Does nothing if another controller has applied this part already."""
+    waiting = rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER, version=0)
+    request = rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, marker.fence), waiting])
+    add_writes(request, msgpack.decode(codec.unseal(key, part), type=list[Write]))
+    await etcd.propose(
+        etcd.kv.Txn, add_clearing(request) if last else add_writes(request, [(key, None)]), SLOW_CALL_S
+    )
+
+
+def add_clearing(transaction: Any) -> Any:
+    """This also removes the parts of any commit that was given up before its marker."""
+    deletion = transaction.success.add().request_delete_range
+    deletion.key, deletion.range_end = codec.prefix_range(PREFIX)
+    return transaction
+
+
+def _holds(key: bytes, value: bytes | None) -> Any:
+    if value is None:
+        return rpc.Compare(key=key, target=rpc.Compare.VERSION, version=0)
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, value=value)
+
+
+def _part_key(index: int) -> bytes:
+    return b"%s%08x" % (PREFIX, index)
+
+
+def _size(write: Write) -> int:
+    return len(write[0]) + len(write[1] or b"") + _OVERHEAD_BYTES

@@ -1,0 +1,151 @@
+"""A replica's folder: the copy of the catalog that counts, and perhaps another being filled."""
+
+import fcntl
+import logging
+import os
+import secrets
+import shutil
+import time
+from pathlib import Path
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from weightline.common.files import write_secret
+from weightline.etcd import codec
+from weightline.etcd.gossip import EMPTY, LogPosition, Membership
+from weightline.etcd.supervisor import wal
+from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+
+_LOCK_WAIT_S = 5.0
+_LOG_ROOM = 2 * 64_000_000
+"""etcd allocates this much for its log when it starts."""
+log = logging.getLogger(__name__)
+
+
+def has_taken_snapshot(copy: Path) -> bool:
+    """Whether a new member has received the leader's snapshot, and put its database in place."""
+    folder = copy / "member" / "snap"
+    return any(folder.glob("*.snap")) and not any(folder.glob("*.snap.db"))
+
+
+class Label(Data):
+    format: int
+    copy: str
+    generation: int
+    membership: Membership
+    era: int = 0
+    series: tuple[int, ...] = ()
+    """Of the etcd that wrote the copy, as (3, 5). Release 0.2.0 did not note it."""
+
+
+class ReplicaDisk:
+    """Its methods block."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.revoked = folder / "revoked.crl"
+        self.label: Label | None = None
+        self.series: tuple[int, ...] = ()
+        """Of the etcd that runs here now."""
+        self.promised = 0
+        self.lock = -1
+        """etcd inherits it, so the folder stays locked until both are gone."""
+
+    def open(self) -> None:
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.lock = os.open(self.folder, os.O_RDONLY)
+        deadline = time.monotonic() + _LOCK_WAIT_S
+        while True:
+            try:
+                fcntl.flock(self.lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise WeightlineError(
+                        Code.NAME_IN_USE, f"another controller is using {self.folder}; stop it first"
+                    ) from None
+                time.sleep(0.02)
+        for upload in self.folder.glob("upload-*"):
+            upload.unlink()
+        if label := self._read("label"):
+            codec.check_format(f"the replica in {self.folder}", label)
+            self.label = msgpack.decode(label, type=Label)
+        if promise := self._read("promise"):
+            self.promised = msgpack.decode(promise, type=int)
+
+    def close(self) -> None:
+        if self.lock >= 0:
+            os.close(self.lock)
+            self.lock = -1
+
+    @property
+    def current(self) -> Path | None:
+        return self.folder / self.label.copy if self.label else None
+
+    def position(self) -> LogPosition:
+        tail = wal.read_tail(self.current) if self.current else None
+        if self.label is None or tail is None:
+            return EMPTY
+        return LogPosition(self.label.era, tail.term, tail.index, tail.latest_term)
+
+    def new_copy(self) -> Path:
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.tidy()
+        return self.folder / f"copy-{secrets.token_hex(4)}"
+
+    def adopt(self, copy: Path, header: codec.Header) -> None:
+        """From here on `copy` is the one that counts."""
+        old = self.label
+        label = Label(header.format, copy.name, header.generation, header.membership, header.era, self.series)
+        if label == old:
+            return
+        self._write("label", label)
+        self.label = label
+        if old and old.copy != label.copy and old.generation != label.generation:
+            # It may hold the only record of writes that the new generation lacks.
+            kept = self.folder / f"generation-{old.generation}"
+            if (self.folder / old.copy).exists() and not kept.exists():
+                (self.folder / old.copy).rename(kept)
+        self.tidy()
+
+    def replace_copy(self, copy: Path) -> None:
+        """`copy` holds the same writes as the one that counts, and takes its place."""
+        if self.label:
+            self._write("label", label := replace(self.label, copy=copy.name, series=self.series))
+            self.label = label
+            self.tidy()
+
+    def shortage(self) -> str | None:
+        """Why a new copy may not fit."""
+        try:
+            free = shutil.disk_usage(self.folder).free
+            size = sum(path.stat().st_size for path in self.folder.glob("copy-*/member/snap/db"))
+        except OSError:
+            return None
+        return f"its disk is full ({free:,} bytes free in {self.folder})" if free < size + _LOG_ROOM else None
+
+    def promise(self, era: int) -> None:
+        try:
+            self._write("promise", era)
+        except OSError as error:
+            # Waiting would let one full disk block the recovery. This makes it one of the faulty minority.
+            log.error("cannot write to %s: %s", self.folder, error.strerror)
+
+    def tidy(self) -> None:
+        for copy in self.folder.glob("copy-*"):
+            if copy != self.current:
+                shutil.rmtree(copy, ignore_errors=True)
+
+    def _write(self, name: str, content: object) -> None:
+        write_secret(self.folder / name, codec.seal(name.encode(), content), durable=True)
+
+    def _read(self, name: str) -> bytes | None:
+        try:
+            return codec.unseal(name.encode(), (self.folder / name).read_bytes())
+        except FileNotFoundError:
+            return None
+        except codec.DamagedError:
+            log.error("%s is damaged, and counts as missing", self.folder / name)
+            return None

@@ -1,0 +1,117 @@
+"""What a founder does to its one-member cluster before anyone may join it."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from time import time
+from typing import Any
+
+from aetcd import rpc
+from msgspec.structs import replace
+
+from weightline.etcd import codec, staging
+from weightline.etcd.backup import read_backup
+from weightline.etcd.client import SLOW_CALL_S, Etcd
+from weightline.etcd.lasting import Lasting
+from weightline.etcd.reads import read_records
+from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
+from weightline.etcd.supervisor.upkeep import make_room
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import EndedStart, Start, State
+from weightline.records.versions import Version
+
+
+@dataclass(frozen=True)
+class Restoration:
+    backup: Path
+    lasting: Lasting
+
+
+async def found(
+    etcd: Etcd, rejoin: Rejoin, founding: Bootstrap, backup: Path | None, lasting: Lasting
+) -> None:
+    """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
+    await make_room(etcd)
+    if stored := await etcd.get(codec.HEADER_KEY):
+        header = codec.decode_header(stored)
+        rejoin.learn(header.membership)
+    elif founding.term is not None:
+        raise codec.DamagedError(codec.HEADER_KEY)
+    else:
+        cluster = (backup and lasting.cluster) or new_cluster_id()
+        header = codec.Header(CATALOG_FORMAT, 0, rejoin.own.membership, 0, cluster=cluster)
+    if backup:
+        await _write(etcd, (pair for pairs in read_backup(backup) for pair in pairs))
+    async for _ in etcd.checked_pairs(0):
+        pass
+    await staging.finish(etcd)
+
+    writes: list[staging.Write] = []
+    if founding.after_loss:
+        changes = await _reconcile(etcd, lasting.merged(Lasting(header.cluster)))
+        writes += map(codec.write_of, changes)
+        # No scheduler holds this fence, so none goes on from what it remembers.
+        if stored := await etcd.get(codec.FENCE_KEY):
+            fence = replace(codec.decode_fence(stored), sequence=-1)
+            writes.append((codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, fence)))
+    header = replace(
+        header,
+        generation=founding.generation,
+        membership=rejoin.own.membership,
+        voters_needed=founding.voters_needed,
+        era=founding.era,
+        recovering=header.recovering or founding.after_loss,
+    )
+    await _write(etcd, [*writes, (codec.HEADER_KEY, codec.seal(codec.HEADER_KEY, header))])
+
+
+def new_cluster_id() -> str:
+    return secrets.token_hex(8)
+
+
+async def _write(etcd: Etcd, writes: Iterable[staging.Write]) -> None:
+    for part in staging.parts_of(writes):
+        await etcd.call(etcd.kv.Txn, staging.add_writes(rpc.TxnRequest(), part), SLOW_CALL_S)
+
+
+async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
+    """Drops what a lost write may have changed, and repeats the retirements and revocations."""
+    revoked: defaultdict[str, list[str]] = defaultdict(list)
+    for name, credential in sorted(lasting.revoked):
+        revoked[name].append(credential)
+    stored = await read_records(etcd, Enrolment, revoked, 0, 0)
+    enrolments = [stored.get(name) or Enrolment(name, None) for name in revoked]
+    forgotten = {each.name for each in enrolments if each.credential in revoked[each.name]}
+
+    changes: list[Change] = []
+    async for start in _records(etcd, Start):
+        if start.state == State.QUEUED:
+            # It may have been placed by a lost write. If its server runs, the scheduler adopts it.
+            changes.append(Deletion(Start, start.name))
+        elif start.machine in forgotten:
+            reason = Reason(Code.MACHINE_DEAD, f"the catalog was restored, and {start.machine} is forgotten")
+            lost = replace(start, state=State.LOST, reason=reason, endpoint=None, ended_at=time())
+            changes += [EndedStart(start.name, lost), Deletion(Start, start.name)]
+    changes += [Deletion(kind, name) for name in forgotten for kind in (Inventory, Machine)]
+    for each in enrolments:
+        credentials = tuple(dict.fromkeys((*each.revoked, *revoked[each.name])))
+        changes.append(
+            replace(each, credential=None if each.name in forgotten else each.credential, revoked=credentials)
+        )
+    async for deployment in _records(etcd, Deployment):
+        changes.append(replace(deployment, restored=True))
+    async for version in _records(etcd, Version):
+        if version.name in lasting.retired and not version.retired:
+            changes.append(replace(version, retired=True, warm=0, keep=0))
+    return changes
+
+
+async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:
+    async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[kind]), 0):
+        for pair in page:
+            yield codec.decode(kind, pair.key, pair.value)

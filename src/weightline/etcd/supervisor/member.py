@@ -1,0 +1,157 @@
+"""Looking after a running etcd member: watching it, and changing the membership while it leads."""
+
+import asyncio
+import logging
+from pathlib import Path
+from time import monotonic
+
+from aetcd import rpc
+from msgspec.structs import replace
+
+from weightline.etcd import codec
+from weightline.etcd.client import Etcd, UnavailableError
+from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
+from weightline.etcd.supervisor import roster
+from weightline.etcd.supervisor.disk import ReplicaDisk
+from weightline.etcd.supervisor.founding import new_cluster_id
+from weightline.etcd.supervisor.rejoin import Rejoin
+from weightline.etcd.supervisor.roster import EtcdMember
+
+_FLUSH_S = 2.0
+_REST_S = 0.5
+"""While nothing changes, the header and the seats are read only this often."""
+log = logging.getLogger(__name__)
+
+
+class WrongMemberError(Exception):
+    pass
+
+
+class MemberSupervisor:
+    def __init__(self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path) -> None:
+        self.etcd = etcd
+        self.header: codec.Header | None = None
+        self.opened = False
+        """Whether it has been a voter among enough voters. Their number never falls back below that."""
+        self._rejoin = rejoin
+        self._disk = disk
+        self.copy = copy
+        self._invitation: Invitation | None = None
+        self._sight: object = None
+        self._rest_until = 0.0
+
+    async def look(self) -> None:
+        """etcd answers only once its own arrival has gone through the log, so by then it has caught up."""
+        rejoin = self._rejoin
+        try:
+            status = await self.etcd.status()
+        except UnavailableError:
+            rejoin.update(lead=None)
+            raise
+        rejoin.update(reading=min(filter(None, self.etcd.being_read), default=0))
+        own_id = status.header.member_id
+        if rejoin.own.member_id not in (0, own_id):
+            # Two invitations crossed, and etcd took an id that another run may have been given.
+            raise WrongMemberError
+        if status.leader != own_id:
+            rejoin.update(lead=None)
+        sight = status.leader, status.raftTerm, rejoin.recent(monotonic())
+        if sight == self._sight and monotonic() < self._rest_until:
+            return None
+        self._sight, self._rest_until = sight, 0.0
+        if (stored := await self.etcd.get(codec.HEADER_KEY)) is None:
+            raise UnavailableError("it has no header yet")
+        header = codec.decode_header(stored)
+        if header != self.header:
+            await asyncio.to_thread(self._disk.adopt, self.copy, header)
+            self.header = header
+            rejoin.learn(header.membership)
+            rejoin.update(generation=header.generation, era=header.era)
+        if status.isLearner:
+            return rejoin.update(phase=ReplicaPhase.CAUGHT_UP, member_id=own_id)
+        rejoin.seats = await self._list_seats()
+        lead = Lead(tuple(seat.id for seat in rejoin.seats), self._invitation)
+        rejoin.update(
+            phase=ReplicaPhase.VOTING,
+            member_id=own_id,
+            lead=lead if status.leader == own_id else None,
+        )
+        self.opened |= sum(not seat.learner for seat in rejoin.seats) >= header.voters_needed
+        return None
+
+    async def lead(self) -> bool:
+        """Makes one change, if one is due. Call it right after `look`."""
+        if self._rest_until:
+            return False
+        changed = await self._make_change()
+        if self.opened and not changed:
+            self._rest_until = monotonic() + _REST_S
+        return changed
+
+    async def _make_change(self) -> bool:
+        rejoin, header, cluster = self._rejoin, self.header, self.etcd.cluster
+        if header is None or rejoin.own.lead is None:
+            return False
+        heard = rejoin.recent(monotonic())
+        change = roster.next_change(
+            rejoin.seats, rejoin.own.membership, header.voters_needed, heard, self._invitation
+        )
+        if isinstance(change, roster.Remove):
+            # etcd lists only what it has applied. With a change still in the log, from a call that timed out
+            # or from an earlier leader, this could leave too few voters.
+            await self.etcd.flush(_FLUSH_S)
+            if await self._list_seats() != rejoin.seats:
+                return False
+        match change:
+            case None:
+                return await self._settle_header(header, heard)
+            case roster.Readdress(id, url):
+                await self.etcd.call(cluster.MemberUpdate, rpc.MemberUpdateRequest(ID=id, peerURLs=[url]))
+            case roster.Invite(run_id, url):
+                request = rpc.MemberAddRequest(peerURLs=[url], isLearner=True)
+                added = await self.etcd.call(cluster.MemberAdd, request)
+                self._invitation = Invitation(run_id, added.member.ID, {s.id: s.url for s in _seats(added)})
+            case roster.Promote(id):
+                await self.etcd.call(cluster.MemberPromote, rpc.MemberPromoteRequest(ID=id))
+            case roster.Remove(id) if id == rejoin.own.member_id:
+                heirs = (news.member_id for news in heard.values() if news.phase == ReplicaPhase.VOTING)
+                heir = next((heir for heir in heirs if heir != id), 0)
+                await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
+            case roster.Remove(id):
+                await self.etcd.call(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=id))
+        log.info("changed the catalog's membership: %s", change)
+        return True
+
+    async def _list_seats(self) -> list[EtcdMember]:
+        return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
+
+    async def _settle_header(self, header: codec.Header, heard: dict[str, ReplicaNews]) -> bool:
+        """Forgets controllers that have left, notes certificates and levels, and ends an exception."""
+        membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
+        voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
+        leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)
+        if leaving != membership.leaving:
+            membership = replace(membership, version=membership.version + 1, leaving=leaving)
+        needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
+        known = header.serials | {name: news.serial for name, news in heard.items() if news.serial}
+        serials = {member.name: known[member.name] for member in membership.members if member.name in known}
+        level = min(heard[member.name].level if member.name in heard else 1 for member in membership.everyone)
+        settled = replace(
+            header,
+            format=max(header.format, level),
+            membership=membership,
+            voters_needed=needed,
+            serials=serials,
+            cluster=header.cluster or (new_cluster_id() if level > 1 else ""),
+        )
+        if settled == header:
+            return False
+        stored = await self.etcd.get(codec.HEADER_KEY)
+        if stored is None or codec.decode_header(stored) != header:
+            return False
+        return await self.etcd.swap(codec.HEADER_KEY, stored, codec.seal(codec.HEADER_KEY, settled))
+
+
+def _seats(reply: rpc.MemberListResponse) -> list[EtcdMember]:
+    seats = (EtcdMember(member.ID, member.peerURLs[0], member.isLearner) for member in reply.members)
+    return sorted(seats, key=lambda seat: seat.id)

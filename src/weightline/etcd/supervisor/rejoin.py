@@ -1,0 +1,262 @@
+"""When a replica may start, and when it must stop. Pure: news and time in, one action out.
+
+An old disk cannot tell that it is old, so no etcd member is ever started twice. While a cluster has a leader,
+a replica returns as a new, empty learner. Otherwise all stop, agree that they have, and the one with the
+freshest log founds a cluster that the others join.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightline.etcd.gossip import (
+    EMPTY,
+    Ballot,
+    Invitation,
+    LogPosition,
+    Membership,
+    Override,
+    ReplicaNews,
+    ReplicaPhase,
+)
+from weightline.etcd.supervisor.roster import EtcdMember, voters_needed
+from weightline.records.base import Data
+from weightline.records.levels import LEVEL
+
+NEWS_LASTS_S = 2.0
+OVERRIDE_LASTS_S = 60.0
+LEADERLESS_S = 15.0
+"""After this long, members that could elect a leader but do not are restarted as well."""
+
+
+class Survey(Data):
+    """Read the log, and call `surveyed`."""
+
+
+class Promise(Data):
+    """Write `Rejoin.promised` to disk, and only then put the ballot in the news."""
+
+    ballot: Ballot
+
+
+class Join(Data):
+    invitation: Invitation
+
+
+class Bootstrap(Data):
+    era: int
+    generation: int
+    voters_needed: int
+    term: int | None
+    """To continue this disk's log under. None starts from nothing, or from a backup."""
+    after_loss: bool = False
+    restore: bool = False
+
+
+class Stop(Data):
+    why: str
+
+
+Action = Survey | Promise | Join | Bootstrap | Stop
+
+
+class Rejoin:
+    """`own` is what to tell the others. After a Join or Found, `stopped` must follow once etcd is gone."""
+
+    def __init__(
+        self, name: str, membership: Membership, may_bootstrap: bool, new_run_id: Callable[[], str]
+    ) -> None:
+        self.name = name
+        self.own = ReplicaNews(
+            ReplicaPhase.STOPPED, new_run_id(), membership, may_bootstrap=may_bootstrap, level=LEVEL
+        )
+        self.seats: Sequence[EtcdMember] = ()
+        """etcd's membership, as the running member has it."""
+        self.promised = 0
+        """The latest era that it has backed. Set it from the disk."""
+        self.waiting_for: tuple[str, ...] = ()
+        self.lost_disks: tuple[str, ...] = ()
+        """Set when so many are empty that a write may be gone, and only an operator can go on."""
+        self._new_run_id = new_run_id
+        self._heard: dict[str, tuple[float, ReplicaNews]] = {}
+        self._backed_another = False
+        self._question: object = None
+        self._led_at = 0.0
+        self._listed_at = 0.0
+        self._override_until = 0.0
+
+    def update(self, **fields: Any) -> None:
+        self.own = replace(self.own, **fields)
+
+    def hear(self, name: str, news: ReplicaNews, now: float) -> None:
+        if name != self.name:
+            self._heard[name] = (now, news)
+            self.learn(news.membership)
+
+    def learn(self, membership: Membership) -> None:
+        if membership.version > self.own.membership.version:
+            self.update(membership=membership)
+
+    def recent(self, now: float) -> dict[str, ReplicaNews]:
+        names = {member.name for member in self.own.membership.everyone}
+        others = {n: news for n, (at, news) in self._heard.items() if now - at < NEWS_LASTS_S and n in names}
+        return others | {self.name: self.own}
+
+    def known_generation(self, now: float) -> int:
+        return max(news.generation for news in self.recent(now).values())
+
+    def absent(self, now: float) -> tuple[str, ...]:
+        heard = self.recent(now)
+        return tuple(member.name for member in self.own.membership.everyone if member.name not in heard)
+
+    def stopped(self) -> None:
+        """Records that the member has stopped, under a new run id."""
+        self.update(
+            phase=ReplicaPhase.STOPPED,
+            run_id=self._new_run_id(),
+            member_id=0,
+            position=None,
+            ballot=None,
+            lead=None,
+        )
+        self.update(reading=0, lag_s=0.0)
+        self.seats, self._backed_another = (), False
+
+    def surveyed(self, position: LogPosition) -> None:
+        self.update(position=position)
+
+    def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
+        generation = _next_generation(self.known_generation(now), wall_s)
+        override = Override(generation, absent, self.name if restore else None)
+        self.update(override=override)
+        self._override_until = now + OVERRIDE_LASTS_S
+        return override
+
+    def step(self, now: float, wall_s: float) -> Action | None:
+        heard = self.recent(now)
+        generation, era = self.known_generation(now), max(news.era for news in heard.values())
+        # Someone who knows a later era has seen this leader's cluster given up.
+        leaders = [news for news in heard.values() if news.lead and news.era == era]
+        lapsed = now > self._override_until and self.own.phase != ReplicaPhase.FOUNDING
+        if (own := self.own.override) and (own.generation <= generation or lapsed):
+            self.update(override=None)
+        orders = (news.override for news in self.recent(now).values() if news.override)
+        override = max((o for o in orders if o.generation > generation), key=_rank, default=None)
+        if leaders and override and not override.restorer:
+            # The absent came back in time, so there is no loss to accept.
+            override = None
+            self.update(override=None)
+        if (
+            not leaders
+            or self.own.phase == ReplicaPhase.STOPPED
+            or any(self._is_listed(news) for news in leaders)
+        ):
+            self._listed_at = now
+        excused = override.absent if override else ()
+        self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
+        self.lost_disks = ()
+        if leaders or self.waiting_for or self.own.phase in (ReplicaPhase.STOPPED, ReplicaPhase.FOUNDING):
+            self._led_at = now
+
+        if self.own.phase == ReplicaPhase.FOUNDING:
+            return None
+        if self.own.phase != ReplicaPhase.STOPPED:
+            why = self._reason_to_stop(heard, leaders, override, now)
+            return Stop(why) if why else None
+        if leaders and not override:
+            return self._accept_invitation(leaders)
+        if self.waiting_for:
+            return None
+        names = [member.name for member in self.own.membership.everyone if member.name not in excused]
+        if self.name not in names or any(name not in heard for name in names):
+            return None
+        if self.own.position is None:
+            return Survey()
+        return self._vote({name: heard[name] for name in names}, override, wall_s)
+
+    def _is_listed(self, leader: ReplicaNews) -> bool:
+        return leader.lead is not None and self.own.member_id in leader.lead.member_ids
+
+    def _reason_to_stop(
+        self, heard: dict[str, ReplicaNews], leaders: list[ReplicaNews], override: Override | None, now: float
+    ) -> str | None:
+        if override:
+            return "an operator began a new generation"
+        if leaders:
+            # A deposed leader's news runs out first, so that it cannot stop a member that it never knew.
+            left_out = now - self._listed_at > NEWS_LASTS_S
+            return "the cluster went on without this member" if left_out else None
+        if self.waiting_for:
+            # An absent member may yet complete a quorum, and without it there can be no founding.
+            return None
+        running = {news.member_id for news in heard.values()}
+        voters = [seat.id for seat in self.seats if not seat.learner]
+        if self.own.phase == ReplicaPhase.VOTING:
+            hopeless = len(running.intersection(voters)) <= len(voters) // 2
+        else:
+            hopeless = all(
+                news.phase not in (ReplicaPhase.VOTING, ReplicaPhase.FOUNDING) for news in heard.values()
+            )
+        if hopeless:
+            return "too few members run to elect a leader"
+        return "no leader was elected" if now - self._led_at > LEADERLESS_S else None
+
+    def _accept_invitation(self, leaders: list[ReplicaNews]) -> Join | None:
+        for news in leaders:
+            if news.lead and (invitation := news.lead.invitation) and invitation.run_id == self.own.run_id:
+                self.update(phase=ReplicaPhase.LEARNING, member_id=invitation.member_id, ballot=None)
+                return Join(invitation)
+        return None
+
+    def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Action | None:
+        positions = {
+            n: s.position for n, s in heard.items() if s.phase == ReplicaPhase.STOPPED and s.position
+        }
+        if len(positions) < len(heard):
+            return None
+        freshest = max(positions, key=lambda name: (positions[name], name))
+        best = positions[freshest]
+        controllers = len(self.own.membership.members)
+        # Until a new cluster has opened, its empty disks have lost nothing.
+        lost = tuple(n for n in heard if positions[n] == EMPTY and not heard[n].may_bootstrap)
+        if not override and len(lost) > (0 if best == EMPTY else controllers // 2):
+            self.lost_disks = lost
+            return None
+
+        founder = (override and override.restorer) or freshest
+        if founder != self.name:
+            self._backed_another = True
+        elif self._backed_another:
+            # The other may still be acting on this run's earlier ballot.
+            self.stopped()
+            return None
+        run_ids = {name: news.run_id for name, news in heard.items()}
+        if self._question != (run_ids, override):
+            # An earlier founder may have vanished with its disk, and the disk may yet come back. Only our
+            # promises remember it. The clock helps after a loss, when those with promises may be absent.
+            self._question = (run_ids, override)
+            self.update(floor=max(self.promised, self.own.era, int(wall_s)))
+        ballot = Ballot(run_ids, 1 + max(self.own.floor, *(news.floor for news in heard.values())), override)
+        if ballot != self.own.ballot:
+            self.promised = max(self.promised, ballot.era)
+            return Promise(ballot)
+        if founder != self.name or any(news.ballot != ballot for news in heard.values()):
+            return None
+
+        self.update(phase=ReplicaPhase.FOUNDING)
+        needed = min(voters_needed(controllers), len(heard))
+        generation = override.generation if override else self.own.generation or _next_generation(0, wall_s)
+        if override and override.restorer:
+            return Bootstrap(ballot.era, generation, needed, None, after_loss=True, restore=True)
+        term = None if best == EMPTY else max(best.term, best.latest_term) + 1
+        return Bootstrap(ballot.era, generation, needed, term, after_loss=override is not None)
+
+
+def _next_generation(known: int, wall_s: float) -> int:
+    """Agents remember generations that no disk here may, so the clock helps."""
+    return max(known, int(wall_s)) + 1
+
+
+def _rank(override: Override) -> tuple[int, str, tuple[str, ...]]:
+    return override.generation, override.restorer or "", override.absent

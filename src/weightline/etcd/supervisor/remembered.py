@@ -1,0 +1,43 @@
+"""The list of controllers, kept beside the credentials as well: a restore begins with every disk empty."""
+
+import logging
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from msgspec import json
+
+from weightline.common.config import ControllerConfig
+from weightline.common.files import write_secret
+from weightline.etcd.gossip import Membership
+
+log = logging.getLogger(__name__)
+
+_writer = ThreadPoolExecutor(1, "remember")
+"""One thread, so that an older list never replaces a newer one."""
+
+
+def recall(config: ControllerConfig) -> Membership:
+    """The configuration's list, until a controller has been replaced."""
+    try:
+        return json.decode(_path(config).read_bytes(), type=Membership)
+    except FileNotFoundError:
+        pass
+    except ValueError:
+        log.error("%s is damaged, and counts as missing", _path(config))
+    return Membership(0, config.members)
+
+
+def remember(config: ControllerConfig, membership: Membership) -> Future[None]:
+    """Returns at once. If a crash loses the write, the next start learns the list again and repeats it."""
+    return _writer.submit(_write, config, membership)
+
+
+def _write(config: ControllerConfig, membership: Membership) -> None:
+    try:
+        write_secret(_path(config), json.encode(membership), durable=True)
+    except OSError as error:
+        log.error("cannot write %s (%s); bring `members` up to date by hand", _path(config), error.strerror)
+
+
+def _path(config: ControllerConfig) -> Path:
+    return Path(config.etcd_credentials) / "members.json"

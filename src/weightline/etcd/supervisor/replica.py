@@ -1,0 +1,400 @@
+"""The supervisor of this controller's etcd member. It does what `Rejoin` decides."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from time import monotonic, time
+from typing import Literal
+
+from weightline.common.config import ControllerConfig, MemberConfig
+from weightline.common.files import sync, write_secret
+from weightline.etcd import codec, lasting
+from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
+from weightline.etcd.gossip import EMPTY, LogPosition, ReplicaNews, ReplicaPhase
+from weightline.etcd.supervisor import remembered, repair, revocation, wal
+from weightline.etcd.supervisor.binary import age_notice, find_etcd
+from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
+from weightline.etcd.supervisor.founding import Restoration, found
+from weightline.etcd.supervisor.member import MemberSupervisor, WrongMemberError
+from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
+from weightline.etcd.supervisor.rejoin import (
+    NEWS_LASTS_S,
+    Action,
+    Bootstrap,
+    Join,
+    Promise,
+    Rejoin,
+    Stop,
+    Survey,
+)
+from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
+from weightline.etcd.supervisor.upkeep import Limits, keep_up
+from weightline.net.pki.identity import Credentials
+from weightline.records.reasons import WeightlineError
+
+_TICK_S = 0.1
+_BUSY_TICK_S = 0.02
+_SILENCE_S = 30.0
+"""An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
+_DISTRUST_S = 30.0
+_ROTATE_S = 2.0
+log = logging.getLogger(__name__)
+
+
+def allow_bootstrap(config: ControllerConfig) -> None:
+    """Lets this controller help to make an empty catalog, once. Every controller must allow it."""
+    write_secret(_bootstrap_marker(config), b"", durable=True)
+
+
+def _bootstrap_marker(config: ControllerConfig) -> Path:
+    # Not on the data disk, where a rollback would bring it back.
+    return Path(config.etcd_credentials) / "bootstrap"
+
+
+def _tail_of(copy: Path) -> wal.Tail:
+    if (tail := wal.read_tail(copy)) is None:
+        raise FileNotFoundError(f"the log in {copy} vanished while the controller ran")
+    return tail
+
+
+class Replica:
+    def __init__(self, config: ControllerConfig, limits: Limits | None = None) -> None:
+        self.config = config
+        self.restoration: Restoration | None = None
+        """What to start from, while this controller restores."""
+        self.on_news: Callable[[], None] = lambda: None
+        """Called when `describe` has changed."""
+        self.disk = ReplicaDisk(Path(config.dir) / "catalog")
+        self.rejoin = Rejoin(
+            config.name,
+            remembered.recall(config),
+            _bootstrap_marker(config).exists(),
+            lambda: secrets.token_hex(8),
+        )
+        self.member: MemberSupervisor | None = None
+        self.process: EtcdProcess | None = None
+        self._binary: Path | None = None
+        self._revoked: set[str] | None = None
+        self._told = self.rejoin.own
+        self._wake = asyncio.Event()
+        self.limits = limits or Limits()
+        self._failures = 0
+        """Starts in a row that came to nothing."""
+        self._failed_foundings = 0
+        self._distrusted_until = 0.0
+        self._content_at = monotonic()
+
+    def describe(self) -> ReplicaNews:
+        return self.rejoin.own
+
+    def hear(self, name: str, news: ReplicaNews) -> None:
+        now = monotonic()
+        if news != self.rejoin.recent(now).get(name):
+            self._wake.set()
+        self.rejoin.hear(name, news, now)
+
+    @property
+    def etcd(self) -> Etcd | None:
+        """None while it would be wrong to read or write through this replica."""
+        return self.member.etcd if self.member and self.member.opened else None
+
+    @property
+    def members(self) -> tuple[MemberConfig, ...]:
+        return self.rejoin.own.membership.everyone
+
+    @property
+    def barred(self) -> tuple[str, ...]:
+        return tuple(self.rejoin.own.membership.barred)
+
+    @property
+    def state(self) -> Literal["voting", "catching_up", "waiting"]:
+        phase = self.rejoin.own.phase
+        return (
+            "waiting"
+            if phase == ReplicaPhase.STOPPED
+            else "voting"
+            if phase == ReplicaPhase.VOTING
+            else "catching_up"
+        )
+
+    @property
+    def waiting_for(self) -> tuple[str, ...]:
+        """Empty during the moments of an election or a start."""
+        return self.rejoin.waiting_for if monotonic() - self._content_at > NEWS_LASTS_S else ()
+
+    @property
+    def slow(self) -> frozenset[str]:
+        return slow_minority(self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members))
+
+    @property
+    def is_replaced(self) -> bool:
+        listed = any(member.name == self.config.name for member in self.rejoin.own.membership.members)
+        return not listed and self.rejoin.own.phase == ReplicaPhase.STOPPED
+
+    def states(self) -> dict[str, str]:
+        heard = self.rejoin.recent(monotonic())
+        known = {
+            n: "voting" if news.phase == ReplicaPhase.VOTING else "catching_up" for n, news in heard.items()
+        }
+        return {member.name: known.get(member.name, "down") for member in self.members}
+
+    def trouble(self) -> str | None:
+        """Why the catalog needs an operator, if it does."""
+        if self.is_replaced:
+            return f"{self.config.name} has been replaced and can be shut down"
+        if absent := self.waiting_for:
+            if self.rejoin.own.may_bootstrap and not self.rejoin.known_generation(monotonic()):
+                return (
+                    f"a new catalog begins once every controller runs; it is waiting for {', '.join(absent)}"
+                )
+            return (
+                f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
+                "bring that back or, only if it is not running anywhere, "
+                f"run `weightline catalog accept-loss {' '.join(absent)}`"
+            )
+        if lost := self.rejoin.lost_disks:
+            return (
+                f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost; "
+                "put a disk back, or run `weightline catalog restore FILE` "
+                f"or `weightline catalog accept-loss {' '.join(lost)}`"
+            )
+        return None
+
+    def notices(self) -> list[str]:
+        aged = self._binary and not self.config.local and age_notice(self._binary)
+        heard = self.rejoin.recent(monotonic())
+        failing = [
+            f"the replica of {n} cannot run: {news.problem}" for n, news in heard.items() if news.problem
+        ]
+        slow = [
+            f"a write through {name} takes {heard[name].lag_s:g} s, so the other controllers do its work; "
+            "check its link and its disk"
+            for name in sorted(self.slow & heard.keys())
+        ]
+        return [notice for notice in (self.trouble(), *failing, *slow, aged) if notice]
+
+    async def run(self) -> None:
+        rejoin = self.rejoin
+        try:
+            await asyncio.to_thread(self.disk.open)
+            if label := self.disk.label:
+                rejoin.learn(label.membership)
+                rejoin.update(generation=label.generation, era=label.era)
+            rejoin.promised = self.disk.promised
+            rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
+            await asyncio.to_thread(listen_urls, self.config)
+            series = label.series if label else ()
+            self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary, series)
+            while True:
+                match action := self._step():
+                    case Survey():
+                        rejoin.surveyed(await asyncio.to_thread(self._survey))
+                    case Promise(ballot):
+                        await asyncio.to_thread(self.disk.promise, rejoin.promised)
+                        rejoin.update(ballot=ballot)
+                    case Join() | Bootstrap():
+                        await self._run_member(binary, action)
+                    case _:
+                        await self._pause(_TICK_S)
+        finally:
+            self.disk.close()
+
+    def _step(self) -> Action | None:
+        now = monotonic()
+        if self._distrusted_until and now > self._distrusted_until and self.rejoin.lost_disks:
+            # Nobody else could found either, so the cause may not have been this disk.
+            self._distrusted_until = 0.0
+            self.rejoin.stopped()
+        action = self.rejoin.step(now, time())
+        if not self.rejoin.waiting_for:
+            self._content_at = now
+        self._tell()
+        return action
+
+    def _survey(self) -> LogPosition:
+        try:
+            return EMPTY if self._distrusted_until else self.disk.position()
+        except OSError as error:
+            log.error("cannot read the replica's log, so its disk counts as empty: %s", error)
+            return EMPTY
+
+    async def _run_member(self, binary: Path, action: Join | Bootstrap) -> None:
+        log.info(
+            "starting the catalog replica: %s", action if isinstance(action, Bootstrap) else "as a learner"
+        )
+        self._failures += 1
+        try:
+            listen = await asyncio.to_thread(listen_urls, self.config)
+        except WeightlineError as error:
+            why, blames_disk = str(error), False
+        else:
+            try:
+                why, blames_disk = await self._start_and_supervise(binary, listen, action)
+            except (OSError, codec.DamagedError) as error:
+                why, blames_disk = str(error), True
+        log.warning("the catalog replica stopped: %s", why)
+        shortage = await asyncio.to_thread(self.disk.shortage)
+        if shortage or blames_disk or self._failures > 2:
+            self.rejoin.update(problem=shortage or why)
+        if blames_disk and self.rejoin.own.phase == ReplicaPhase.FOUNDING:
+            self._failed_foundings += 1
+            if self._failed_foundings >= 2:
+                self._distrusted_until = monotonic() + _DISTRUST_S
+        self.rejoin.stopped()
+        self._tell()
+        await asyncio.sleep(min(_TICK_S * (2 ** min(self._failures, 6) - 1), 5.0))
+
+    async def _start_and_supervise(
+        self, binary: Path, listen: tuple[str, str], action: Join | Bootstrap
+    ) -> tuple[str, bool]:
+        """Returns why the member stopped, and whether its disk may be the cause."""
+        self._revoked = None
+        await self._revoke_barred()
+        old = self.disk.current
+        reopening = isinstance(action, Bootstrap) and action.term
+        if reopening and old and await asyncio.to_thread(wal.has_unreadable_record, old):
+            return await self._repair(binary, listen, old, reopening)
+        copy = await asyncio.to_thread(self._prepare_copy, action)
+        invitation = action.invitation if isinstance(action, Join) else None
+        etcd = Etcd(self.config)
+        process = EtcdProcess(
+            binary, self.config, listen, self.disk, copy, invitation, self.limits.etcd_quota_bytes
+        )
+        member = MemberSupervisor(etcd, self.rejoin, self.disk, copy)
+        self.process, self.member = process, member
+        upkeep = asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read))
+        watch = asyncio.create_task(LagWatch(etcd, process, self.rejoin).run())
+        try:
+            why = await self._supervise(process, member, action if isinstance(action, Bootstrap) else None)
+            return why, (process.exit_status or 0) > 0
+        finally:
+            self.member = self.process = None
+            self.rejoin.update(lead=None)
+            upkeep.cancel()
+            watch.cancel()
+            await process.stop(politely=being_cancelled())
+            await etcd.close()
+
+    def _prepare_copy(self, action: Join | Bootstrap) -> Path:
+        if isinstance(action, Join) or action.term is None or self.disk.current is None:
+            return self.disk.new_copy()
+        wal.commit_tail(_tail_of(self.disk.current), action.term)
+        return self.disk.current
+
+    async def _repair(self, binary: Path, listen: tuple[str, str], old: Path, term: int) -> tuple[str, bool]:
+        log.warning("the replica's log has a record that etcd cannot read, so it is being repaired")
+        copy = await asyncio.to_thread(self.disk.new_copy)
+        transactions = await asyncio.to_thread(lambda: repair.copy_readably(old, _tail_of(old), copy))
+        await asyncio.to_thread(lambda: wal.commit_tail(_tail_of(copy), term))
+        etcd = Etcd(self.config)
+        process = EtcdProcess(
+            binary, self.config, listen, self.disk, copy, None, self.limits.etcd_quota_bytes, 1
+        )
+        try:
+            while process.exit_status is None:
+                with suppress(UnavailableError):
+                    await repair.redo(etcd, copy, transactions)
+                    break
+                await asyncio.sleep(_TICK_S)
+            else:
+                return f"etcd exited with status {process.exit_status}; see {process.log}", True
+        finally:
+            await process.stop()
+            await etcd.close()
+        await asyncio.to_thread(self.disk.replace_copy, copy)
+        return "its log has been repaired", False
+
+    async def _supervise(
+        self, process: EtcdProcess, member: MemberSupervisor, founding: Bootstrap | None
+    ) -> str:
+        backup, facts = None, lasting.Lasting()
+        if founding and founding.restore:
+            if self.restoration is None:
+                return "the restore was given up"
+            backup, facts = self.restoration.backup, self.restoration.lasting
+        elif founding and founding.after_loss:
+            facts = await asyncio.to_thread(lasting.recall, self.config)
+        # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
+        silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
+        rotate_at, restarted = 0.0, False
+        while process.exit_status is None:
+            began, changed = monotonic(), False
+            try:
+                if founding:
+                    await found(member.etcd, self.rejoin, founding, backup, facts)
+                    founding = None
+                await member.look()
+                silent_s = 0.0
+                changed = await member.lead()
+            except UnavailableError:
+                learning = self.rejoin.own.phase == ReplicaPhase.LEARNING and not member.etcd.revision
+                if learning and not restarted and await asyncio.to_thread(has_taken_snapshot, member.copy):
+                    # etcd serves only once it has applied the entry that announces it. The snapshot usually
+                    # swallows that entry, and etcd would send another only after 6 s.
+                    restarted = True
+                    await process.restart()
+            except WrongMemberError:
+                return "etcd took another member's id"
+            if member.opened:
+                await self._note_success()
+                patience_s = _SILENCE_S
+            if member.etcd.damaged:
+                return "its copy is damaged"
+            if silent_s > patience_s:
+                return f"etcd has not answered for {patience_s:g} s"
+            if isinstance(action := self._step(), Stop):
+                return action.why
+            if began > rotate_at:
+                rotate_at = began + _ROTATE_S
+                await asyncio.to_thread(process.rotate_log)
+            if not changed:
+                await self._revoke_barred()
+                await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
+            silent_s += min(monotonic() - began, 2.0)
+        return f"etcd exited with status {process.exit_status}; see {process.log}"
+
+    async def _revoke_barred(self) -> None:
+        serials = set(filter(None, self.rejoin.own.membership.barred.values()))
+        if serials != self._revoked:
+            content = revocation.revocation_list(Credentials(self.config.etcd_credentials), serials)
+            await asyncio.to_thread(write_secret, self.disk.revoked, content)
+            self._revoked = serials
+
+    async def _note_success(self) -> None:
+        self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
+        self.rejoin.update(problem="")
+        if self.rejoin.own.may_bootstrap:
+            self.rejoin.update(may_bootstrap=False)
+            try:
+                await asyncio.to_thread(_bootstrap_marker(self.config).unlink, missing_ok=True)
+                await asyncio.to_thread(sync, self.config.etcd_credentials)
+            except OSError as error:
+                log.error(
+                    "delete %s, or empty disks may start a new catalog: %s", error.filename, error.strerror
+                )
+
+    def _place(self) -> tuple[int, int] | None:
+        states = self.states()
+        if self.config.name in states and set(states.values()) == {"voting"}:
+            return sorted(states).index(self.config.name), len(states)
+        return None
+
+    def _being_read(self) -> list[int]:
+        return [news.reading for news in self.rejoin.recent(monotonic()).values() if news.reading]
+
+    def _tell(self) -> None:
+        if self.rejoin.own != self._told:
+            if self.rejoin.own.membership != self._told.membership:
+                remembered.remember(self.config, self.rejoin.own.membership)
+            self._told = self.rejoin.own
+            self.on_news()
+
+    async def _pause(self, seconds: float) -> None:
+        self._tell()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._wake.wait()
+        self._wake.clear()

@@ -1,0 +1,93 @@
+"""The next change to etcd's membership. Pure; the Raft leader's supervisor applies one at a time.
+
+A returning controller never gets its old member back. That member is retired to an address where nothing
+listens, and keeps its seat until a successor has caught up, so a quorum is always a majority of controllers.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from weightline.etcd.gossip import Invitation, Membership, ReplicaNews, ReplicaPhase
+from weightline.records.base import Data
+
+
+class EtcdMember(Data):
+    id: int
+    url: str
+    learner: bool = False
+
+
+class Readdress(Data):
+    id: int
+    url: str
+
+
+class Invite(Data):
+    run_id: str
+    url: str
+
+
+class Promote(Data):
+    id: int
+
+
+class Remove(Data):
+    id: int
+
+
+RosterChange = Readdress | Invite | Promote | Remove
+
+
+def peer_url(address: str) -> str:
+    return f"https://{address}"
+
+
+def voters_needed(controllers: int) -> int:
+    """The fewest voters whose quorum is a majority of the controllers."""
+    return max(1, controllers // 2 * 2)
+
+
+def next_change(
+    seats: Sequence[EtcdMember],
+    membership: Membership,
+    needed: int,
+    heard: Mapping[str, ReplicaNews],
+    invitation: Invitation | None,
+) -> RosterChange | None:
+    """`heard` is recent news, the leader's own included."""
+    urls = {member.name: peer_url(member.etcd_peer) for member in membership.members}
+    running = {news.member_id: name for name, news in heard.items() if news.member_id}
+    voters = sorted((seat for seat in seats if not seat.learner), key=lambda seat: seat.id)
+    holders = {seat.url: seat for seat in seats}
+
+    for seat in voters:
+        url = urls.get(running.get(seat.id, ""))
+        if url and url not in holders:
+            return Readdress(seat.id, url)
+
+    surplus = [seat for seat in voters if seat.url not in urls.values()]
+    idle = [seat for seat in surplus if seat.id not in running]
+    if surplus and len(voters) > len(urls):
+        return Remove((idle or surplus)[0].id)
+
+    if learner := next((seat for seat in seats if seat.learner), None):
+        if learner.id not in running:
+            awaited = invitation and invitation.member_id == learner.id and invitation.run_id
+            return None if awaited in _run_ids(heard).values() else Remove(learner.id)
+        if heard[running[learner.id]].phase != ReplicaPhase.CAUGHT_UP:
+            return None
+        # Where the count allows, the idle seat goes first: with both, the quorum would need the newcomer.
+        return Remove(idle[0].id) if idle and len(voters) > needed else Promote(learner.id)
+
+    for name, run_id in _run_ids(heard).items():
+        if name in urls:
+            old = holders.get(urls[name])
+            return Readdress(old.id, f"unixs://retired-{old.id:x}:0") if old else Invite(run_id, urls[name])
+    return None
+
+
+def _run_ids(heard: Mapping[str, ReplicaNews]) -> dict[str, str]:
+    """The stopped replicas' run ids. Their order is random, so one that keeps failing starves nobody."""
+    stopped = sorted(
+        (news.run_id, name) for name, news in heard.items() if news.phase == ReplicaPhase.STOPPED
+    )
+    return {name: run_id for run_id, name in stopped}

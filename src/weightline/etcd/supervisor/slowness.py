@@ -1,0 +1,128 @@
+"""Noticing that commits through a replica are slow, and moving etcd's lead off a slow member.
+
+Each supervisor times empty writes through its own member, which covers its link, its disk and etcd itself.
+A slow follower is the only one that lags. A slow Raft leader makes every replica lag.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Mapping
+from contextlib import suppress
+from time import monotonic
+
+from aetcd import rpc
+
+from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
+from weightline.etcd.gossip import ReplicaNews, ReplicaPhase
+from weightline.etcd.supervisor.process import ELECTION_MS, EtcdProcess
+from weightline.etcd.supervisor.rejoin import Rejoin
+
+SLOW_WRITE_S = 0.25
+WINDOW_S = 2.0
+LAGGING_AFTER_S = 1.25
+"""A replica lags if its slow writes that ended within the window took this long together."""
+_TURN_S = 0.05
+_REST_S = 0.2
+_REMEMBER_ELECTIONS_S = 60.0
+_ELECTION_S = ELECTION_MS / 1000
+log = logging.getLogger(__name__)
+
+
+def slow_minority(heard: Mapping[str, ReplicaNews], controllers: int) -> frozenset[str]:
+    """Those that lag, provided that a majority does not."""
+    quick = sum(news.phase == ReplicaPhase.VOTING and not news.lag_s for news in heard.values())
+    return frozenset(name for name, news in heard.items() if news.lag_s and 2 * quick > controllers)
+
+
+def choose_heir(own_name: str, heard: Mapping[str, ReplicaNews], controllers: int) -> ReplicaNews | None:
+    """Who should take over from this Raft leader, if a majority lags and the others can do without it."""
+    others = [news for name, news in heard.items() if name != own_name and news.phase == ReplicaPhase.VOTING]
+    lagging = sum(bool(news.lag_s) for news in heard.values())
+    if 2 * len(others) > controllers and (heard[own_name].lag_s or 2 * lagging > controllers):
+        return min(others, key=lambda news: (news.lag_s, news.run_id))
+    return None
+
+
+class LagWatch:
+    """Keeps `lag_s` in the replica's news up to date, for one run of etcd."""
+
+    def __init__(self, etcd: Etcd, process: EtcdProcess, rejoin: Rejoin) -> None:
+        self._etcd = etcd
+        self._process = process
+        self._rejoin = rejoin
+        self._slow_writes: deque[tuple[float, float]] = deque(maxlen=16)
+        """When each ended, and how long it took."""
+        self._leader = etcd.leader
+        self._elections: deque[float] = deque(maxlen=7)
+        self._stepped_down = False
+
+    async def run(self) -> None:
+        try:
+            await asyncio.gather(self._time_writes(), self._leave_if_slow())
+        finally:
+            self._rejoin.update(lag_s=0.0)
+
+    async def _time_writes(self) -> None:
+        while True:
+            await asyncio.sleep(_REST_S)
+            if self._rejoin.own.phase != ReplicaPhase.VOTING:
+                continue
+            write = asyncio.ensure_future(self._write())
+            # Counted in turns, so that a busy event loop here is not taken for a slow replica.
+            waited_s = 0.0
+            try:
+                while not (await asyncio.wait([write], timeout=_TURN_S))[0]:
+                    waited_s = 0.0 if self._saw_election() else waited_s + _TURN_S
+                    self._report(waited_s)
+            finally:
+                write.cancel()
+            if not self._saw_election() and waited_s >= SLOW_WRITE_S:
+                self._slow_writes.append((monotonic(), waited_s))
+            self._report(0.0)
+
+    async def _write(self) -> None:
+        with suppress(UnavailableError):
+            await self._etcd.flush(SLOW_CALL_S)
+
+    def _saw_election(self) -> bool:
+        """Waits under the last leader say nothing about this replica, unless it was that slow leader."""
+        if self._leader == self._etcd.leader:
+            return False
+        if self._leader[0]:
+            self._elections.append(monotonic())
+        self._leader = self._etcd.leader
+        was_slow, self._stepped_down = self._stepped_down, False
+        if not was_slow:
+            self._slow_writes.clear()
+        return not was_slow
+
+    def _report(self, waiting_s: float) -> None:
+        waits = [took_s for ended, took_s in self._slow_writes if monotonic() - ended < WINDOW_S]
+        waits += [waiting_s] * (waiting_s >= SLOW_WRITE_S)
+        self._rejoin.update(lag_s=round(max(waits), 1) if sum(waits) >= LAGGING_AFTER_S else 0.0)
+
+    async def _leave_if_slow(self) -> None:
+        rejoin, content_at = self._rejoin, monotonic()
+        while True:
+            await asyncio.sleep(_TURN_S)
+            now, controllers = monotonic(), len(rejoin.own.membership.members)
+            heir = rejoin.own.lead and choose_heir(rejoin.name, rejoin.recent(now), controllers)
+            # If one leader after another is slow, then all are, and each further move would only cost time.
+            elections = sum(now - at < _REMEMBER_ELECTIONS_S for at in self._elections)
+            if not heir:
+                content_at = now
+            elif now - content_at >= 0.3 * 2 ** max(0, 2 * (elections - 2)):
+                await self._step_down(heir.member_id)
+                content_at = monotonic()
+
+    async def _step_down(self, heir: int) -> None:
+        log.warning("commits are slow while this replica leads etcd, so it hands over to %x", heir)
+        self._stepped_down = True
+        with suppress(UnavailableError):
+            request = rpc.MoveLeaderRequest(targetID=heir)
+            await self._etcd.call(self._etcd.maintenance.MoveLeader, request, _ELECTION_S)
+            return
+        # etcd gives up a handover after one election timeout, which a slow link cannot meet. Without
+        # heartbeats the others elect a leader by themselves.
+        await self._process.pause(2 * _ELECTION_S + 0.1)

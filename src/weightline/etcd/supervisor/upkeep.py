@@ -1,0 +1,115 @@
+"""Keeping etcd's file small, so that its quota never fills, and checking what it holds."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from time import monotonic, time
+
+from aetcd import rpc
+from prometheus_client import Gauge
+
+from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
+from weightline.etcd.codec import DamagedError
+
+FILE_SHARE = Gauge("weightline_catalog_quota_used_ratio", "Bytes that this replica uses, over its quota")
+_DEFRAGMENT_TIMEOUT_S = 600.0
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Limits:
+    quota_bytes: int = 8 * 1024**3
+    history_s: float = 120.0
+    """How long a watch may be cut off before its revision is compacted."""
+    every_s: float = 10.0
+    scrub_s: float = 3600.0
+    """The leader's file is copied to every replica that returns, so damage must not lie unnoticed."""
+    turn_s: float = 120.0
+    """Members take turns to defragment, since one that does so answers nothing."""
+
+    @property
+    def etcd_quota_bytes(self) -> int:
+        """At its own quota etcd refuses every write. The reserve lets stops, clean-up and restarts work."""
+        return self.quota_bytes * 3 // 2
+
+    def is_nearly_full(self, used_bytes: int) -> bool:
+        return used_bytes > self.quota_bytes * 3 / 4
+
+
+async def keep_up(
+    etcd: Etcd,
+    limits: Limits,
+    place: Callable[[], tuple[int, int] | None],
+    being_read: Callable[[], Iterable[int]],
+) -> None:
+    """`place` gives this member's rank and the number of members, while all of them vote.
+
+    `being_read` gives the revisions that any replica is reading, for a backup or to load its mirror.
+    """
+    revisions: deque[tuple[float, int]] = deque()
+    scrubbed_at = monotonic()
+    while True:
+        await asyncio.sleep(limits.every_s)
+        with suppress(UnavailableError, DamagedError):
+            if monotonic() - scrubbed_at > limits.scrub_s:
+                scrubbed_at = monotonic()
+                async for _ in etcd.checked_pairs(0):
+                    pass
+            status = await etcd.status()
+            FILE_SHARE.set(status.dbSizeInUse / limits.quota_bytes)
+            own_id, now = status.header.member_id, monotonic()
+            full = _is_full(status)
+            keep_s = limits.every_s if status.dbSizeInUse > limits.quota_bytes / 2 else limits.history_s
+            revisions.append((now, status.header.revision))
+            oldest = 0
+            while revisions and (full or now - revisions[0][0] >= keep_s):
+                oldest = revisions.popleft()[1]
+            if not full and status.dbSizeInUse < limits.quota_bytes:
+                oldest = min([oldest, *being_read()])
+            if oldest and status.leader == own_id:
+                # Fails harmlessly if nothing was written since the last time.
+                with suppress(UnavailableError):
+                    await etcd.call(etcd.kv.Compact, rpc.CompactionRequest(revision=oldest), SLOW_CALL_S)
+
+            # Freed pages are reused, so the file needs rewriting only after a surge.
+            turn = place()
+            its_turn = turn is not None and int(time() / limits.turn_s) % turn[1] == turn[0]
+            urgent = status.dbSize > limits.quota_bytes * 5 / 4
+            bloated = status.dbSize > max(2 * status.dbSizeInUse, limits.quota_bytes / 8)
+            if (bloated and (its_turn or urgent)) or (full and urgent):
+                log.info("defragmenting %d bytes into %d", status.dbSize, status.dbSizeInUse)
+                await _defragment(etcd)
+            elif full:
+                await _lift_alarms(etcd)
+
+
+async def make_room(etcd: Etcd) -> None:
+    """Lets a founder write to a copy that had reached etcd's quota."""
+    if _is_full(status := await etcd.status()):
+        with suppress(UnavailableError):
+            request = rpc.CompactionRequest(revision=status.header.revision, physical=True)
+            await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
+        await _defragment(etcd)
+        await _lift_alarms(etcd)
+
+
+def _is_full(status: rpc.StatusResponse) -> bool:
+    return any("NOSPACE" in error for error in status.errors)
+
+
+async def _defragment(etcd: Etcd) -> None:
+    await etcd.call(etcd.maintenance.Defragment, rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
+
+
+async def _lift_alarms(etcd: Etcd) -> None:
+    """All, since a member that has left cannot lift its own. One that is still full raises it again."""
+    raised = await etcd.call(etcd.maintenance.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
+    for alarm in raised.alarms:
+        if alarm.alarm == rpc.NOSPACE:
+            lift = rpc.AlarmRequest(
+                action=rpc.AlarmRequest.DEACTIVATE, memberID=alarm.memberID, alarm=alarm.alarm
+            )
+            await etcd.call(etcd.maintenance.Alarm, lift)

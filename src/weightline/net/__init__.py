@@ -1,0 +1,1 @@
+"""Connections between nodes: name look-ups, listening, and typed messages over mutual TLS."""

@@ -1,0 +1,238 @@
+"""What the store holds or has reserved, and what giving some of it up would free."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from math import inf
+from typing import NamedTuple
+
+from weightline.policy.agent import layout
+from weightline.policy.agent.actions import Source
+from weightline.policy.agent.events import Stamp
+from weightline.policy.footprint import Footprint, Room, file_room, footprint, total_of
+from weightline.records.machines import copy_folder
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import FetchPlan
+from weightline.records.reports import CopyWork
+
+
+@dataclass(slots=True, eq=False)
+class HeldFile:
+    """One file on the disk, however many copies link to it."""
+
+    entry: FileEntry
+    shareable: bool
+    """Whether a further copy may link to it."""
+    whole: bool = False
+    """It matched its digest when last hashed. A file that has once been whole is never written to."""
+    holders: "dict[Copy, str]" = field(default_factory=dict)
+    """Each copy that has it, with its path in that copy."""
+    read_at: float = -inf
+    stamp: Stamp | None = None
+    """What it looked like at `read_at`."""
+
+    @property
+    def room(self) -> Room:
+        return file_room(self.entry)
+
+    def mark_read(self, at: float, stamp: Stamp | None) -> None:
+        self.read_at, self.stamp = at, stamp
+        for copy in self.holders:
+            copy.oldest_read = None
+
+    def location(self) -> tuple["Copy", str]:
+        """A copy that has it, a listed one if there is any, and its path under the agent's directory."""
+        holder = next((c for c in self.holders if c.stage is Stage.LISTED), None) or next(iter(self.holders))
+        return holder, f"{holder.folder}/{self.holders[holder]}"
+
+    def source(self) -> Source:
+        holder, path = self.location()
+        if holder.committed:
+            return Source(self.entry, (path,))
+        folders = (layout.staged_path(holder.version), layout.copy_path(holder.version))
+        return Source(self.entry, tuple(f"{folder}/{self.holders[holder]}" for folder in folders))
+
+
+class Stage(Enum):
+    RESERVED = auto()
+    FETCHING = auto()
+    FLUSHING = auto()
+    LISTED = auto()
+    WITHDRAWN = auto()
+    """Found damaged. Its folder stays as it is until the last pin has gone."""
+
+
+@dataclass(slots=True, eq=False)
+class Copy:
+    """A version that is on the disk or on its way. From the first stage on, all its space is counted."""
+
+    manifest: Manifest
+    used_at: float
+    stage: Stage = Stage.RESERVED
+    files: dict[str, HeldFile] = field(default_factory=dict)
+    """By path."""
+    shared: list[HeldFile] = field(default_factory=list)
+    """Those of its files that another copy may hold too."""
+    own: Room = field(default_factory=Room)
+    """What it takes beside `shared`."""
+    folder: str = field(init=False)
+    """Where it lies once the jobs ordered so far are done."""
+    job: int = 0
+    """The job that it is waiting for, if any."""
+    targets: tuple[FileEntry, ...] = ()
+    """What its fetch is filling."""
+    steering: tuple[FetchPlan | None, bool] = (None, False)
+    progress: CopyWork | None = None
+    advanced_at: float = inf
+    fault: str = ""
+    compared: Manifest | None = None
+    """The saved manifest that its own was last compared with."""
+    outdated: bool = False
+    """Its bytes are right but its folders or links are not. It is rebuilt when a start finds it unpinned."""
+    checked_at: float = -inf
+    oldest_read: float | None = None
+
+    def __post_init__(self) -> None:
+        self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
+
+    @property
+    def version(self) -> str:
+        return self.manifest.version
+
+    @property
+    def committed(self) -> bool:
+        return self.stage is Stage.LISTED or self.stage is Stage.WITHDRAWN
+
+    @property
+    def read_at(self) -> float:
+        """Since when all its files have been hashed. It is cached, because every report asks."""
+        if self.oldest_read is None:
+            self.oldest_read = min(file.read_at for file in self.files.values())
+        return self.oldest_read
+
+    @property
+    def room(self) -> Room:
+        return self.own.plus(total_of(file.room for file in self.shared))
+
+
+class Eviction(NamedTuple):
+    leftovers: list[str]
+    copies: list[Copy]
+
+
+class DiskUsage:
+    """The account of the store. `used_bytes` is never less than its files take, or will once fetched."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self.capacity_bytes = capacity_bytes
+        self.used_bytes = 0
+        self.copies: dict[str, Copy] = {}
+        self.leftovers: dict[str, Room] = {}
+        """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
+        self.by_digest: dict[str, dict[HeldFile, None]] = {}
+
+    def whole_file(self, digest: str) -> HeldFile | None:
+        return next((file for file in self.by_digest.get(digest, ()) if file.whole), None)
+
+    def shareable_file(self, digest: str) -> HeldFile | None:
+        return next((file for file in self.by_digest.get(digest, ()) if file.shareable), None)
+
+    def add(self, copy: Copy, needs: Footprint | None = None) -> None:
+        """Books a new copy, which takes over its version's leftover. One that is listed already is whole."""
+        needs = needs or footprint(copy.manifest)
+        self.drop_leftover(copy_folder(copy.version))
+        files, sharing = {}, set(needs.shared)
+        for entry in copy.manifest.files:
+            shareable = entry.digest in sharing
+            sharing.discard(entry.digest)
+            held = self.shareable_file(entry.digest) if shareable else None
+            files[entry.path] = held or HeldFile(entry, shareable, whole=copy.committed)
+        self.enter(copy, files, [file for file in files.values() if file.shareable], needs.own)
+
+    def enter(self, copy: Copy, files: dict[str, HeldFile], shared: list[HeldFile], own: Room) -> None:
+        copy.files, copy.shared, copy.own = files, shared, own
+        self.copies[copy.version] = copy
+        self.used_bytes += own.bytes + sum(file.room.bytes for file in shared if not file.holders)
+        for path, file in files.items():
+            file.holders[copy] = path
+            self.by_digest.setdefault(file.entry.digest, {})[file] = None
+
+    def abandon(self, copy: Copy) -> None:
+        """Its folder becomes a leftover. That counts in full, since its links outlast the other copies'."""
+        del self.copies[copy.version]
+        for file in dict.fromkeys(copy.files.values()):
+            del file.holders[copy]
+            if not file.holders:
+                del self.by_digest[file.entry.digest][file]
+                if not self.by_digest[file.entry.digest]:
+                    del self.by_digest[file.entry.digest]
+        self.used_bytes -= copy.own.bytes + sum(file.room.bytes for file in copy.shared if not file.holders)
+        self.add_leftover(copy_folder(copy.version), copy.room)
+
+    def add_leftover(self, name: str, room: Room) -> None:
+        self.leftovers[name] = room.plus(self.leftovers.get(name, Room()))
+        self.used_bytes += room.bytes
+
+    def drop_leftover(self, name: str) -> None:
+        self.used_bytes -= self.leftovers.pop(name, Room()).bytes
+
+    def growth(self, newcomers: dict[str, Footprint]) -> int:
+        """The bytes that adding these versions would book."""
+        shared = {digest: room for needs in newcomers.values() for digest, room in needs.shared.items()}
+        return (
+            sum(needs.own.bytes for needs in newcomers.values())
+            + sum(room.bytes for digest, room in shared.items() if not self.shareable_file(digest))
+            - sum(self.leftovers.get(copy_folder(version), Room()).bytes for version in newcomers)
+        )
+
+    def linked_by(self, newcomers: dict[str, Footprint]) -> set[HeldFile]:
+        """The files that these versions would link to."""
+        digests = (digest for needs in newcomers.values() for digest in needs.shared)
+        return set(filter(None, map(self.shareable_file, digests)))
+
+    def plan_eviction(
+        self,
+        newcomers: dict[str, Footprint],
+        candidates: Iterable[Copy],
+        kept_leftovers: Collection[str] = (),
+        at_least: Room | None = None,
+    ) -> Eviction | None:
+        """Leftovers first, then as few of `candidates`, in their order, as will do. None if all would not."""
+        floor = at_least or Room()
+        over_cap = self.used_bytes + self.growth(newcomers) - self.capacity_bytes
+        excess = Room(max(over_cap, floor.bytes), floor.inodes)
+        leftovers, kept = [], {*kept_leftovers, *map(copy_folder, newcomers)}
+        for name, room in self.leftovers.items():
+            if name not in kept and not excess.fits_in(Room()):
+                leftovers.append(name)
+                excess = excess.minus(room)
+        if excess.fits_in(Room()):
+            return Eviction(leftovers, [])
+        victims = _choose(candidates, excess, self.linked_by(newcomers))
+        return Eviction(leftovers, list(victims)) if victims else None
+
+
+def _choose(candidates: Iterable[Copy], excess: Room, spared: set[HeldFile]) -> Sequence[Copy]:
+    victims = []
+    released: Counter[HeldFile] = Counter()
+
+    def worth(copy: Copy) -> Room:
+        freed = (f for f in copy.shared if released[f] == len(f.holders) and f not in spared)
+        return copy.own.plus(total_of(file.room for file in freed))
+
+    for copy in candidates:
+        victims.append(copy)
+        released.update(copy.shared)
+        excess = excess.minus(worth(copy))
+        if excess.fits_in(Room()):
+            break
+    else:
+        return ()
+    # A late, large victim can make earlier ones needless, as can files that they share with survivors.
+    for copy in victims[-2::-1]:
+        if (without := excess.plus(worth(copy))).fits_in(Room()):
+            excess = without
+            released.subtract(copy.shared)
+            victims.remove(copy)
+    return victims

@@ -1,0 +1,254 @@
+"""When copies are read again: before a pin, ahead of expected starts, on request, and as a scrub."""
+
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from math import inf
+
+from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect
+from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
+from weightline.policy.agent.events import Inspected, InspectionFailed, Stamp, VerifyAsked
+from weightline.policy.agent.store import Condition, Store
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Phase
+
+FRESH_S = 60.0
+"""A pin needs every file to have been hashed this recently."""
+RENEW_S = 45.0
+"""A file this old is read along with those that must be."""
+RETRY_S = 5.0
+_MIN_TIMED_BYTES = 4 * 1024 * 1024
+
+Versions = tuple[str, ...]
+"""Those of one pin, or a single one. They are inspected in one pass."""
+
+
+@dataclass(slots=True)
+class _Inspection:
+    copies: Sequence[Copy]
+    files: dict[HeldFile, tuple[Copy, str]]
+    """Those being hashed, each with the copy through which it is read and its path under the directory."""
+    order: Inspect
+    began_at: float
+    advanced_at: float
+    total_bytes: int
+    done_bytes: int = 0
+    bytes_per_s: float = 0.0
+
+
+@dataclass(slots=True)
+class _Verification:
+    question: int
+    first_job: int
+    """Earlier inspections may have read a file before the question was asked."""
+    pending: list[str]
+    checked: list[str] = field(default_factory=list)
+    damaged: list[str] = field(default_factory=list)
+
+
+class Verifier:
+    """Orders inspections of listed copies, and tells the store of the damage that they find."""
+
+    def __init__(self, store: Store, actions_due: ActionQueue, scrub_period_s: float) -> None:
+        self.read_bytes_per_s = 0.0
+        self.read_bytes = 0
+        self._store = store
+        self._actions_due = actions_due
+        self._scrub_period_s = scrub_period_s or inf
+        self._scrubbed_at: float | None = None
+        self._running: dict[Versions, _Inspection] = {}
+        self._verifications: list[_Verification] = []
+        self._suspects: dict[HeldFile, None] = {}
+        self._outlasted: set[Versions] = set()
+        """Those whose last inspection took so long that the files it skipped went stale."""
+        self._rest_until = -inf
+
+    def is_fresh(self, copy: Copy, now: float) -> bool:
+        return now - copy.read_at <= FRESH_S
+
+    def suspect(self, digest: str) -> None:
+        """A peer got wrong bytes under this digest, from any of the files that have it."""
+        for file in self._store.ledger.by_digest.get(digest, ()):
+            if file.whole:
+                file.mark_read(-inf, file.stamp)
+                self._suspects[file] = None
+
+    def verify(self, asked: VerifyAsked) -> None:
+        if self._store.condition is not Condition.SOUND:
+            refusal = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
+            self._actions_due.add(AnswerVerify(asked.question, (), (), refusal))
+            return
+        copies = self._store.ledger.copies
+        versions = [v for v, copy in copies.items() if copy.committed and asked.version in (None, v)]
+        self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
+
+    def progressed(self, done_bytes: dict[int, int], now: float) -> None:
+        for running in self._running.values():
+            if (done := done_bytes.get(running.order.job, 0)) > running.done_bytes:
+                running.done_bytes, running.advanced_at = done, now
+            running.bytes_per_s = running.done_bytes / max(now - running.began_at, 1e-3)
+
+    def inspected(self, event: Inspected, now: float) -> Versions:
+        """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
+        running = self._finish(event.job)
+        if running is None:
+            return ()
+        copies, order = running.copies, running.order
+        versions = tuple(copy.version for copy in copies)
+        for file, (copy, path) in running.files.items():
+            self._suspects.pop(file, None)
+            if path in event.sound:
+                file.mark_read(now, event.sound[path])
+            else:
+                self._condemn(file, copy, event.stamps.get(path))
+        self._store.offer(running.files)
+        if not all(self.is_fresh(copy, now) for copy in copies):
+            self._outlasted.add(versions)
+        for copy in copies:
+            self._compare_stamps(copy, running, event)
+            if fault := event.folder_faults.get(copy.version):
+                self._store.withdraw(copy, fault)
+            if all(file in running.files for file in copy.files.values()):
+                copy.checked_at = now
+            for verification in self._verifications:
+                if order.from_disk and order.job > verification.first_job and copy.stage is Stage.LISTED:
+                    self._settle(verification, copy.version, damaged=False)
+        self.read_bytes += running.total_bytes
+        if running.total_bytes >= _MIN_TIMED_BYTES and not order.gently and now > running.began_at:
+            rate = running.total_bytes / (now - running.began_at)
+            self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
+        self.note_damage()
+        return versions if all(c.stage is Stage.LISTED and self.is_fresh(c, now) for c in copies) else ()
+
+    def failed(self, event: InspectionFailed, now: float) -> None:
+        if running := self._finish(event.job):
+            reason = Reason(Code.DISK_ERROR, event.message)
+            self._store.failures |= {copy.version: reason for copy in running.copies}
+            self._rest_until = now + RETRY_S
+            for verification in self._verifications:
+                self._actions_due.add(AnswerVerify(verification.question, (), (), reason))
+            self._verifications.clear()
+
+    def note_damage(self) -> None:
+        """Must see a withdrawn copy before the store turns it into a repair."""
+        for versions, running in list(self._running.items()):
+            if any(self._store.listed(copy.version) is not copy for copy in running.copies):
+                self._cancel(versions)
+        for verification in self._verifications:
+            for version in list(verification.pending):
+                copy = self._store.ledger.copies.get(version)
+                if copy is None or not copy.committed:
+                    verification.pending.remove(version)
+                elif copy.stage is Stage.WITHDRAWN:
+                    self._settle(verification, version, damaged=True)
+
+    def advance(self, awaited: Collection[Versions], expected: Collection[str], now: float) -> None:
+        self.note_damage()
+        for versions in awaited:
+            for alone in ((version,) for version in versions):
+                if alone in self._running and self._running[alone].order.gently:
+                    self._cancel(alone)
+            copies = [copy for copy in map(self._store.listed, versions) if copy]
+            if len(copies) == len(versions) and versions not in self._running:
+                fresh = all(self.is_fresh(copy, now) for copy in copies)
+                self._inspect(copies, () if fresh else self._aging(copies, now), now)
+        for verification in [v for v in self._verifications if not v.pending]:
+            self._verifications.remove(verification)
+            checked, damaged = tuple(verification.checked), tuple(verification.damaged)
+            self._actions_due.add(AnswerVerify(verification.question, checked, damaged))
+        # The rest goes one at a time, and only while no start is using the disk.
+        if now >= self._rest_until and all(running.order.gently for running in self._running.values()):
+            self._begin_next(expected, now)
+
+    def work(self) -> Iterator[CopyWork]:
+        shown: dict[str, CopyWork] = {}
+        for versions, running in self._running.items():
+            reason = self._store.health.reason("read the copy", running.advanced_at)
+            if (running.total_bytes or reason) and not running.order.gently:
+                progress = (running.done_bytes, running.total_bytes, running.bytes_per_s)
+                for version in versions:
+                    shown.setdefault(version, CopyWork(version, Phase.VERIFYING, *progress, reason))
+        return iter(shown.values())
+
+    def _condemn(self, file: HeldFile, copy: Copy, stamp: Stamp | None) -> None:
+        """A path that no longer links to the shared file says nothing of that file's other holders."""
+        unlinked = stamp is None or stamp.links == 1
+        if unlinked and len(file.holders) > 1 and all(holder.committed for holder in file.holders):
+            self._store.withdraw(copy, f"{file.holders[copy]} was replaced or deleted")
+        else:
+            self._store.damaged(file)
+
+    def _compare_stamps(self, copy: Copy, running: _Inspection, event: Inspected) -> None:
+        """A file that has changed since it was hashed must be read again."""
+        for path, file in copy.files.items():
+            stamp = event.stamps.get(f"{copy.folder}/{path}")
+            if file.stamp is None or file.stamp != stamp:
+                file.mark_read(-inf, file.stamp)
+            hashed = event.sound.get(running.files[file][1]) if file in running.files else None
+            if hashed and (stamp is None or stamp.inode != hashed.inode):
+                self._store.withdraw(copy, f"{path} was replaced or deleted")
+
+    def _begin_next(self, expected: Collection[str], now: float) -> None:
+        listed = self._store.listed
+        for copy in filter(None, (listed(v) for asked in self._verifications for v in asked.pending)):
+            return self._inspect([copy], copy.files.values(), now, from_disk=True)
+        for file in list(self._suspects):
+            for copy in file.holders:
+                if listed(copy.version) is copy:
+                    return self._inspect([copy], [f for f in copy.files.values() if f in self._suspects], now)
+            del self._suspects[file]
+            if file.whole and file in self._store.ledger.by_digest.get(file.entry.digest, ()):
+                self._store.damaged(file)
+        for copy in filter(None, map(listed, expected)):
+            if now - copy.read_at > RENEW_S:
+                return self._inspect([copy], self._aging([copy], now), now)
+        copies = self._store.listed_copies()
+        if self._scrubbed_at is None or not copies:
+            self._scrubbed_at = now
+        elif not self._running and now - self._scrubbed_at >= self._scrub_period_s / len(copies):
+            self._scrubbed_at = now
+            copy = min(copies, key=lambda copy: copy.checked_at)
+            self._inspect([copy], copy.files.values(), now, from_disk=True, gently=True)
+        return None
+
+    def _aging(self, copies: Sequence[Copy], now: float) -> list[HeldFile]:
+        files = [file for copy in copies for file in copy.files.values()]
+        if tuple(copy.version for copy in copies) in self._outlasted:
+            return files
+        return [file for file in files if now - file.read_at > RENEW_S]
+
+    def _inspect(
+        self,
+        copies: Sequence[Copy],
+        files: Collection[HeldFile],
+        now: float,
+        from_disk: bool = False,
+        gently: bool = False,
+    ) -> None:
+        versions = tuple(copy.version for copy in copies)
+        self._cancel(versions)
+        self._outlasted.discard(versions)
+        places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
+        entries = {path: file.entry for file, (_, path) in places.items()}
+        order = Inspect(
+            self._actions_due.new_job(), tuple(c.manifest for c in copies), entries, from_disk, gently
+        )
+        total = sum(entry.bytes for entry in entries.values())
+        self._running[versions] = _Inspection(copies, places, order, now, now, total)
+        self._actions_due.add(order)
+
+    def _finish(self, job: int) -> _Inspection | None:
+        self.note_damage()
+        versions = next((v for v, running in self._running.items() if running.order.job == job), None)
+        return None if versions is None else self._running.pop(versions)
+
+    def _cancel(self, versions: Versions) -> None:
+        if running := self._running.pop(versions, None):
+            self._actions_due.add(CancelInspection(running.order.job))
+
+    @staticmethod
+    def _settle(verification: _Verification, version: str, damaged: bool) -> None:
+        if version in verification.pending:
+            verification.pending.remove(version)
+            verification.checked.append(version)
+            if damaged:
+                verification.damaged.append(version)

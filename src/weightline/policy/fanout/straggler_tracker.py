@@ -1,0 +1,150 @@
+"""Keeping track of which machines in one fan-out are unfit to forward."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
+
+from weightline.policy.fanout.members import Member
+from weightline.policy.fanout.stragglers import History, Shortfall, StragglerDetector
+from weightline.records.plans import StripeState
+
+MIN_MEASURED_S = 0.3
+STALE_S = 1.5
+FULL_PACE = 0.9
+"""The share of a healthy link below which a machine is falling short."""
+UNSTEADY_PACE = 0.8
+"""The same while much of the fleet is held up."""
+STRAINED_PACE = 0.5
+"""The same when many machines fall short."""
+PATIENCE_S = 0.4
+"""The time that a machine may cost others before it is moved. The slower it is, the sooner that adds up."""
+SOURCE_PATIENCE_S = 1.0
+"""Longer, since moving the slow receivers often clears a source."""
+TRUST = 0.15
+"""Each second at a healthy pace adds this much patience: real links have lulls, and a move is not free."""
+MAX_TRUST_S = 2.0
+MAX_STRIKES = 2
+"""A machine that is blamed again after its move sinks below any that was blamed by mistake."""
+DESERTED_AFTER_S = 2.0
+FORGIVE_S = 60.0
+
+
+@dataclass(slots=True)
+class Verdict:
+    pace: float
+    strikes: int
+    at: float
+
+
+class Suspects:
+    """Adds up each machine's shortfall for as long as it lasts."""
+
+    def __init__(self, patience_s: float, trust_s: Mapping[str, float]) -> None:
+        self._patience_s, self._trust_s = patience_s, trust_s
+        self.guilty: dict[str, Verdict] = {}
+        self._lost_s: dict[str, float] = {}
+        self._updated_at = 0.0
+
+    def update(self, shortfalls: dict[str, Shortfall], bar: float, now: float) -> None:
+        # While rates are unsteady, a small shortfall counts half and a large one nearly in full.
+        floor = STRAINED_PACE if bar == UNSTEADY_PACE else bar
+        before, self._lost_s = self._lost_s, {}
+        for name, (pace, measured_s) in shortfalls.items():
+            span_s = min(now - self._updated_at if name in before else measured_s, 0.5)
+            lost_s = before.get(name, 0.0) + (bar - pace + max(floor - pace, 0)) / 2 * span_s
+            if lost_s >= self._patience_s + self._trust_s.get(name, 0.0):
+                known = self.guilty.get(name) or Verdict(pace, 0, now)
+                self.guilty[name] = Verdict(known.pace, min(known.strikes + 1, MAX_STRIKES), now)
+                lost_s = -PATIENCE_S  # Reports from before the move are still to come.
+            self._lost_s[name] = lost_s
+        self._updated_at = now
+        self.guilty = {name: verdict for name, verdict in self.guilty.items() if now < verdict.at + FORGIVE_S}
+
+
+class StragglerTracker:
+    def __init__(self, stripes: int) -> None:
+        self._trust_s: dict[str, float] = {}
+        self.receivers = Suspects(PATIENCE_S, self._trust_s)
+        self.sources = Suspects(SOURCE_PATIENCE_S, self._trust_s)
+        self.origin_strikes = Counter[str]()
+        """How often each machine has been found unable to read the origin."""
+        self.link_bytes_per_s = 0.0
+        """What a healthy receiver gets in this fan-out."""
+        self.strained = False
+        """Most feeds are well below that of a healthy link."""
+        self._stripes = stripes
+        self._history = History()
+        self._rotate_at = self._judged_at = 0.0
+
+    def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
+        self._rotate_origin_readers(members, now)
+        feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
+        totals = {name: sum(feed.bytes_per_s for feed in found) for name, found in feeds.items()}
+        rates = [feed.bytes_per_s for found in feeds.values() for feed in found]
+        usual = _quantile(rates, 0.75)
+        full = max(nominal_bytes_per_s, _quantile(totals.values(), 0.9)) / self._stripes
+        self.strained = bool(rates) and _quantile(rates, 0.5) < STRAINED_PACE * full
+        self.link_bytes_per_s = min(usual, full) * self._stripes
+
+        racks = {member.peer.name: member.peer.rack for member in members}
+        blame_at = partial(
+            StragglerDetector, feeds, racks, self.receivers.guilty, self._history, self._stripes
+        )
+        # A standard that blames much of the fleet says more about itself, so each gives way to a laxer one.
+        standards = (
+            (full, FULL_PACE, 1 / 3) if usual >= FULL_PACE * full else (full, UNSTEADY_PACE, 1 / 5),
+            (full, STRAINED_PACE, 1 / 3),
+            (min(usual, full), STRAINED_PACE, 1.0),
+        )
+        for rate, bar, most in standards:
+            blame = blame_at(rate, bar)
+            if len(blame.receivers | blame.sources) <= max(1, most * len(feeds)):
+                break
+        earned_s, self._judged_at = TRUST * min(now - self._judged_at, 0.5), now
+        for name, total in totals.items():
+            if total >= UNSTEADY_PACE * rate * self._stripes:
+                self._trust_s[name] = min(self._trust_s.get(name, 0.0) + earned_s, MAX_TRUST_S)
+            if total >= FULL_PACE * rate * self._stripes:
+                self._history.proven.add(name)
+                if bar != STRAINED_PACE:
+                    self.receivers.guilty.pop(name, None)
+        self.receivers.update(blame.receivers, bar, now)
+        self.sources.update(blame.sources | blame.rack_senders | _deserted(members), bar, now)
+
+    def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
+        """The fault may be the reader's own, such as a stale credential. If not, ever less often."""
+        failing = [
+            member.peer.name
+            for member in members
+            if member.reported_at > member.placed_at
+            and any(
+                feed.origin_fails and not p for feed, p in zip(member.stripes, member.parents, strict=False)
+            )
+        ]
+        if failing and now >= self._rotate_at:
+            self.origin_strikes.update(failing)
+            self._rotate_at = now + min(self.origin_strikes.total(), 30)
+
+
+def _quantile(values: Collection[int], share: float) -> float:
+    return max(sorted(values)[int(len(values) * share)], 1.0) if values else 1.0
+
+
+def _measured(member: Member, now: float) -> list[StripeState]:
+    """Its feeds that are at work, if they have all been measured lately."""
+    active = [feed for feed in member.stripes if feed.lacking_bytes]
+    if now > member.reported_at + STALE_S or any(feed.measured_s < MIN_MEASURED_S for feed in active):
+        return []
+    return active
+
+
+def _deserted(members: Iterable[Member]) -> dict[str, Shortfall]:
+    """Parents whose children have all gone elsewhere: they answer the controllers but not their peers."""
+    left, stayed = set[str](), set[str]()
+    for member in members:
+        if member.reported_at > member.placed_at + DESERTED_AFTER_S:
+            for parent, feed in zip(member.parents, member.stripes, strict=False):
+                if parent and feed.lacking_bytes and feed.measured_s:
+                    (stayed if feed.source == parent.peer.name else left).add(parent.peer.name)
+    return dict.fromkeys(sorted(left - stayed), Shortfall(0.0, 0.0))

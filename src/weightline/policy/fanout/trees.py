@@ -1,0 +1,133 @@
+"""Striped trees over one tier of receivers, rack by rack.
+
+With k stripes, a link is k slots each way. Every receiver uses all its inbound slots, so there is none to
+waste: nearly all outbound slots are needed too. A machine gives its slots to one stripe where it can, which
+makes that tree k wide and so shallow. Racks are woven in the same way, each with k slots to give, so one copy
+enters a rack and at most one leaves it.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from itertools import cycle, islice
+from typing import TypeVar
+
+from weightline.policy.fanout.members import Member
+
+T = TypeVar("T", bound=Hashable)
+Slot = Member | None
+"""One stripe's worth of a machine's upload, or of the origin's."""
+
+
+def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int, uplink_slots: int) -> None:
+    """Gives each member a parent in each stripe, drawing on the `free` slots of machines that are ahead."""
+    racks: dict[str, list[Member]] = {}
+    for member in tier:
+        racks.setdefault(member.peer.rack, []).append(member)
+    supply = _by_rack(free)
+    remote = [rack for rack in racks if len(supply.get(rack, ())) < stripes]
+    for rack, members in racks.items():
+        if rack not in remote:
+            local = supply[rack]
+            entries = _deal(
+                [local.popleft() for _ in range(min(len(local), stripes * len(members)))], stripes
+            )
+            # Each rack's spare slots sit near the top of its trees, where other racks lose least by them.
+            spare = _weave_rack(members, entries, [int(bool(remote) and not local)] * stripes)
+            local.extend(slot for slots in spare for slot in slots if slot)
+    if remote:
+        slots = _take_across(supply, stripes * len(remote), uplink_slots)
+        entries = [dealt or [None] for dealt in _deal(slots, stripes)]
+        _weave_racks({rack: racks[rack] for rack in remote}, entries)
+
+
+def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
+    """The idlest machines first, and one slot of each before a second, so that no one source matters much."""
+    slots = sorted(
+        ((count - taken, member) for member, count in free.items() for taken in range(count)),
+        key=lambda slot: (not slot[1].holder, -slot[0], sum(slot[1].lacking)),
+    )
+    supply: dict[str, deque[Member]] = {}
+    for _, member in slots:
+        supply.setdefault(member.peer.rack, deque()).append(member)
+    return supply
+
+
+def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots: int) -> list[Member]:
+    """Slots for other racks, from the uplinks that carry least."""
+    exports = Counter[str]()
+    for rack, slots in supply.items():
+        exports[rack] = sum(child.peer.rack != rack for each in set(slots) for child, _ in each.children)
+    taken: list[Member] = []
+    while len(taken) < wanted and (racks := [rack for rack, slots in supply.items() if slots]):
+        rack = min(racks, key=exports.__getitem__)
+        if exports[rack] >= uplink_slots and len(taken) >= len(supply[rack][0].parents):
+            break
+        exports[rack] += 1
+        taken.append(supply[rack].popleft())
+    return taken
+
+
+def _deal(slots: Sequence[Member], stripes: int) -> list[list[Slot]]:
+    """The stripes take turns, each at the slot whose owner is furthest ahead in it."""
+    left = dict(enumerate(slots))
+    choices = [iter(sorted(left, key=lambda index: left[index].lacking[stripe])) for stripe in range(stripes)]
+    dealt: list[list[Slot]] = [[] for _ in range(stripes)]
+    for stripe in islice(cycle(range(stripes)), len(slots)):
+        dealt[stripe].append(left.pop(next(index for index in choices[stripe] if index in left)))
+    return dealt
+
+
+def _weave_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
+    stripes = len(entries)
+    lacking = {
+        rack: [min(member.lacking[stripe] for member in members) for stripe in range(stripes)]
+        for rack, members in racks.items()
+    }
+    needs = [len(racks) - len(slots) for slots in entries]
+    shares = _share_out(list(racks), needs, lambda rack, stripe: (lacking[rack][stripe],))
+    # A rack's entries are only known once the racks above it are woven, so they are filled in afterwards.
+    exports = {
+        rack: _weave_rack(members, [[None]] * stripes, [share[rack] for share in shares])
+        for rack, members in racks.items()
+    }
+    for stripe, share in enumerate(shares):
+        slots = deque(entries[stripe])
+        for rack in share:
+            head = next(member for member in racks[rack] if member.parents[stripe] is None)
+            head.attach(stripe, slots.popleft())
+            slots += exports[rack][stripe]
+
+
+def _weave_rack(members: list[Member], entries: list[list[Slot]], exports: list[int]) -> list[list[Slot]]:
+    """Returns the slots that were kept for other racks, by stripe."""
+    needs = [len(members) - len(slots) + extra for slots, extra in zip(entries, exports, strict=True)]
+    shares = _share_out(members, needs, lambda member, stripe: (member.lacking[stripe], not member.urgent))
+    kept: list[list[Slot]] = []
+    for stripe, share in enumerate(shares):
+        slots = deque(entries[stripe])
+        kept.append([])
+        for member, count in share.items():
+            member.attach(stripe, slots.popleft())
+            slots += [member] * count
+            while count and len(kept[stripe]) < exports[stripe] and len(slots) > 1:
+                kept[stripe].append(slots.popleft())
+        kept[stripe] += slots
+    return kept
+
+
+def _share_out(
+    owners: list[T], needs: list[int], rank: Callable[[T, int], tuple[float, ...]]
+) -> list[dict[T, int]]:
+    """For each stripe, the slots that each owner gives it, in order from the top of the tree."""
+    stripes = range(len(needs))
+    left, needs = dict.fromkeys(owners, len(needs)), list(needs)
+    shares = [dict.fromkeys(sorted(owners, key=lambda owner: rank(owner, stripe)), 0) for stripe in stripes]
+    # The stripes take turns, so that each gets the owners that are furthest ahead in it.
+    candidates = [(owner for owner in share if left[owner]) for share in shares]
+    while any(need > 0 for need in needs):
+        for stripe in (stripe for stripe in stripes if needs[stripe] > 0):
+            owner = next(candidates[stripe])
+            shares[stripe][owner] = count = min(left[owner], needs[stripe])
+            left[owner] -= count
+            needs[stripe] -= count
+    return [dict(sorted(share.items(), key=lambda item: -item[1])) for share in shares]

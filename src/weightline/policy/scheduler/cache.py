@@ -1,0 +1,101 @@
+"""The scheduler's view of the catalog: what is committed, plus what it has decided since."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from weightline.policy.state import CatalogState
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
+from weightline.records.machines import Machine
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Report
+from weightline.records.starts import EndedStart, Start, StartSpec, State
+from weightline.records.versions import Version
+
+MAX_TICK_S = 1.0
+
+
+class SchedulerCache:
+    """Holds the state that all parts of the scheduler share, and collects their writes for one commit."""
+
+    def __init__(self) -> None:
+        self.state = CatalogState()
+        self.reports: dict[str, Report] = {}
+        self.now = 0.0
+        """Unix time, for stamping records. It may jump either way, so nothing is timed by it."""
+        self.working_s = 0.0
+        """The clock for durations. It runs only while the catalog commits, so an outage ends no deadline."""
+        self.generation = 0
+        self.format = CATALOG_FORMAT
+        self.revision = 0
+        self.epoch = 0
+        self.listeners: list[Callable[[MirroredRecord | None, MirroredRecord | None], None]] = []
+        self.end_listeners: list[Callable[[Start], None]] = []
+        self._committed_at: float | None = None
+        self._batch: dict[tuple[type, str], Change] = {}
+
+    def committed(self, generation: int, revision: int) -> None:
+        if self._committed_at is not None:
+            self.working_s += min(max(self.now - self._committed_at, 0.0), MAX_TICK_S)
+        self._committed_at = self.now
+        self.generation, self.revision = generation, revision
+
+    def observe(self, change: Change) -> None:
+        old, new = self.state.apply(change)
+        if old or new:
+            for listener in self.listeners:
+                listener(old, new)
+
+    def write(self, change: Change) -> None:
+        self._batch[change.kind if isinstance(change, Deletion) else type(change), change.name] = change
+        self.observe(change)
+
+    def end(self, start: Start, state: State, reason: Reason | None) -> Start:
+        ended = replace(start, state=state, reason=reason, endpoint=None, stop_at=None, ended_at=self.now)
+        if start.name in self.state.starts:
+            self.write(Deletion(Start, start.name))
+        self.write(EndedStart(start.name, ended))
+        for listener in self.end_listeners:
+            listener(ended)
+        return ended
+
+    def take_batch(self) -> list[Change]:
+        changes = list(self._batch.values())
+        self._batch.clear()
+        return changes
+
+    def reset_to(self, committed: CatalogState) -> None:
+        """Drops every decision that `committed` does not hold."""
+        self._batch.clear()
+        for kind, table in reversed(self.state.tables.items()):
+            for name in [name for name in table if name not in committed.tables[kind]]:
+                self.observe(Deletion(kind, name))
+        for kind, table in self.state.tables.items():
+            for name, record in committed.tables[kind].items():
+                if (ours := table.get(name)) is not record and ours != record:
+                    self.observe(record)
+
+    def report_of(self, machine: Machine) -> Report | None:
+        """A report counts only if the machine's present agent process wrote it, under this catalog."""
+        report = self.reports.get(machine.name)
+        if report and report.incarnation == machine.incarnation and report.generation == self.generation:
+            return report
+        return None
+
+    def version(self, name: str) -> Version:
+        if name not in self.state.versions:
+            raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+        return self.state.versions[name]
+
+    def retirement(self, spec: StartSpec) -> Reason | None:
+        """Why nothing of a spec that was once accepted may be started any more."""
+        for name in spec.versions:
+            version = self.state.versions.get(name)
+            if version is None or version.retired:
+                return Reason(Code.VERSION_RETIRED, f"version {name} is retired")
+        return None
+
+    def machines(self, names: tuple[str, ...]) -> list[Machine]:
+        if unknown := [name for name in names if name not in self.state.machines]:
+            raise WeightlineError(Code.UNKNOWN_MACHINE, f"no machine is named {', '.join(unknown[:10])}")
+        return [self.state.machines[name] for name in dict.fromkeys(names)]

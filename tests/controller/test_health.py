@@ -1,0 +1,19 @@
+"""How long a controller holds a call while the catalog does not move."""
+
+from types import SimpleNamespace
+
+from weightline.controller.health import HOLD_CALLS_IN_OUTAGE_S, HOLD_CALLS_S, ISOLATED_S, Health
+
+
+def test_calls_are_held_briefly_before_the_first_load_and_in_an_outage_however_starved_it_is():
+    clock = SimpleNamespace(awake_s=0.0, monotonic=lambda: 1000.0)
+    catalog = SimpleNamespace(revision=0, fence=None, members=(), loaded=False, slow=())
+    health = Health(clock, catalog, SimpleNamespace(name="c0", pulses={}, unheard_by_s=lambda _: 0.0))
+    health.tick()
+    assert health.hold_calls_s == HOLD_CALLS_IN_OUTAGE_S
+    catalog.revision, catalog.loaded = 7, True
+    health.tick()
+    assert health.hold_calls_s == HOLD_CALLS_S
+    clock.awake_s, clock.monotonic = ISOLATED_S / 10, lambda: 1000.0 + ISOLATED_S
+    health.tick()
+    assert health.hold_calls_s == HOLD_CALLS_IN_OUTAGE_S
