@@ -4,9 +4,9 @@ import asyncio
 import time
 from random import Random
 
-from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.hosts import Hosts
 from tests.faults.load import Load
+from tests.faults.scenario import expecting, until
 
 LASTS_S = 15
 
@@ -26,8 +26,18 @@ async def clone(hosts: Hosts, load: Load, rng: Random, machine: str) -> None:
             await asyncio.sleep(deadline - time.monotonic())
             facts["notices"] = (await caller.insist("GET", "/v1/status"))["reply"]["notices"]
             ended = time.time()
-        facts["took_over"] = has_served()
+        facts["took_over"] = has_served() or await hosts.restart_if_exited(machine)
     # A clone may take the name of a machine with no servers. Its end is then that machine's power loss.
     if facts["took_over"]:
-        await asyncio.sleep(DEAD_AFTER_S)
-        caller.recorder.note("operation", action="kill", nodes=[machine], began=ended)
+
+        async def is_back() -> bool:
+            await hosts.restart_if_exited(machine)
+            await asyncio.sleep(4)
+            state = (await caller.insist("GET", f"/v1/machines/{machine}"))["reply"].get("state")
+            return state not in ("silent", "dead") and not await hosts.restart_if_exited(machine)
+
+        try:
+            async with expecting(caller.recorder, f"{machine} takes its name back"):
+                await until(is_back)
+        finally:
+            caller.recorder.note("operation", action="kill", nodes=[machine], began=ended)

@@ -33,6 +33,8 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 # A slow disk takes writes for a hundredth of the time.
 DISK_PERIOD_S, DISK_SHARE = 0.5, 0.01
+# The exit status after which an agent's systemd unit does not start it again.
+REFUSED_FOR_GOOD = 77
 # Slow, and with so short a queue that any burst loses packets.
 BAD_LINK = "tbf rate 8mbit burst 8k limit 16k"
 NOBODY = "02:00:00:00:00:00"
@@ -116,7 +118,9 @@ class Hosts(Local):
             folder, image = self._roots[machine] / "node", self._roots[guest] / "node"
             await run_program("cp", "-a", folder, image)  # Files come and go meanwhile.
             # It has the same paths as the original, and processes of its own.
-            script = 'mount --bind "$0" "$1"; shift; "$@"; exit $?'
+            script = (
+                f'mount --bind "$0" "$1"; shift; while "$@"; [ $? != {REFUSED_FOR_GOOD} ]; do sleep 1; done'
+            )
             booted = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script, image, folder]
             self._spawn(guest, ["agent", "--dir", folder, "--host", address], dict(os.environ), booted)
             gpus = f"gpu-{machine}-{(self._images / f'{guest}.net').stat().st_ino}-*"
@@ -191,6 +195,13 @@ class Hosts(Local):
         if self._processes[node].poll() is not None:
             raise RuntimeError(f"{node} has exited by itself; see its log")
         return psutil.Process(self._processes[node].pid)
+
+    async def restart_if_exited(self, node: str) -> bool:
+        """Does what the node's systemd unit would, and says whether it had exited."""
+        status = self._processes[node].poll()
+        if status not in (None, REFUSED_FOR_GOOD):
+            await self.act("restart", node)
+        return status is not None
 
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         # One at a time, or a host's power loss could kill the `ip` command that another fault runs there.

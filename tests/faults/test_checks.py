@@ -167,6 +167,13 @@ BROKEN = [
     ("saw_other_copy", [server(131, "snoop", found=["../other@v/config.json"])]),
     ("retirement_ignored", [RETIRED, loss(40, 60)]),
     ("version_lost", [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING]),
+    (
+        "purge_undone",
+        [
+            call(5, "POST /v1/versions/v:1/purge"),
+            call(9, "GET /v1/versions", {"version": "v:1", "files": FILES}),
+        ],
+    ),
     ("revocation_undone", [{"kind": "forgotten", "at": 5, "view": {"name": "x1"}}]),
     ("needless_outage", NO_STOPS),
     ("needless_outage", NO_READS),

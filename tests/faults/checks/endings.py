@@ -40,11 +40,11 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         elif end.state == "stopped":
             # Only a request stops a queued start; a drain moves it.
             placed = end.start["placed_at"] is not None
-            unwell = any(one["start"] == name for one in history.of["unwell"])
             latest = min(end.at, sigterms.get(name, end.at) + CLOCK_ERROR_S)
             excused = (
                 end.start["deployment"]
-                or history.stop_sent.get(name, end.at) < (end.at if _is_mute(end) or unwell else latest)
+                or history.stop_sent.get(name, end.at)
+                < (end.at if _is_mute(end) or name in history.unwell else latest)
                 or (placed and history.suffered(machine, known_from - SETTLING_S, end.at, {"drain"}))
             )
         else:
@@ -62,7 +62,7 @@ def _may_fail(history: History, end: Sighting) -> bool:
     known_from = history.known_from(name)
     if _is_mute(end) or end.start["runtime"] == "quitter":
         return True
-    if _code(end) == "not_ready" and any(one["start"] == name for one in history.of["unwell"]):
+    if _code(end) == "not_ready" and name in history.unwell:
         return True
     asked = name in history.stop_sent or history.suffered(machine, known_from, end.at, {"drain"})
     if name in history.doubtful and (asked or end.start["deployment"]):

@@ -112,6 +112,8 @@ class History:
         self.size = min((len(view["reply"]["controllers"]) for view in views), default=1)
         self.launches = by(self.of["launch"], "start")
         self._launches_on = by(self.of["launch"], "machine")
+        self.unwell = {one["start"] for one in self.of["unwell"]}
+        """The starts whose servers stopped passing their health check."""
         self.reads = by(self.of["read"], "start")
         self.sightings: dict[str, list[Sighting]] = defaultdict(list)
         for call in self.exchanges:

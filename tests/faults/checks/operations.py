@@ -26,6 +26,7 @@ def server_dropped(history: History) -> Iterator[Violation]:
             if (
                 not first.start["deployment"]
                 and launch["behaviour"] != "mute"
+                and start not in history.unwell
                 and not _may_be_stopped(history, launch["machine"], first.at, sigterm["at"])
             ):
                 yield Violation("server_dropped", f"{launch} got SIGTERM at {sigterm['at']:.2f}")
@@ -47,6 +48,16 @@ def retirement_ignored(history: History) -> Iterator[Violation]:
             accepted = any(start["state"] != "refused" for start in starts_in(call))
             if accepted and not (history.old_release and history.may_be_undone(since, call["at"])):
                 yield Violation("retirement_ignored", f"retired at {since:.2f}, and then {call}")
+
+
+def purge_undone(history: History) -> Iterator[Violation]:
+    """A purged version that came back would be reported as damaged at the origin."""
+    purges = [call for call in history.calls("POST /v1/versions/", 200) if call["path"].endswith("/purge")]
+    purged_at = {call["path"].split("/")[-2]: call["at"] for call in reversed(purges)}
+    for call in [] if history.old_release else history.calls("GET /v1/versions", 200):
+        for version in call["reply"].get("items", [call["reply"]]):
+            if not version.get("purged") and purged_at.get(version["version"], call["at"]) < call["sent"]:
+                yield Violation("purge_undone", f"{version['version']} is not purged at {call['sent']:.2f}")
 
 
 def revocation_undone(history: History) -> Iterator[Violation]:
@@ -89,4 +100,4 @@ def _settled_at(tries: list[Entry]) -> float:
     return min((call["at"] for call in tries if call["status"] == 200), default=float("inf"))
 
 
-CHECKS = [server_dropped, retirement_ignored, revocation_undone, cordon_ignored]
+CHECKS = [server_dropped, retirement_ignored, purge_undone, revocation_undone, cordon_ignored]
