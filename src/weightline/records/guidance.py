@@ -10,7 +10,9 @@ class Wants(Data):
     fetch: tuple[str, ...] = ()
     """Versions to get, for queued starts or ahead. A fetch that no start needs ends on leaving this list."""
     reread: tuple[str, ...] = ()
-    """Copies to keep freshly verified, because starts are expected."""
+    """Copies to load and verify now, because starts are expected. One that is resident needs nothing."""
+    unload: tuple[str, ...] = ()
+    """Resident copies in the order in which to give them up when memory is needed. Others go after these."""
     evict: tuple[str, ...] = ()
     """Copies, least valuable first."""
     evict_for_warming: int = 0

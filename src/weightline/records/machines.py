@@ -28,6 +28,8 @@ class MachineSpec(Data):
     """Changes with a reboot, and differs between a machine and its clone."""
     gpu_indexes: tuple[int, ...] = ()
     """The device numbers of the GPUs that starts may use, rising. Empty means the first `gpus`."""
+    memory_bytes: int = 0
+    """The most of the page cache that is counted on for verified copies. 0 means no memory tier."""
 
 
 class Duty(StrEnum):

@@ -67,6 +67,10 @@ class Report(Data, tag="report"):
     work: tuple[CopyWork, ...] = ()
     fresh: tuple[str, ...] = ()
     """Copies read recently enough to be pinned at once."""
+    resident: tuple[str, ...] = ()
+    """Copies whose hashed pages are still in memory, so that a pin needs no re-read, however old they are."""
+    caches: tuple[tuple[str, str], ...] = ()
+    """The runtime and version of each `{cache_dir}` that a server has filled here."""
     used_bytes: int = 0
     fetched_bytes: int = 0
     """Received since this agent process began."""
