@@ -53,6 +53,13 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
     caller, backup = load.caller, local.folder / "backup"
     async with _spare_machine(local, load) as forget, _losing_writes(load, "restore") as loss:
         await _insist(load, "backup", backup)
+        generation = (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]
+
+        async def is_restored() -> bool:
+            """The command fails if its controller crashes, but may have taken effect."""
+            view = await _catalog(load, caller.anyone())
+            return view.get("open", False) and view["generation"] != generation
+
         await forget()
         saved, retired = await _save_version(load), await _save_version(load)
         await caller.insist("POST", f"/v1/versions/{retired}/retire")
@@ -73,7 +80,7 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
         hindrance = (
             rng.random() < 0.5 and not load.old_release and caller.spawn(_hinder_recovery(local, load))
         )
-        await _insist(load, "restore", backup, *discard)
+        await _insist(load, "restore", backup, *discard, unless=is_restored)
         loss.later_versions = [saved, retired]
     if hindrance:
         await hindrance
@@ -206,12 +213,16 @@ async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
     load.held.difference_update(loss.servers)
 
 
-async def _insist(load: Load, *arguments: object) -> None:
-    """Gives a `weightline catalog` command until it succeeds."""
+async def _insist(
+    load: Load, *arguments: object, unless: Callable[[], Awaitable[bool]] | None = None
+) -> None:
+    """Gives a `weightline catalog` command until it succeeds, or `unless` says that it has taken effect."""
 
     async def succeeds() -> bool:
         status, output = await load.caller.command("catalog", *arguments)
         load.caller.recorder.note("command", arguments=list(map(str, arguments)), output=output)
+        if status and unless:
+            return await unless()
         return status == 0 and not (arguments[0] == "recover-versions" and json.loads(output)["notices"])
 
     await until(succeeds)
