@@ -8,6 +8,7 @@ from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.pods import PodAccess
 from weightline.records.starts import Start
 from weightline.records.versions import Version
 
@@ -28,6 +29,8 @@ def machines_in(
 
 
 class CatalogState:
+    """One table for each kind of mirrored record, and indexes over them."""
+
     def __init__(self) -> None:
         self.versions: dict[str, Version] = {}
         self.machines: dict[str, Machine] = {}
@@ -36,6 +39,7 @@ class CatalogState:
         self.starts: dict[str, Start] = {}
         self.deployments: dict[str, Deployment] = {}
         self.demand: dict[str, Demand] = {}
+        self._pod_access: dict[str, PodAccess] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -44,11 +48,18 @@ class CatalogState:
             Start: self.starts,
             Deployment: self.deployments,
             Demand: self.demand,
+            PodAccess: self._pod_access,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self.start_of_pod: dict[str, Start] = {}
+        """By the Pod's UID."""
+
+    @property
+    def pod_access(self) -> PodAccess:
+        return next(iter(self._pod_access.values()), PodAccess())
 
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
@@ -72,6 +83,10 @@ class CatalogState:
             del self.starts_on[old.machine][old.name]
         if old and old.deployment:
             del self.starts_of_deployment[old.deployment][old.name]
+        if old and old.owner and self.start_of_pod.get(old.owner.uid) is old:
+            del self.start_of_pod[old.owner.uid]
+        if new and new.owner:
+            self.start_of_pod[new.owner.uid] = new
         if new and new.machine:
             self.starts_on[new.machine][new.name] = new
         if new and new.deployment:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from weightline.policy.fanout.reachability import Reachability
 from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
@@ -153,8 +155,11 @@ class Telemetry:
             reason = trouble_of(start, silent, self.holding(start))
             return Progress(Phase.STARTING, total_bytes, total_bytes), reason
         reason = trouble_of(start, silent, None) if silent else None
-        work = work_on(self.reports.get(start.machine), start.spec.version)
-        advanced_at = self._advanced_at[start.machine][work.version] if work else 0.0
+        if start.owner and (held := self.holding(start)) and held.phase is Phase.PINNED:
+            return Progress(Phase.PINNED, total_bytes, total_bytes, 0.0), reason
+        works = work_for(self.reports.get(start.machine), start)
+        advanced_at = max((self._advanced_at[start.machine][each.version] for each in works), default=0.0)
+        work = _summed(works, total_bytes) if works and start.spec.with_versions else next(iter(works), None)
         still_s = now - max(advanced_at, self._attempted_at.get(start.name, now))
         # A start that does not fit is rejected, so that reason is left over from a fetch ahead.
         if reason is None and work and work.reason and work.reason.code is not Code.NO_DISK_SPACE:
@@ -189,6 +194,25 @@ class Telemetry:
 
 def work_on(report: Report | None, version: str) -> CopyWork | None:
     return next((work for work in report.work if work.version == version), None) if report else None
+
+
+def work_for(report: Report | None, start: Start) -> list[CopyWork]:
+    """What the machine is doing for any of the start's versions."""
+    versions = start.spec.versions
+    return [work for work in report.work if work.version in versions] if report else []
+
+
+def _summed(works: list[CopyWork], total_bytes: int) -> CopyWork:
+    """Several versions' work as one. Versions that need none count as done."""
+    fetching = [work for work in works if work.phase is Phase.FETCHING] or works
+    left = sum(work.total_bytes - work.done_bytes for work in fetching)
+    return replace(
+        fetching[0],
+        done_bytes=max(0, total_bytes - left),
+        total_bytes=total_bytes,
+        bytes_per_s=sum(work.bytes_per_s for work in fetching),
+        reason=next((work.reason for work in works if work.reason), None),
+    )
 
 
 def holding_of(report: Report | None, start: Start) -> Holding | None:

@@ -7,6 +7,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
+from weightline.records.starts import Owner, StartSpec
 
 HEARTBEAT_S = 0.5
 
@@ -94,5 +95,22 @@ class Answer(Data, tag="answer"):
     refusal: Reason | None = None
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer
-ToAgent = Welcome | Revoked | Rejection | Heartbeat | Manifests | Orders | Guidance | Question
+class Claim(Data, tag="claim"):
+    """A Pod waits on this machine for all of these versions.
+
+    The agent repeats it until its Orders hold a claimed start of that Pod, or it is refused.
+    """
+
+    owner: Owner
+    spec: StartSpec
+
+
+class ClaimRefused(Data, tag="claim_refused"):
+    """`catalog_unavailable`, `overloaded` and `machine_dead` pass, so the claim should be repeated."""
+
+    uid: str
+    reason: Reason
+
+
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim
+ToAgent = Welcome | Revoked | Rejection | Heartbeat | Manifests | Orders | Guidance | Question | ClaimRefused

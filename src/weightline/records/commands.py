@@ -2,8 +2,9 @@
 
 from weightline.records.base import Data
 from weightline.records.deployments import DeploymentChanges, RollLimits
-from weightline.records.machines import Duty, MachineSpec
+from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
+from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec
@@ -123,6 +124,28 @@ class AdoptServers(Data, tag=True):
     """Starts whose servers run although their end is on record. They are to be stopped."""
 
 
+class SteerPods(Data, tag=True):
+    """Gives one start for each Pod, in order. This and the next three commands need format 2."""
+
+    pods: tuple[PodRequest, ...]
+
+
+class ClaimPod(Data, tag=True):
+    """The Pod has reached this machine, and waits there for its volumes."""
+
+    machine: str
+    pod: PodRequest
+
+
+class DescribeNodes(Data, tag=True):
+    nodes: dict[str, Node]
+    """By machine."""
+
+
+class AllowVersions(Data, tag=True):
+    access: PodAccess
+
+
 Command = (
     CreateStarts
     | StopStarts
@@ -140,6 +163,10 @@ Command = (
     | EnrolMachine
     | RegisterAgent
     | AdoptServers
+    | SteerPods
+    | ClaimPod
+    | DescribeNodes
+    | AllowVersions
 )
 
 

@@ -28,6 +28,21 @@ class MachineSpec(Data):
     """Changes with a reboot, and differs between a machine and its clone."""
     gpu_indexes: tuple[int, ...] = ()
     """The device numbers of the GPUs that starts may use, rising. Empty means the first `gpus`."""
+    runtime_versions: dict[str, tuple[str, ...]] = {}
+    """The names that a start must give under `with`, for each runtime that needs some."""
+    kubernetes: bool = False
+    """Kubernetes owns its GPUs, so it takes Pods' starts and no others."""
+
+
+class Node(Data):
+    """What the gate controller has worked out about a machine from its Kubernetes Node and Pods."""
+
+    uid: str = ""
+    """Tells a new Node from a deleted one of the same name."""
+    gpus: int = 0
+    """Less those of Pods that have no start."""
+    groups: tuple[str, ...] = ()
+    """The groups of Pods that it suits. Pods with the same selectors and tolerations form a group."""
     memory_bytes: int = 0
     """The most of the page cache that is counted on for verified copies. 0 means no memory tier."""
 
@@ -55,6 +70,7 @@ class Machine(Data, tag="machine"):
     set_aside_until: float = 0.0
     rival: str = ""
     """The address of an agent on another host that has lately tried to use this machine's key."""
+    node: Node | None = None
 
 
 class Inventory(Data, tag="inventory"):

@@ -59,9 +59,9 @@ class StartSpec(Data):
         return 2 if self.with_versions or self.machine else 1
 
     def check(self) -> None:
-        size = len(json.encode([self.params, self.labels]))
+        size = len(json.encode([self.params, self.labels, *self.with_versions.items()]))
         if size > MAX_SPEC_BYTES:
-            message = f"`params` and `labels` take {size} bytes; the limit is {MAX_SPEC_BYTES}"
+            message = f"`params`, `labels` and `with` take {size} bytes; the limit is {MAX_SPEC_BYTES}"
             raise WeightlineError(Code.TOO_LARGE, message)
         if any("\0" in value for value in self.params.values()):
             message = "`params` become a server's arguments, so cannot hold a NUL"
@@ -106,6 +106,11 @@ class Start(Data, tag="start"):
     """The folder on its machine that its runtime sees as `{cache_dir}`."""
     drain_s: float | None = None
     """How long the drain lasts. Schedulers time it themselves, because the wall clock may be set."""
+
+    @property
+    def claimed(self) -> bool:
+        """Whether it belongs to a Pod that has reached its node."""
+        return self.owner is not None and self.spec.machine is not None
 
 
 class EndedStart(Data, tag="ended"):

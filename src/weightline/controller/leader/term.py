@@ -20,7 +20,7 @@ from weightline.controller.leader.history import MAX_START_KEYS, START_KEY_PREFI
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
-from weightline.records.commands import Command, CreateStarts, Outcome, SaveVersion, SetDeployment
+from weightline.records.commands import Command, CreateStarts, Outcome, SaveVersion, SetDeployment, SteerPods
 from weightline.records.guidance import Guidance
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -131,7 +131,7 @@ class Term:
         self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
         while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
             waiting = self._waiting.popleft()
-            must_hold = not settled and isinstance(waiting.submit.command, CreateStarts)
+            must_hold = not settled and isinstance(waiting.submit.command, CreateStarts | SteerPods)
             (held if must_hold else taken).append(waiting)
         self._waiting.extendleft(reversed(held))
         if len(taken) == MAX_BATCH_COMMANDS:
@@ -199,7 +199,7 @@ class Term:
                 return command.manifest.version not in state.versions and not self._catalog.recovering
             case SetDeployment():
                 return command.name not in state.deployments
-        return isinstance(command, CreateStarts)
+        return isinstance(command, CreateStarts | SteerPods)
 
     async def _commit(self, changes: list[Change]) -> int:
         """Sending a batch again is safe: the fence lets it through at most once."""

@@ -20,6 +20,8 @@ from weightline.policy.orders import adoption_for, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
     Answer,
+    Claim,
+    ClaimRefused,
     FromAgent,
     Heartbeat,
     Hello,
@@ -28,10 +30,12 @@ from weightline.protocol.messages import (
     Rejection,
     Welcome,
 )
-from weightline.records.commands import AdoptServers, Command, Outcome, RegisterAgent
+from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
 from weightline.records.guidance import Guidance
+from weightline.records.levels import require_format
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
+from weightline.records.pods import PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import EndedStart
@@ -58,6 +62,8 @@ class _Session:
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
     adopting: bool = False
+    claiming: set[str] = field(default_factory=set)
+    """The UIDs of Pods whose claims are on their way to the leader."""
     takes_revoked: bool = False
     """Otherwise the agent is of level 1, and needs the whole list in a Welcome."""
     open_questions: int = 0
@@ -65,6 +71,8 @@ class _Session:
 
 
 class AgentSessions:
+    """Serves the agents that are connected to this controller."""
+
     def __init__(
         self,
         clock: Clock,
@@ -195,6 +203,9 @@ class AgentSessions:
                 self._adopt_orphans(session, message)
             case Inventory(name=session.name, incarnation=session.incarnation) if active:
                 self._relay.pass_news(message)
+            case Claim() if active and message.owner.uid not in session.claiming:
+                session.claiming.add(message.owner.uid)
+                self._spawn(self._claim(session, message))
             case Answer():
                 session.open_questions -= 1
                 self.on_answer(session.name, message)
@@ -287,7 +298,7 @@ class AgentSessions:
             )
         else:
             session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
-            versions = {start.spec.version for start in session.orders.starts}
+            versions = {version for start in session.orders.starts for version in start.spec.versions}
             session.channel.send(*self._manifests(session, versions), session.orders)
             session.versions_in_orders = versions
 
@@ -295,6 +306,15 @@ class AgentSessions:
         saved = self._catalog.state.versions
         new = versions - session.versions_in_orders - session.versions_in_guidance
         return [Manifests(tuple(saved[name].manifest for name in new if name in saved))] if new else []
+
+    async def _claim(self, session: _Session, claim: Claim) -> None:
+        try:
+            require_format(self._catalog.format, 2, "Kubernetes")
+            await self._submit(ClaimPod(session.name, PodRequest(claim.owner, claim.spec)))
+        except WeightlineError as error:
+            session.channel.send(ClaimRefused(claim.owner.uid, error.reason))
+        finally:
+            session.claiming.discard(claim.owner.uid)
 
     def _adopt_orphans(self, session: _Session, report: Report) -> None:
         async def adopt(command: AdoptServers) -> None:

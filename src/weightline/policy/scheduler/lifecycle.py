@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
@@ -20,6 +21,8 @@ _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 
 class Lifecycle:
+    """Commits each step of a start when its agent reports it, and adopts servers that have no record."""
+
     def __init__(
         self, cache: SchedulerCache, starts: Starts, waiting: Waiting, faulty: FaultyMachines
     ) -> None:
@@ -69,6 +72,8 @@ class Lifecycle:
                 continue
             if held.start_id in self._lately_ended:
                 continue
+            if held.owner and (earlier := cache.state.start_of_pod.get(held.owner.uid)):
+                cache.end(earlier, State.STOPPED, None)
             rivals = [start for start in live.values() if set(start.gpus) & set(held.gpus)]
             if any(rival.state is not State.QUEUED for rival in rivals):
                 # The command is late: no start is placed until the server before it has gone.
@@ -87,6 +92,7 @@ class Lifecycle:
                     deployment=held.deployment,
                     decisions=(f"{machine.name} was found running it, with no record in the catalog",),
                     placed_at=cache.now,
+                    owner=held.owner,
                 )
             )
 
@@ -94,7 +100,12 @@ class Lifecycle:
         self, machine: Machine, start: Start, holding: Holding, neighbours: tuple[Holding, ...]
     ) -> None:
         now = self._cache.now
-        if holding.phase is Phase.PINNED and machine.duty is not Duty.DRAINING:
+        if holding.phase is Phase.PINNED and is_steered(start):
+            if start.fetched and start.fetched_at is None:
+                self._cache.write(replace(start, fetched_at=now))
+        elif _is_released(holding, start):
+            self._cache.end(start, State.STOPPED, None)
+        elif holding.phase is Phase.PINNED and (start.claimed or machine.duty is not Duty.DRAINING):
             # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
             if start.gpus and any(
                 held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours
@@ -132,13 +143,18 @@ class Lifecycle:
                 )
             )
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
-            if start.state is State.STOPPING:
+            if start.state is State.STOPPING or _is_released(holding, start):
                 cache.end(start, State.STOPPED, None)
                 return
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
-            if start.state is State.PLACED and reason.code in _SERVER_FAULTS:
+            if start.state is State.PLACED and reason.code in _SERVER_FAULTS and not start.owner:
                 self._faulty.failed(start, machine.name)
             cache.end(start, State.FAILED, reason)
+
+
+def _is_released(holding: Holding, start: Start) -> bool:
+    """Whether its Pod has given the pin up."""
+    return start.claimed and holding.phase is Phase.EXITED and holding.reason is None
 
 
 def _serves_an_outside_server(start: Start, machine: Machine) -> bool:

@@ -17,6 +17,7 @@ from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.pods import Pods, as_planned
 from weightline.policy.scheduler.registration import Registrations
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
@@ -72,13 +73,14 @@ class Scheduler:
         cache = self._cache = SchedulerCache()
         self.state = cache.state
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser)
-        cache.listeners += [lambda old, new: self.planner.changed(old, new, cache.now), self._changed]
+        cache.listeners += [self._tell_planner, self._changed]
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)
         self._faulty = FaultyMachines(cache)
         self._starts = Starts(cache, self.planner, self._faulty)
         self._waiting = Waiting(cache, self._starts, self.liveness, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
+        self._pods = Pods(cache, self.planner, self._starts)
         self._drains = Drains(cache)
         self._health = Health(cache, self.liveness)
         self._deployments = Deployments(
@@ -229,22 +231,36 @@ class Scheduler:
                 self._registrations.register(command, heard=command.machine in self._heard)
             case commands.AdoptServers():
                 self._lifecycle.adopt(command)
+            case commands.SteerPods():
+                self._check_queue(len(command.pods))
+                return list(map(self._pods.steer, command.pods))
+            case commands.ClaimPod():
+                # A pin that the agent has already reported lets the start be placed in this same commit.
+                self._due[command.machine] = None
+                return [self._pods.claim(command)]
+            case commands.DescribeNodes():
+                self._pods.describe(command)
+            case commands.AllowVersions():
+                self._pods.allow(command.access)
             case _:
                 assert_never(command)
         return None
 
     def _create(self, command: commands.CreateStarts) -> list[Start]:
         spec = self._starts.resolve(command.spec)
-        if self._waiting.queued + command.replicas > MAX_QUEUED_STARTS:
-            raise WeightlineError(
-                Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
-            )
+        self._check_queue(command.replicas)
         self._deployments.offer_room()
         self.planner.requested(spec, command.replicas, self._cache.now)
         starts, reason = self._starts.admit(spec, command.replicas)
         if reason:
             starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
         return starts
+
+    def _check_queue(self, more: int) -> None:
+        if self._waiting.queued + more > MAX_QUEUED_STARTS:
+            raise WeightlineError(
+                Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
+            )
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
         live = self.state.starts
@@ -298,6 +314,9 @@ class Scheduler:
             self._save_demand_s = cache.working_s + SAVE_DEMAND_S
             cache.write(self.planner.demand(cache.now))
             versions.archive_purged(cache)
+
+    def _tell_planner(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+        self.planner.changed(as_planned(old), as_planned(new), self._cache.now)
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         if isinstance(record := new or old, Machine):

@@ -8,8 +8,9 @@ from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.records.levels import require_format
-from weightline.records.reasons import Reason
-from weightline.records.starts import Start, StartSpec, State, start_id
+from weightline.records.pods import POD_RUNTIME
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Owner, Start, StartSpec, State, start_id
 
 MAX_DECISIONS = 4
 
@@ -26,6 +27,8 @@ class Starts:
 
     def resolve(self, spec: StartSpec) -> StartSpec:
         require_format(self._cache.format, spec.level, "`with` and `machine`")
+        if spec.runtime == POD_RUNTIME:
+            raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
         version, *_ = map(self._cache.version, spec.versions)
         return replace(spec, gpus=version.gpus) if spec.gpus is None else spec
 
@@ -40,11 +43,11 @@ class Starts:
             spot = self.find_spot(spec, avoid, deployment)
             if isinstance(spot, Reason):
                 return admitted, spot
-            admitted.append(self.attempt(self._new(spec, deployment), spot))
+            admitted.append(self.attempt(self.new(spec, deployment), spot))
         return admitted, None
 
-    def refuse(self, spec: StartSpec, reason: Reason) -> Start:
-        return self._cache.end(self._new(spec, None), State.REFUSED, reason)
+    def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
+        return self._cache.end(self.new(spec, owner=owner), State.REFUSED, reason)
 
     def reserve(self, deployment: str, machines: Iterable[str]) -> None:
         """Keeps the room that a roll is making on these machines for that roll."""
@@ -75,7 +78,7 @@ class Starts:
         moved = replace(
             start,
             machine=spot.machine,
-            gpus=spot.gpus,
+            gpus=() if start.owner else spot.gpus,
             attempt=start.attempt + 1,
             reason=None,
             fetched=start.fetched or spot.fetch,
@@ -103,8 +106,9 @@ class Starts:
         cache.write(stopping)
         return stopping
 
-    def _new(self, spec: StartSpec, deployment: str | None) -> Start:
+    def new(self, spec: StartSpec, deployment: str | None = None, owner: Owner | None = None) -> Start:
+        """Not written until it has an attempt or is refused."""
         self._created += 1
         cache = self._cache
         name = start_id(cache.now, cache.epoch, self._created)
-        return Start(name, spec, State.QUEUED, cache.now, deployment=deployment)
+        return Start(name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner)

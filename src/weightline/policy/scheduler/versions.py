@@ -25,18 +25,31 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         )
 
 
+def suspect_among(cache: SchedulerCache, names: tuple[str, ...], reason: Reason) -> None:
+    """Suspects those of a start's versions that have a file of the name in the message, or else the first."""
+    having = [
+        name
+        for name in names
+        if any(_is_named(file.path, reason) for file in cache.version(name).manifest.files)
+    ]
+    for name in having or names[:1]:
+        suspect(cache, name, reason)
+
+
+def _is_named(path: str, reason: Reason) -> bool:
+    return f"{path} " in reason.message or shown(path) in reason.message
+
+
 def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
     """An agent could not get a file from the origin. Its message names the file, in every release."""
     version = cache.version(name)
-
-    def is_named(path: str) -> bool:
-        return f"{path} " in reason.message or shown(path) in reason.message
-
     # With no file on record, all of them are under suspicion already.
-    if version.origin_broken and (not version.damage or any(is_named(each.path) for each in version.damage)):
+    if version.origin_broken and (
+        not version.damage or any(_is_named(each.path, reason) for each in version.damage)
+    ):
         return
     named = sorted(
-        (file for file in version.manifest.files if is_named(file.path)), key=lambda f: -len(f.path)
+        (file for file in version.manifest.files if _is_named(file.path, reason)), key=lambda f: -len(f.path)
     )
     damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
     if named or not version.origin_broken:
@@ -71,7 +84,7 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
     if not version.retired:
         raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
-    if live := sum(start.spec.version == version.name for start in cache.state.starts.values()):
+    if live := sum(version.name in start.spec.versions for start in cache.state.starts.values()):
         raise WeightlineError(
             Code.CONFLICT, f"version {version.name} has {live} live starts; stop them first"
         )

@@ -8,10 +8,11 @@ from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
-from weightline.policy.telemetry import work_on
+from weightline.policy.telemetry import holding_of, work_for
 from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
 from weightline.records.starts import Start, State
 
 MOVE_STALLED_AFTER_S = 20.0
@@ -24,7 +25,7 @@ SWEEP_STARTS = 5_000
 class _Wait:
     advanced_s: float
     attempted_s: float
-    mark: tuple[str, int] | None = None
+    mark: list[tuple[Phase, int]] | None = None
     rejected_by: list[str] = field(default_factory=list)
 
 
@@ -53,7 +54,10 @@ class Waiting:
         wait.rejected_by.append(machine)
         origin_changed = reason.code is Code.ORIGIN_CHANGED
         if origin_changed:
-            versions.suspect(self._cache, start.spec.version, reason)
+            versions.suspect_among(self._cache, start.spec.versions, reason)
+        if start.claimed:
+            self._cache.end(start, State.FAILED, reason)
+            return
         spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
         hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch
         if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
@@ -63,7 +67,11 @@ class Waiting:
 
     def move_if_stranded(self, start: Start) -> None:
         machine = self._cache.state.machines.get(start.machine or "")
-        if machine is None:
+        if start.claimed:
+            if machine is None or machine.dead:
+                reason = Reason(Code.MACHINE_DEAD, f"machine {start.machine} was declared dead")
+                self._cache.end(start, State.FAILED, reason)
+        elif machine is None:
             self._move(start, "it had no machine", give_up_machine=True)
         elif machine.dead or machine.duty is Duty.DRAINING:
             self._move(
@@ -79,21 +87,26 @@ class Waiting:
             # To the back of the queue, so that the next sweep goes on with the others.
             self._queued[name] = self._queued.pop(name)
             self.move_if_stranded(live[name])
-            self._check_progress(live[name], self._queued[name])
+            if name in live:
+                self._check_progress(live[name], self._queued[name])
 
     def _check_progress(self, start: Start, wait: _Wait) -> None:
         cache = self._cache
-        work = work_on(cache.reports.get(start.machine or ""), start.spec.version)
-        if work and work.done_bytes and (work.phase, work.done_bytes) != wait.mark:
-            wait.mark, wait.advanced_s = (work.phase, work.done_bytes), cache.working_s
-        known_cause = start.reason or (work and work.reason)
+        report = cache.reports.get(start.machine or "")
+        works = work_for(report, start)
+        mark = [(work.phase, work.done_bytes) for work in works if work.done_bytes]
+        if mark and mark != wait.mark:
+            wait.mark, wait.advanced_s = mark, cache.working_s
+        known_cause = start.reason or next((work.reason for work in works if work.reason), None)
+        if start.owner and (held := holding_of(report, start)) and held.phase is Phase.PINNED:
+            known_cause = known_cause or Reason(Code.STALLED, "its Pod never reached a node", "unclaimed")
         if cache.working_s - wait.advanced_s >= self._stall_timeout_s:
             silent = self._liveness.is_silent(start.machine or "")
             message = f"machine {start.machine} made no progress for {self._stall_timeout_s:g} s"
             reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
             cache.end(start, State.FAILED, reason)
         elif (
-            not known_cause
+            not (known_cause or start.claimed)
             and cache.working_s - max(wait.advanced_s, wait.attempted_s) >= MOVE_STALLED_AFTER_S
         ):
             self._move(start, f"{start.machine} made no progress", give_up_machine=False)

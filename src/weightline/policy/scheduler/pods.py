@@ -1,0 +1,122 @@
+"""The starts that Kubernetes Pods own.
+
+The gate controller creates one for a Pod that has no node yet. It is queued and free to move, and is never
+placed. The node that the Pod reaches claims it, which fixes `spec.machine`, or creates it if there is none.
+"""
+
+from msgspec.structs import replace
+
+from weightline.policy.planner import Assignment, Planner
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.starts import Starts
+from weightline.records.catalog import MirroredRecord
+from weightline.records.commands import ClaimPod, DescribeNodes
+from weightline.records.levels import require_format
+from weightline.records.machines import Machine, Node
+from weightline.records.pods import POD_RUNTIME, PodAccess, PodRequest
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
+
+
+class Pods:
+    """Applies the commands of the gate controller, and nodes' claims. Each can be repeated safely."""
+
+    def __init__(self, cache: SchedulerCache, planner: Planner, starts: Starts) -> None:
+        self._cache = cache
+        self._planner = planner
+        self._starts = starts
+
+    def steer(self, request: PodRequest) -> Start:
+        """The Pod's live start, a new one on the best node, or a refused one."""
+        self._require_upgrade()
+        if known := self._cache.state.start_of_pod.get(request.owner.uid):
+            return known
+        try:
+            spec = self._accepted(request)
+        except WeightlineError as error:
+            return self._starts.refuse(_as_pod(request.spec), error.reason, request.owner)
+        self._planner.requested(spec, 1, self._cache.now)
+        spot = self._starts.find_spot(spec)
+        if isinstance(spot, Reason):
+            return self._starts.refuse(spec, spot, request.owner)
+        return self._starts.attempt(self._starts.new(spec, owner=request.owner), spot)
+
+    def claim(self, command: ClaimPod) -> Start:
+        """Kubernetes has bound the Pod, so the machine's duty and free GPUs are not considered."""
+        self._require_upgrade()
+        cache, request = self._cache, command.pod
+        (machine,) = cache.machines((command.machine,))
+        if not machine.spec.kubernetes:
+            raise WeightlineError(Code.FORBIDDEN, f"machine {machine.name} is not a Kubernetes node")
+        if machine.dead:
+            raise WeightlineError(Code.MACHINE_DEAD, f"machine {machine.name} is still rejoining the cluster")
+        known = cache.state.start_of_pod.get(request.owner.uid)
+        if known and known.claimed:
+            if known.machine != machine.name or set(known.spec.versions) != set(request.spec.versions):
+                message = f"this Pod has already pinned {', '.join(known.spec.versions)} on {known.machine}"
+                raise WeightlineError(Code.CONFLICT, message)
+            return known
+        spec = replace(self._accepted(request), labels={})
+        if known is None:
+            self._planner.requested(spec, 1, cache.now)
+        start = known or self._starts.new(spec, owner=request.owner)
+        claimed = replace(start, spec=replace(spec, machine=machine.name), owner=request.owner)
+        if start.machine == machine.name and start.spec.versions == spec.versions:
+            # The attempt goes on, so a pin that is already granted stays good.
+            cache.write(claimed)
+            return claimed
+        fetch = any(machine.name not in cache.state.holders[version] for version in spec.versions)
+        why = f"{machine.name} is where Kubernetes put the Pod"
+        return self._starts.attempt(claimed, Assignment(machine.name, (), fetch, why))
+
+    def describe(self, command: DescribeNodes) -> None:
+        """Passes over machines that have gone, or are not Kubernetes nodes."""
+        self._require_upgrade()
+        for name, node in command.nodes.items():
+            machine = self._cache.state.machines.get(name)
+            if machine and machine.spec.kubernetes and machine.node != node:
+                self._cache.write(replace(machine, node=node))
+
+    def allow(self, access: PodAccess) -> None:
+        self._require_upgrade()
+        self._cache.write(access)
+
+    def _accepted(self, request: PodRequest) -> StartSpec:
+        # The namespace comes first, so that a refusal does not show it which versions exist.
+        spec = _as_pod(request.spec)
+        reason = self._cache.state.pod_access.refusal(request.owner.namespace, spec.versions)
+        if reason is None:
+            for version in spec.versions:
+                self._cache.version(version)
+            reason = self._cache.retirement(spec)
+        if reason:
+            raise WeightlineError.of(reason)
+        return spec
+
+    def _require_upgrade(self) -> None:
+        require_format(self._cache.format, 2, "Kubernetes")
+
+
+def _as_pod(spec: StartSpec) -> StartSpec:
+    return StartSpec(spec.version, spec.gpus or 0, POD_RUNTIME, {}, spec.labels, spec.with_versions)
+
+
+def is_steered(start: Start) -> bool:
+    """Whether it waits for its Pod to reach a node."""
+    return start.owner is not None and start.state is State.QUEUED and not start.claimed
+
+
+def as_planned(record: MirroredRecord | None) -> MirroredRecord | None:
+    """A Kubernetes node as the planner should see it: a machine for Pods only, with the GPUs left to them."""
+    if not (isinstance(record, Machine) and record.spec.kubernetes):
+        return record
+    node = record.node or Node()
+    spec = replace(
+        record.spec,
+        gpus=node.gpus,
+        gpu_indexes=(),
+        labels=dict.fromkeys(node.groups, ""),
+        runtimes={POD_RUNTIME: ()},
+        default_runtime=None,
+    )
+    return replace(record, spec=spec)
