@@ -102,22 +102,29 @@ def begin_worker() -> None:
 
 
 def answer_probes(host: str, port: str) -> None:
-    """A hanger soon stops answering, and a sickener answers 503."""
+    """Soon after its first answer, a hanger stops answering and a sickener answers 503."""
     import socket
     import threading
 
+    ill = threading.Event()
+
+    def fall_ill() -> None:
+        ill.set()
+        note("unwell")
+
     def answer(listener: socket.socket) -> None:
-        well_until, status = now() + WELL_FOR_S, b"200 OK"
+        onset = None if BEHAVIOUR == "http" else threading.Timer(WELL_FOR_S, fall_ill)
         while True:
             with contextlib.suppress(OSError), listener.accept()[0] as caller:
                 caller.settimeout(5)
                 caller.recv(4096)
-                if BEHAVIOUR != "http" and now() > well_until and status == b"200 OK":
-                    note("unwell")
-                    status = b"503 Service Unavailable"
-                    if BEHAVIOUR == "hanger":
-                        threading.Event().wait()
+                if ill.is_set() and BEHAVIOUR == "hanger":
+                    threading.Event().wait()
+                status = b"503 Service Unavailable" if ill.is_set() else b"200 OK"
                 caller.sendall(b"HTTP/1.1 " + status + b"\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            if onset:
+                onset.start()
+                onset = None
 
     threading.Thread(target=answer, args=[socket.create_server((host, int(port)))], daemon=True).start()
 
