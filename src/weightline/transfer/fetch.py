@@ -59,6 +59,7 @@ class Fetch:
         self._fetchers: list[StripeFetcher] = []
         self._stop_fetchers = threading.Event()
         self._stop = threading.Event()
+        self._verified = asyncio.Event()
         self._ended = asyncio.Event()
         self._failure: WeightlineError | None = None
 
@@ -111,15 +112,20 @@ class Fetch:
             ),
         )
 
+    async def verified(self) -> dict[str, bytes]:
+        """Like `wait`, but returns once every byte is hashed and in the page cache."""
+        await self._verified.wait()
+        if self._failure:
+            raise self._failure
+        return {digest: file.chunk_list or b"" for digest, file in self._copy.files.items()}
+
     async def wait(self) -> dict[str, bytes]:
         """Each target's chunk list, once every byte is hashed and written back. The caller still syncs.
 
         Raises WeightlineError, whose `__cause__` is the OSError if this machine's disk failed.
         """
         await self._ended.wait()
-        if self._failure:
-            raise self._failure
-        return {digest: file.chunk_list or b"" for digest, file in self._copy.files.items()}
+        return await self.verified()
 
     async def close(self) -> None:
         """Stops fetching and serving the targets. Nothing writes to them once it has returned."""
@@ -143,6 +149,7 @@ class Fetch:
             if self._stop_fetchers.is_set():
                 self._make_fetchers()
             await asyncio.gather(*(self._ending_on_failure(self._run(each)) for each in self._fetchers))
+        self._verified.set()
         self._write_back.finish()
         await writing
         self._end(None)
@@ -195,6 +202,7 @@ class Fetch:
     def _end(self, failure: WeightlineError | None) -> None:
         if not self._ended.is_set():
             self._failure = failure
+            self._verified.set()
             self._ended.set()
             self._stop.set()
             self._halt_fetchers()
