@@ -5,9 +5,9 @@ BIN := .venv/bin
 
 setup: .venv/installed
 
-.venv/installed: requirements.lock pyproject.toml hatch_build.py src/weightline/transfer/pump.c
+.venv/installed: requirements.lock pyproject.toml hatch_build.py $(wildcard src/weightline/transfer/*.[ch])
 	test -x $(BIN)/uv || ($(PYTHON) -m venv .venv && $(BIN)/pip install --quiet uv)
-	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.lock -e .
+	$(BIN)/uv pip install --quiet --compile-bytecode --reinstall-package weightline --python $(BIN)/python -r requirements.lock -e .
 	touch $@
 
 demo: setup

@@ -22,7 +22,7 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.plans import Peer
 from weightline.records.reasons import Code, WeightlineError
-from weightline.transfer import pump
+from weightline.transfer import native
 from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, Kind
 from weightline.transfer.stream import (
     MAX_IN_FLIGHT_BYTES,
@@ -193,9 +193,9 @@ def test_a_changed_source_is_not_served_by_the_old_build(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     (tmp_path / "pump.c").write_text("// Another version.")
-    monkeypatch.setattr(pump, "__file__", str(tmp_path / "pump.py"))
+    monkeypatch.setattr(native, "__file__", str(tmp_path / "native.py"))
     with pytest.raises(WeightlineError, match="make setup"):
-        pump.library.__wrapped__()
+        native.library.__wrapped__()
 
 
 def test_an_old_agent_gets_its_frames_in_ordinary_tls(site: Site) -> None:

@@ -35,6 +35,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer.codec import FloatCodec
 from weightline.transfer.read_ahead import start_origin_client
 from weightline.transfer.service import Transfers
 
@@ -106,7 +107,7 @@ class Agent:
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
         )
         gate = PartitionSwitch(config.gate_file)
-        self._transfers = Transfers(config, gate)
+        self._transfers = Transfers(config, gate, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
         disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)

@@ -97,6 +97,7 @@ def simulate(
 
     from weightline.lab import simulator
     from weightline.lab.baseline import settings_of
+    from weightline.lab.extras import require_lab_extra
     from weightline.lab.workloads.model import load
     from weightline.policy.planner import Feature
 
@@ -105,6 +106,8 @@ def simulate(
             Code.BAD_REQUEST,
             f"--plot takes a {', '.join(_PLOT_SUFFIXES)} file in a folder that exists, not {plot}",
         )
+    if plot:
+        require_lab_extra("matplotlib", "--plot")
     loaded = load(workload)
     if disk is not None:
         loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=parse_disk(disk)))

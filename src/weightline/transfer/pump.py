@@ -1,38 +1,12 @@
-"""Frames straight over a socket, moved by pump.c, which `hatch_build.py` compiles at installation."""
+"""Frames straight over a socket, moved by pump.c."""
 
-import ctypes
 import errno
 import math
 import os
 import socket
-import zlib
-from ctypes import c_int, c_int64, c_void_p
-from functools import cache
-from importlib.util import find_spec
-from pathlib import Path
 
 from weightline.common.chunks import Buffer
-from weightline.records.reasons import Code, WeightlineError
-
-_ARGUMENTS = {
-    "pump_receive": [c_int, c_void_p, c_int64, c_int64, c_int64, c_int, c_int],
-    "pump_send": [c_int, c_void_p, c_int64, c_void_p, c_int64, c_int],
-}
-
-
-@cache
-def library() -> ctypes.CDLL:
-    """Its name holds a checksum of its source, so a checkout never runs a stale build."""
-    source = Path(__file__).with_suffix(".c")
-    built = find_spec(f"_weightline_pump_{zlib.crc32(source.read_bytes()):08x}")
-    if built is None:
-        message = f"{source} has not been built as it is now; run `make setup`, or `pip install .` again"
-        raise WeightlineError(Code.BAD_CONFIG, message)
-    loaded = ctypes.CDLL(built.origin)
-    for name, arguments in _ARGUMENTS.items():
-        getattr(loaded, name).argtypes = arguments
-        getattr(loaded, name).restype = c_int64
-    return loaded
+from weightline.transfer.native import library, pointer
 
 
 class Pump:
@@ -44,19 +18,13 @@ class Pump:
         self._tag_bytes = tag_bytes
 
     def receive(self, into: memoryview, filled: int, run_bytes: int, wait_s: float) -> int:
-        buffer = _pointer(into), filled, len(into), run_bytes
+        buffer = pointer(into), filled, len(into), run_bytes
         wait_ms = math.ceil(wait_s * 1000)
         return _checked(self._native.pump_receive(self._socket.fileno(), *buffer, self._tag_bytes, wait_ms))
 
     def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None:
-        buffers = _pointer(head), len(head), _pointer(body), len(body)
+        buffers = pointer(head), len(head), pointer(body), len(body)
         _checked(self._native.pump_send(self._socket.fileno(), *buffers, math.ceil(timeout_s * 1000)))
-
-
-def _pointer(data: Buffer) -> object:
-    if not data or isinstance(data, bytes) or memoryview(data).readonly:
-        return bytes(data)
-    return ctypes.byref(ctypes.c_char.from_buffer(data))
 
 
 def _checked(result: int) -> int:

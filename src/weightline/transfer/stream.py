@@ -14,7 +14,7 @@ from weightline.common.chunks import Buffer
 from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
-from weightline.transfer import pump, tls
+from weightline.transfer import native, pump, tls
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.dialing import dial
 from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, FrameCipher, ProtocolError, Scratch
@@ -182,7 +182,7 @@ class Streams:
     """Makes this agent's streams."""
 
     def __init__(self, credentials: Credentials, gate: PartitionSwitch, encrypt: bool = True) -> None:
-        pump.library()  # If it is missing, the agent says so at its start.
+        native.library()  # If it is missing, the agent says so at its start.
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._gate = gate
 

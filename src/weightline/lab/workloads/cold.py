@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from random import Random
 
-from weightline.lab.workloads.model import Event, FaultEvent, Fleet, SlowMachine, StartEvent, Workload
+from weightline.lab.workloads.model import Event, FaultEvent, Fleet, SlowMachine, StartEvent, Values, Workload
 from weightline.lab.workloads.parts import fill_disks, make_model
 
 _GPUS = 8
@@ -27,6 +27,7 @@ class ColdBurst:
     killed_share: float = 0.0
     uplink_links: int | None = None
     steady_per_s: float = 0.0
+    values: Values = "random"
 
     def generate(self, name: str, rng: Random) -> Workload:
         fleet = self._fleet(rng)
@@ -39,7 +40,10 @@ class ColdBurst:
             at_s, begin_s = begin_s, begin_s + 10
             while (at_s := at_s + rng.expovariate(self.steady_per_s)) < begin_s + 1.25 * floor_s:
                 events.append(StartEvent(round(at_s, 3), others[-1].version, 1, 1.0))
-        models = [make_model(f"cold-{n}:1", self.model_bytes, _GPUS, rng, 0) for n in range(self.bursts)]
+        models = [
+            make_model(f"cold-{n}:1", self.model_bytes, _GPUS, rng, 0, self.values)
+            for n in range(self.bursts)
+        ]
         replicas = max(1, round(self.busy_share * self.machines / self.bursts))
         # No replica may end while another waits, or the later ones would find warm machines.
         until_s = self.over_s * self.stops_at_share + (5 if self.slow_share else 2) * floor_s

@@ -14,6 +14,7 @@ Index = Annotated[int, Meta(ge=0)]
 Rate = Annotated[float, Meta(gt=0)]
 Seconds = Annotated[float, Meta(ge=0)]
 Target = Annotated[str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin)$")]
+Values = Literal["random", "bf16", "f16", "f32", "fp8"]
 
 
 class SlowMachine(Data):
@@ -53,6 +54,8 @@ class ModelFile(Data):
     path: str
     bytes: Index
     content: int
+    values: Values = "random"
+    """What `bench` fills it with. Only floating-point weights can travel packed."""
 
 
 class Model(Data):

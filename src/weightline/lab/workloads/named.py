@@ -30,6 +30,7 @@ _LAB = MixedTraffic(
 
 RECIPES: dict[str, ColdBurst | MixedTraffic] = {
     "standard-burst": ColdBurst("300 replicas of 128 MiB at once, on 330 machines"),
+    "bf16-burst": ColdBurst("the standard burst, of BF16 weights", values="bf16"),
     "ramp": ColdBurst("the standard burst, arriving over 120 s", over_s=120.0),
     "stopped-ramp": ColdBurst("the ramp, stopping at 20 replicas", over_s=120.0, stops_at_share=20 / 300),
     "slow-machines": ColdBurst("the standard burst with 5% of machines at quarter speed", slow_share=0.05),

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from weightline.lab.workloads.model import Fleet, Model, ModelFile, StartEvent
+from weightline.lab.workloads.model import Fleet, Model, ModelFile, StartEvent, Values
 
 _SHARDS = 4
 _SMALL_FILES = {"config.json": 700, "tokenizer.json": 20_000}
@@ -10,11 +10,16 @@ _SMALL_FILES = {"config.json": 700, "tokenizer.json": 20_000}
 _FILLERS = (("other-a:1", 5, 0.45), ("other-b:1", 2, 0.35), ("other-c:1", 1, 0.10))
 
 
-def make_model(version: str, size: int, gpus: int, rng: Random, warm: int | None = None) -> Model:
+def make_model(
+    version: str, size: int, gpus: int, rng: Random, warm: int | None = None, values: Values = "random"
+) -> Model:
     """Four shards and some small files, `size` bytes in all."""
     shard, odd = divmod(size - sum(_SMALL_FILES.values()), _SHARDS)
     sizes = {f"model-{n + 1:05}-of-{_SHARDS:05}.safetensors": shard + (n < odd) for n in range(_SHARDS)}
-    files = (ModelFile(path, length, rng.getrandbits(48)) for path, length in (sizes | _SMALL_FILES).items())
+    files = (
+        ModelFile(path, length, rng.getrandbits(48), values if path in sizes else "random")
+        for path, length in (sizes | _SMALL_FILES).items()
+    )
     return Model(version, gpus, tuple(files), warm)
 
 

@@ -1,0 +1,115 @@
+"""The codec alone, on one core, beside byte planes with zstd. Every round trip is checked.
+
+    python -m bench.codec [--as bf16] FILE...
+
+Files are read whole and cut into chunks as a fetch would cut them. `--as` first rounds a safetensors file of
+F32 tensors to another type. The name `synthetic` stands for the lab's weights, and `random` for random bytes.
+"""
+
+import argparse
+import json
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from statistics import median
+
+import numpy as np
+import zstandard
+
+from weightline.common.chunks import Buffer
+from weightline.lab.weights import convert, weights
+from weightline.lab.workloads.model import Values
+from weightline.transfer.codec import FloatCodec, Instructions
+from weightline.transfer.packing import Codec
+
+CHUNK_BYTES = 1 << 20
+MOST_BYTES = 512 << 20
+
+
+class PlanesWithZstd:
+    """The usual way: 16-bit numbers are split into an exponent plane, which zstd packs, and the rest."""
+
+    name = "planes and zstd"
+
+    def __init__(self) -> None:
+        # Matches gain nothing on exponents, so these settings leave little but zstd's Huffman stage.
+        settings = zstandard.ZstdCompressionParameters(
+            strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6
+        )
+        self._packer = zstandard.ZstdCompressor(compression_params=settings)
+        self._unpacker = zstandard.ZstdDecompressor()
+
+    def pack(self, plain: Buffer, into: memoryview) -> int:
+        numbers = np.frombuffer(plain, np.uint16)
+        exponents = self._packer.compress((numbers >> 7).astype(np.uint8))
+        if (size := len(numbers) + len(exponents)) > len(into):
+            return 0
+        np.frombuffer(into, np.uint8)[: len(numbers)] = numbers << 1 | numbers >> 15
+        into[len(numbers) : size] = exponents
+        return size
+
+    def unpack(self, packed: Buffer, into: memoryview) -> None:
+        count = len(into) // 2
+        numbers = np.frombuffer(self._unpacker.decompress(packed[count:]), np.uint8).astype(np.uint16) << 8
+        numbers |= np.frombuffer(packed, np.uint8, count)
+        np.bitwise_or(numbers >> 1, numbers << 15, out=np.frombuffer(into, np.uint16))
+
+
+def load(name: str, values: Values | None) -> bytes:
+    if name == "random":
+        return os.urandom(MOST_BYTES // 2)
+    if name == "synthetic":
+        return b"".join(weights(values or "bf16", CHUNK_BYTES, seed) for seed in range(256))
+    data = Path(name).read_bytes()
+    if values is None:
+        return data
+    begin = 8 + int.from_bytes(data[:8], "little")
+    spans = [
+        each["data_offsets"] for each in json.loads(data[8:begin]).values() if each.get("dtype") == "F32"
+    ]
+    return b"".join(
+        convert(np.frombuffer(data, np.float32, (b - a) // 4, begin + a), values) for a, b in spans
+    )
+
+
+def rate(work: Callable[[], object], size: int) -> str:
+    rates = []
+    for _ in range(5):
+        began = time.perf_counter()
+        work()
+        rates.append(size / (time.perf_counter() - began) / 1e9)
+    return f"{median(rates):5.1f} ({min(rates):.1f}-{max(rates):.1f})"
+
+
+def measure(label: str, codec: Codec, chunks: list[memoryview]) -> None:
+    room, size = memoryview(bytearray(CHUNK_BYTES)), CHUNK_BYTES * len(chunks)
+    frames = [memoryview(bytearray(room[: codec.pack(chunk, room[:-1])])) for chunk in chunks]
+    for chunk, frame in zip(chunks, frames, strict=True):
+        if frame:
+            codec.unpack(frame, room)
+            if room.tobytes() != chunk.tobytes():
+                raise SystemExit(f"{label} unpacked wrong bytes")
+    share = sum(len(frame) or CHUNK_BYTES for frame in frames) / size
+    packed = list(filter(None, frames))
+    packing = rate(lambda: [codec.pack(chunk, room[:-1]) for chunk in chunks], size)
+    unpacking = rate(lambda: [codec.unpack(frame, room) for frame in packed], CHUNK_BYTES * len(packed))
+    print(f"  {label:16} leaves {share:.3f}; GB/s from memory: pack {packing}, unpack {unpacking}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+")
+    parser.add_argument("--as", dest="values", choices=["bf16", "f16", "f32", "fp8"])
+    options = parser.parse_args()
+    for name in options.files:
+        data = memoryview(bytearray(load(name, options.values)[:MOST_BYTES]))
+        chunks = [data[at - CHUNK_BYTES : at] for at in range(CHUNK_BYTES, len(data) + 1, CHUNK_BYTES)]
+        print(name[-110:], options.values or "")
+        for instructions in range(FloatCodec().instructions, -1, -1):
+            measure(Instructions(instructions).name, FloatCodec(Instructions(instructions)), chunks)
+        measure(PlanesWithZstd.name, PlanesWithZstd(), chunks)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,31 @@
+"""Synthetic weights whose values spread as a trained model's do, so that they pack about as well."""
+
+import numpy as np
+
+from weightline.lab.workloads.model import Values
+
+_ROW = 1024
+_ROW_SCALE_SPREAD = 0.3
+"""Rows differ in scale. With this much, BF16 packs to 0.67, as published models do (journal/codec.md)."""
+_WIDTHS = {"bf16": 2, "f16": 2, "f32": 4, "fp8": 1}
+
+
+def weights(values: Values, size: int, seed: int) -> bytes:
+    rng = np.random.default_rng(seed)
+    rows = size // (_WIDTHS[values] * _ROW) + 1
+    numbers = rng.standard_normal((rows, _ROW), np.float32)
+    numbers *= rng.lognormal(np.log(0.02), _ROW_SCALE_SPREAD, (rows, 1)).astype(np.float32)
+    return convert(numbers.ravel(), values)[:size]
+
+
+def convert(numbers: np.ndarray, values: Values) -> bytes:
+    """32-bit floats in another type. FP8 is E4M3, scaled so that the largest number just fits."""
+    if values == "f32":
+        return numbers.tobytes()
+    if values == "f16":
+        return numbers.astype(np.float16).tobytes()
+    if values == "bf16":
+        return ((numbers.view(np.uint32) + 0x8000) >> 16).astype(np.uint16).tobytes()
+    # The last factor moves the exponent's bias from 127 to 7.
+    bits = (numbers * np.float32(448 / np.abs(numbers).max()) * np.float32(2.0**-120)).view(np.uint32)
+    return bytes(((bits >> 24 & 0x80) | ((bits + 0x80000) >> 20 & 0x7F)).astype(np.uint8))
