@@ -95,7 +95,7 @@ class CopyIndex:
                 self.stirred[stock] = None
             if stock in host.live:
                 for start in self._state.starts_on[host.name].values():
-                    if start.spec.version == stock.name:
+                    if stock.name in start.spec.versions:
                         self._await_copy(host, stock, start, now)
         self.outdated[host] = None
 
@@ -115,27 +115,37 @@ class CopyIndex:
         self.fleet.remove(host)
 
     def set_start(self, old: Start | None, new: Start | None, now: float) -> None:
-        same_place = old and new and (old.machine, old.gpus) == (new.machine, new.gpus)
+        same_place = old and new and (old.machine, old.gpus, old.spec) == (new.machine, new.gpus, new.spec)
         if new and new.machine:
-            host, stock = self.fleet.host(new.machine), self.stock(new.spec.version)
+            host = self.fleet.host(new.machine)
             if not same_place:
-                self._count_start(host, stock, new, 1)
-            self._await_copy(host, stock, new, now)
+                self._count_start(host, new, 1)
+            for name in new.spec.versions:
+                self._await_copy(host, self.stock(name), new, now)
         if old and old.machine:
-            host, stock = self.fleet.host(old.machine), self.stock(old.spec.version)
+            host = self.fleet.host(old.machine)
             if not same_place:
-                self._count_start(host, stock, old, -1)
-            still_queued = new and new.machine == old.machine and new.state is State.QUEUED
-            fetch = host.fetches.get(stock)
-            if fetch and not still_queued and fetch.waiting.pop(old.name, None):
-                self._reindex_fetches(host)
-                self.stirred[stock] = None
+                self._count_start(host, old, -1)
+            queued_here = new and new.machine == old.machine and new.state is State.QUEUED
+            awaited = new.spec.versions if new and queued_here else ()
+            for fetch in host.fetches.values():
+                if old.name in fetch.waiting and fetch.stock.name not in awaited:
+                    del fetch.waiting[old.name]
+                    self._reindex_fetches(host)
+                    self.stirred[fetch.stock] = None
 
-    def _count_start(self, host: MachineEntry, stock: VersionState, start: Start, change: int) -> None:
+    def _count_start(self, host: MachineEntry, start: Start, change: int) -> None:
         for gpu in start.gpus:
             users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
             host.busy_gpus = host.busy_gpus | 1 << gpu if users else without(host.busy_gpus, 1 << gpu)
+        if start.owner:
+            host.pod_gpus += change * (start.spec.gpus or 0)
+            host.busy_gpus = (1 << host.pod_gpus) - 1
         self.fleet.reindex(host)
+        for name in start.spec.versions:
+            self._count_pin(host, self.stock(name), change)
+
+    def _count_pin(self, host: MachineEntry, stock: VersionState, change: int) -> None:
         count = host.live.pop(stock, 0) + change
         if count > 0:
             host.live[stock] = count

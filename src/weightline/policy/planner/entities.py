@@ -67,6 +67,8 @@ class MachineEntry:
     busy_gpus: Mask = 0
     gpu_users: dict[int, int] = field(default_factory=dict)
     """Starts on each GPU. There can be two while the records of one commit are being applied."""
+    pod_gpus: int = 0
+    """Pods take GPUs by count, since Kubernetes picks the devices. A machine has only Pods, or none."""
     free_block: int = 0
     """The size of its largest aligned block of free GPUs."""
     live: dict[VersionState, int] = field(default_factory=dict)
@@ -105,10 +107,10 @@ class MachineEntry:
         stored = sum([stock.room_bytes for stock in self.held])
         return self.disk_bytes - min(stored, self.used_bytes or stored)
 
-    def has_room(self, stock: VersionState, pinned: Iterable[VersionState] | None = None) -> bool:
-        """Whether the version fits beside what cannot be evicted. `pinned` replaces what is pinned now."""
-        fixed = {stock, *(self.live if pinned is None else pinned), *self.protected}
-        return sum([s.room_bytes for s in fixed]) <= self.disk_bytes or _room_for(fixed) <= self.disk_bytes
+    def has_room(self, stocks: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
+        """Whether the versions fit beside what cannot be evicted. `pinned` replaces what is pinned now."""
+        fixed = {*stocks, *(self.live if pinned is None else pinned), *self.protected}
+        return sum([s.room_bytes for s in fixed]) <= self.disk_bytes or room_for(fixed) <= self.disk_bytes
 
 
 class Spread:
@@ -192,7 +194,8 @@ class VersionState:
         return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}
 
 
-def _room_for(stocks: Iterable[VersionState]) -> int:
+def room_for(stocks: Iterable[VersionState]) -> int:
+    """The bytes that the versions take together on one disk, with shared files counted once."""
     own, shared = 0, {}
     for stock in stocks:
         if stock.version:

@@ -1,10 +1,11 @@
 """The rules that a machine must pass to take a start. One table decides, refuses and explains."""
 
 from collections.abc import Callable, Sequence
+from functools import reduce
 from typing import NamedTuple
 
-from weightline.policy.planner.entities import MachineEntry, VersionState
-from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.entities import MachineEntry, VersionState, room_for
+from weightline.policy.planner.fleet import Fleet, Stocks
 from weightline.policy.planner.masks import Mask, without
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
@@ -15,11 +16,24 @@ from weightline.records.units import format_bytes
 class Need(NamedTuple):
     """What one start asks of a machine."""
 
-    stock: VersionState
+    stocks: Stocks
+    """Every version that it pins, the main one first."""
     spec: StartSpec
     gpus: int
     deployment: str | None = None
     avoided: Mask = 0
+
+    @property
+    def stock(self) -> VersionState:
+        return self.stocks[0]
+
+    @property
+    def room_bytes(self) -> int:
+        return room_for(self.stocks) if self.stocks[1:] else self.stock.room_bytes
+
+    @property
+    def versions(self) -> str:
+        return " with ".join(self.spec.versions)
 
     @property
     def machine(self) -> str:
@@ -41,7 +55,7 @@ class Need(NamedTuple):
 
     @property
     def size(self) -> str:
-        return format_bytes(self.stock.room_bytes)
+        return format_bytes(self.room_bytes)
 
 
 class Rule(NamedTuple):
@@ -91,8 +105,8 @@ def _held_back_refusal(fleet: Fleet, need: Need) -> str:
 
 DISK_SIZE = Rule(
     Code.MODEL_TOO_LARGE,
-    lambda fleet, need: fleet.large_enough(need.stock.room_bytes),
-    lambda fleet, need: f"{need.stock.name} takes {need.size}, more than the disk of any {need.machine}",
+    lambda fleet, need: fleet.large_enough(need.room_bytes),
+    lambda fleet, need: f"{need.versions} takes {need.size}, more than the disk of any {need.machine}",
     lambda host, need: f"has a disk of {format_bytes(host.disk_bytes)}, and the version takes {need.size}",
 )
 LASTING = (
@@ -122,6 +136,16 @@ LASTING = (
             "only those under `params` in the runtimes file can be set"
         ),
         lambda host, need: f"does not let a start set {need.params}",
+    ),
+    Rule(
+        Code.UNKNOWN_PARAM,
+        lambda fleet, need: reduce(without, fleet.lacking_versions(need.spec).values(), fleet.registered),
+        lambda fleet, need: (
+            f"the {need.runtime} needs further versions; add "
+            + " ".join(f"--with {name}=VERSION" for name in fleet.lacking_versions(need.spec))
+        ),
+        lambda host, need: f"has a {need.runtime} that needs further versions",
+        "missing_version",
     ),
     Rule(
         Code.NO_CAPACITY,
@@ -163,9 +187,9 @@ NOT_HELD_BACK = Rule(
 )
 DISK_ROOM = Rule(
     Code.NO_DISK_SPACE,
-    lambda fleet, need: fleet.not_known_cramped(need.stock),
+    lambda fleet, need: fleet.not_known_cramped(need.stocks),
     lambda fleet, need: (
-        f"no {need.machine} with free GPUs has {need.size} for {need.stock.name} beside its pinned and kept "
+        f"no {need.machine} with free GPUs has {need.size} for {need.versions} beside its pinned and kept "
         "copies; stop some starts or keep fewer copies"
     ),
     lambda host, need: "has no disk room beside its pinned and kept copies",
@@ -193,7 +217,7 @@ def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | N
 
 def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str, str]:
     """For each machine, the first rule that turns it away, or else how it would serve."""
-    fleet.rule_out_cramped(need.stock, sum(host.bit for host in hosts))
+    fleet.rule_out_cramped(need.stocks, sum(host.bit for host in hosts))
     verdicts = [(rule, rule.passing(fleet, need)) for rule in ALL]
 
     def verdict(host: MachineEntry) -> str:
@@ -203,7 +227,7 @@ def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str
             return "has free GPUs, but its disk is slow"
         return (
             "has free GPUs and a copy"
-            if need.stock in host.held
+            if all(stock in host.held for stock in need.stocks)
             else "has free GPUs, but would have to fetch"
         )
 

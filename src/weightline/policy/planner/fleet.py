@@ -3,6 +3,8 @@
 import heapq
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from functools import reduce
+from operator import and_
 
 from weightline.policy.planner.entities import MachineEntry, VersionState
 from weightline.policy.planner.gpus import free_gpus, largest_free_block
@@ -11,6 +13,8 @@ from weightline.records.machines import Duty, Machine, MachineSpec
 from weightline.records.starts import StartSpec
 
 Trait = tuple[str | int | None, ...]
+Stocks = tuple[VersionState, ...]
+"""The versions that one start pins."""
 
 _REMEMBERED_VERSIONS = 64
 
@@ -25,6 +29,7 @@ def _traits(spec: MachineSpec) -> Iterator[Trait]:
         for name in (runtime, None) if runtime == spec.default_runtime else (runtime,):
             yield "runtime", name
             yield from (("param", name, param) for param in params)
+            yield from (("with", name, needed) for needed in spec.runtime_versions.get(runtime, ()))
 
 
 class Fleet:
@@ -57,8 +62,9 @@ class Fleet:
         self.disk_bytes = 0
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
+        self._further_names: set[str] = set()
         self._spare_indexes: list[int] = []
-        self._cramped: dict[VersionState, Mask] = {}
+        self._cramped: dict[Stocks, Mask] = {}
         self._large_enough: dict[int, Mask] = {}
 
     @property
@@ -105,6 +111,7 @@ class Fleet:
         for each in filter(None, (host.spec, spec)):
             self.registered ^= host.bit
             self.by_free_gpus += [0] * (each.gpus + 1 - len(self.by_free_gpus))
+            self._further_names.update(*each.runtime_versions.values())
             for trait in set(_traits(each)):
                 self._traits[trait] ^= host.bit
                 if not self._traits[trait]:
@@ -165,6 +172,11 @@ class Fleet:
             mask &= self._traits.get(("param", spec.runtime, param), 0)
         return mask
 
+    def lacking_versions(self, spec: StartSpec) -> dict[str, Mask]:
+        """By each name that the start gives no version for: the machines whose runtime needs one."""
+        names = sorted(self._further_names - spec.with_versions.keys())
+        return {name: mask for name in names if (mask := self._traits.get(("with", spec.runtime, name)))}
+
     def suited(self, spec: StartSpec) -> Mask:
         return self.labelled(spec) & self.with_runtime(spec) & self.with_params(spec)
 
@@ -207,26 +219,26 @@ class Fleet:
             self._large_enough[size] = sum(host.bit for host in self.hosts if host.disk_bytes >= size)
         return self._large_enough[size]
 
-    def has_room(self, host: MachineEntry, stock: VersionState) -> bool:
-        return bool(self._surely_roomy(stock) & host.bit) or host.has_room(stock)
+    def has_room(self, host: MachineEntry, stocks: Stocks) -> bool:
+        return bool(self._surely_roomy(stocks) & host.bit) or host.has_room(stocks)
 
-    def not_known_cramped(self, stock: VersionState) -> Mask:
+    def not_known_cramped(self, stocks: Stocks) -> Mask:
         """All but the machines that `rule_out_cramped` has found to lack disk room for the version."""
-        cramped = self._cramped.get(stock)
-        return without(self.registered, cramped) | self._surely_roomy(stock) if cramped else self.registered
+        cramped = self._cramped.get(stocks)
+        return without(self.registered, cramped) | self._surely_roomy(stocks) if cramped else self.registered
 
-    def _surely_roomy(self, stock: VersionState) -> Mask:
+    def _surely_roomy(self, stocks: Stocks) -> Mask:
         """A copy proves that there is room, unless another start's fetch is about to need that room."""
-        return without(stock.holders, self.awaited)
+        return reduce(and_, [stock.holders for stock in stocks], without(self.registered, self.awaited))
 
-    def rule_out_cramped(self, stock: VersionState, candidates: Mask) -> None:
+    def rule_out_cramped(self, stocks: Stocks, candidates: Mask) -> None:
         """Checks all candidates once, so that the rest of a request that fits few of them checks none."""
-        found = sum(self.hosts[i].bit for i in members(candidates) if not self.hosts[i].has_room(stock))
-        self._cramped[stock] = self._cramped.pop(stock, 0) | found
+        found = sum(self.hosts[i].bit for i in members(candidates) if not self.hosts[i].has_room(stocks))
+        self._cramped[stocks] = self._cramped.pop(stocks, 0) | found
         if len(self._cramped) > _REMEMBERED_VERSIONS:
             del self._cramped[next(iter(self._cramped))]
 
     def room_changed(self, host: MachineEntry) -> None:
-        for stock, mask in self._cramped.items():
+        for stocks, mask in self._cramped.items():
             if mask & host.bit:
-                self._cramped[stock] = mask ^ host.bit
+                self._cramped[stocks] = mask ^ host.bit

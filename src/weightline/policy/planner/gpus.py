@@ -8,9 +8,15 @@ from collections import Counter
 from functools import lru_cache
 
 from weightline.records.machines import MachineSpec
+from weightline.records.starts import Start
 
 FreeGpus = tuple[tuple[int, int], ...]
 """For each: its index in a start's `gpus`, and its device number."""
+
+
+def gpus_of(start: Start) -> int:
+    """How many GPUs a start takes on its machine. A Pod's has no indexes, since Kubernetes picks them."""
+    return (start.spec.gpus or 0) if start.owner else len(start.gpus)
 
 
 def free_gpus(spec: MachineSpec, busy: int) -> FreeGpus:

@@ -8,6 +8,7 @@ from weightline.policy.planner import filters
 from weightline.policy.planner.entities import MachineEntry
 from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.gpus import gpus_of
 from weightline.policy.planner.masks import Mask, members, without
 from weightline.policy.state import CatalogState
 
@@ -82,12 +83,12 @@ class HoldingBack:
         if self._gpus_beside_replicas(host, need.deployment) < need.gpus:
             return False
         starts = self._state.starts_on[host.name].values()
-        own = {start.spec.version for start in starts if start.deployment == need.deployment}
-        return host.has_room(need.stock, [stock for stock in host.live if stock.name in own])
+        own = {name for s in starts if s.deployment == need.deployment for name in s.spec.versions}
+        return host.has_room(need.stocks, [stock for stock in host.live if stock.name in own])
 
     def _gpus_beside_replicas(self, host: MachineEntry, deployment: str | None) -> int:
         """Beside those of one deployment, or of any."""
         starts = self._state.starts_on[host.name].values()
         return host.gpus - sum(
-            len(s.gpus) for s in starts if s.deployment and deployment in (None, s.deployment)
+            gpus_of(s) for s in starts if s.deployment and deployment in (None, s.deployment)
         )

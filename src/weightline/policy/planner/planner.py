@@ -14,7 +14,7 @@ from weightline.policy.planner.copy_index import CopyIndex
 from weightline.policy.planner.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
-from weightline.policy.planner.gpus import free_gpus, pick
+from weightline.policy.planner.gpus import free_gpus, gpus_of, pick
 from weightline.policy.planner.holding_back import HoldingBack
 from weightline.policy.planner.masks import Mask, members, shun, without
 from weightline.policy.planner.placement import (
@@ -145,7 +145,7 @@ class Planner:
         self._spreading.count(old, -1)
         self._spreading.count(new, 1)
         ledger.set_start(old, new, now)
-        if not (new and new.machine) or (old and old.machine == new.machine):
+        if not (new and new.machine) or (old and (old.machine, old.spec) == (new.machine, new.spec)):
             return
         host = self._fleet.host(new.machine)
         if host.fetches and self._fleet.awaited & host.bit:
@@ -237,11 +237,11 @@ class Planner:
             return 0
         if not filters.passing(self._fleet, need, (*filters.LASTING, filters.USABLE)) & host.bit:
             return 0
-        ending = Counter(start.spec.version for start in leaving)
+        ending = Counter(name for start in leaving for name in start.spec.versions)
         pinned = [stock for stock, starts in host.live.items() if starts > ending[stock.name]]
-        if not (self._fleet.has_room(host, need.stock) or host.has_room(need.stock, pinned)):
+        if not (self._fleet.has_room(host, need.stocks) or host.has_room(need.stocks, pinned)):
             return 0
-        free = (host.level or 0) + sum(len(start.gpus) for start in leaving)
+        free = (host.level or 0) + sum(gpus_of(start) for start in leaving)
         return free // need.gpus if need.gpus else MAX_REPLICAS
 
     def hold_back(self, deployment: str, spec: StartSpec | None) -> str | None:
@@ -284,11 +284,14 @@ class Planner:
     def _need(
         self, spec: StartSpec, deployment: str | None = None, avoid: Collection[str] = ()
     ) -> Need | Reason:
-        stock = self._ledger.stocks.get(spec.version)
-        if stock is None or stock.version is None:
-            return Reason(Code.UNKNOWN_VERSION, f"{spec.version} is not a saved version")
-        gpus = stock.version.gpus if spec.gpus is None else spec.gpus
-        return Need(stock, spec, gpus, deployment, self._fleet.mask(avoid) if avoid else 0)
+        stocks, gpus = [], spec.gpus
+        for name in spec.versions:
+            stock = self._ledger.stocks.get(name)
+            if stock is None or stock.version is None:
+                return Reason(Code.UNKNOWN_VERSION, f"{name} is not a saved version")
+            stocks.append(stock)
+            gpus = stock.version.gpus if gpus is None else gpus
+        return Need(tuple(stocks), spec, gpus or 0, deployment, self._fleet.mask(avoid) if avoid else 0)
 
     def _choose(self, need: Need, within: Mask, now: float) -> Choice | None:
         """The best of the machines that the start prefers and that are `within`."""
@@ -297,11 +300,23 @@ class Planner:
             candidates = self._spreading.preferred(need, shun(candidates, fleet.slow_disks)) & within
             if not candidates:
                 break
-            choice = self._chooser.choose(need.stock, need.gpus, candidates, now)
-            if fleet.has_room(choice.host, need.stock):
+            choice = self._soonest(need, candidates, now)
+            if fleet.has_room(choice.host, need.stocks):
                 return choice
-            fleet.rule_out_cramped(need.stock, candidates)
+            fleet.rule_out_cramped(need.stocks, candidates)
         return None
+
+    def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
+        """A machine has one link, so the fetches of a start's further versions add to its wait."""
+        groups = [(0.0, candidates)]
+        for stock in need.stocks[1:]:
+            fetch_s = self._ledger.fetch_s(stock)
+            split = [(s, mask & stock.holders) for s, mask in groups]
+            split += [(s + fetch_s, without(mask, stock.holders)) for s, mask in groups]
+            groups = [group for group in split if group[1]]
+        choices = [(s, self._chooser.choose(need.stock, need.gpus, mask, now)) for s, mask in groups]
+        extra_s, choice = min(choices, key=lambda each: each[0] + each[1].seconds)
+        return choice._replace(seconds=choice.seconds + extra_s)
 
     def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Assignment]]:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
@@ -328,7 +343,8 @@ class Planner:
             for start in list(fetch.waiting.values()):
                 if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
                     continue
-                need = Need(stock, start.spec, len(start.gpus), start.deployment, fleet.mask(avoid(start)))
+                stocks = tuple(map(self._ledger.stock, start.spec.versions))
+                need = Need(stocks, start.spec, gpus_of(start), start.deployment, fleet.mask(avoid(start)))
                 self._spreading.count(start, -1)
                 choice = self._choose(need, within, now)
                 self._spreading.count(start, 1)
@@ -411,4 +427,4 @@ def _spot(need: Need, choice: Choice) -> Assignment:
     host = choice.host
     why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
     gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus) if host.spec else ()
-    return Assignment(host.name, gpus, need.stock not in host.held, why)
+    return Assignment(host.name, gpus, any(stock not in host.held for stock in need.stocks), why)

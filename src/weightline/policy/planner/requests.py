@@ -70,8 +70,8 @@ class Requests:
         room = (stock.holders & fleet.staying).bit_count()
         if room >= wanted:
             return None
-        others = without(fleet.staying & fleet.not_known_cramped(stock), stock.holders)
-        roomy = (i for i in members(others) if fleet.hosts[i].has_room(stock))
+        others = without(fleet.staying & fleet.not_known_cramped((stock,)), stock.holders)
+        roomy = (i for i in members(others) if fleet.hosts[i].has_room((stock,)))
         room += len(list(islice(roomy, wanted - room)))
         if room >= wanted:
             return None
@@ -167,7 +167,9 @@ class Requests:
         for _ in range(missing):
             if not self._ledger.effort.left:
                 return
-            best = fleet.emptiest(prefer(candidates & fleet.not_known_cramped(stock), warmer.suited(stock)))
+            best = fleet.emptiest(
+                prefer(candidates & fleet.not_known_cramped((stock,)), warmer.suited(stock))
+            )
             if not without(best, racks_used):
                 racks_used = 0
             host = warmer.begin(stock, without(best, racks_used), Purpose.OPERATOR, math.inf, now)
@@ -175,6 +177,6 @@ class Requests:
                 candidates ^= host.bit
                 racks_used |= fleet.rack(host.rack)
             elif best:
-                fleet.rule_out_cramped(stock, best)
+                fleet.rule_out_cramped((stock,), best)
             else:
                 return

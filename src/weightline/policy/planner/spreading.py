@@ -3,6 +3,7 @@
 from weightline.policy.planner.entities import Spread
 from weightline.policy.planner.filters import Need
 from weightline.policy.planner.fleet import Fleet
+from weightline.policy.planner.gpus import gpus_of
 from weightline.policy.planner.masks import Mask, shun, without
 from weightline.records.starts import Start, StartSpec, State
 
@@ -27,7 +28,7 @@ class Spreading:
         if start is None or start.machine is None or start.state is State.STOPPING:
             return
         host = self._fleet.host(start.machine)
-        if not start.gpus:
+        if not gpus_of(start):
             self._gpuless.count(host.name, host.bit, change)
         if start.deployment:
             release = _release(start.deployment, start.spec)

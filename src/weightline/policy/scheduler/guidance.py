@@ -179,7 +179,7 @@ class Guide:
 
     def _is_awaited(self, machine: str, version: str) -> bool:
         starts = self._cache.state.starts_on[machine].values()
-        return any(start.state is State.QUEUED and start.spec.version == version for start in starts)
+        return any(start.state is State.QUEUED and version in start.spec.versions for start in starts)
 
     def _peer(self, name: str) -> Peer:
         spec = self._cache.state.machines[name].spec
