@@ -12,7 +12,7 @@ from weightline.transfer.wire import CHUNK_LIST
 MIN_WINDOW_CHUNKS = 5
 WINDOW_CHUNK_BYTES = 1024 * 1024
 """A larger chunk counts as several, so that reads of the origin stay within their memory."""
-MAX_WINDOW_PIECES = 256
+MAX_WINDOW_PIECES = 1024
 REFILL_AT = 0.7
 """Asking in batches saves messages and makes long ranges."""
 HELP_MARGIN_S = 0.1
