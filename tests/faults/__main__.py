@@ -54,7 +54,7 @@ def run(
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
         disasters: Also restore backups and accept losses.
         overlaps: Also give a node a second fault during the first, or while it recovers.
-        upgrade_from: An earlier release's src folder, from which to upgrade node by node. Implies --hosts.
+        upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
         priority: Whether controllers may raise their own priority. Denying it implies --hosts.

@@ -65,7 +65,7 @@ class Hosts(Local):
         self._roots = {node: folder / "hosts" / node for node in nodes}
 
     def begin_with(self, release: Path) -> None:
-        """Clients run this earlier source tree throughout, and nodes until they are upgraded."""
+        """Clients run this earlier release throughout, and nodes until they are upgraded."""
         os.environ["PYTHONPATH"] = str(release.resolve())
         self.not_upgraded = [*self.controllers, "origin", *self.machines]
         self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
