@@ -160,6 +160,18 @@ def test_a_restore_undoes_no_retirement_or_revocation_and_finishes_by_itself(
         eventually(lambda: "was forgotten" in (cluster.layout.logs / "m1.log").read_text())
 
 
+def test_a_restore_undoes_no_purge(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=1, controllers=1), tmp_path / "catalog.backup"
+    publish(cluster, "m:1", warm=0)
+    generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+    for command in ("retire", "purge"):
+        weightline_json(command, "m:1", cluster=cluster)
+    weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+    with cluster.client() as client:
+        assert client.get_version("m:1").purged
+        assert client.verify(version="m:1") == []
+
+
 def test_a_purged_version_leaves_the_mirror_and_still_shows_and_guards_its_files(
     up: Up, tmp_path: Path
 ) -> None:

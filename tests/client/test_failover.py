@@ -9,6 +9,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from weightline.client import Client, ClusterFile, Code, WeightlineError
+from weightline.client.controllers import Call
+from weightline.client.controllers import Controllers as ClientControllers
 
 EMPTY = 200, {"items": [], "next": None}
 
@@ -94,6 +96,14 @@ def test_a_call_moves_on_with_the_same_key_and_stays_with_the_controller_that_an
     port, key, body = controllers.requests[len(ports)]
     assert port == ports[-1]
     assert (key != keys[0], body != bodies[0]) == (True, True)
+
+
+def test_a_call_that_must_not_be_repeated_moves_on_only_while_it_cannot_have_acted(controllers):
+    controllers.replies = [refusal(429, Code.OVERLOADED), "drop", EMPTY]
+    call = Call("POST", "/v1/catalog/restore", b"", {}, 60, instead_of_retrying="look first")
+    with pytest.raises(WeightlineError, match="the outcome is unknown, so look first"):
+        ClientControllers(controllers.urls, None).ask(call, 60)
+    assert len(controllers.requests) == 2
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.support.origin import noise, save, write_folder
+from tests.support.scheduling import manifest
 from tests.support.transfer import until
 from weightline.controller.leader.audit import Audit
 from weightline.origin.examiner import Examiner
@@ -15,7 +16,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import RecordDamage
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code, Reason
-from weightline.records.versions import Version
+from weightline.records.versions import Damage, Version
 
 FILES = {"a": noise(200_000, "a"), "b/a": noise(200_000, "b")}
 
@@ -39,6 +40,26 @@ async def leader(origin, tmp_path, monkeypatch):
     yield ledger
     running.cancel()
     await asyncio.wait([running])
+
+
+async def test_overlapping_verifications_share_a_pass_that_began_after_their_calls():
+    state, passes = SchedulerCache(), []
+    state.write(Version("m:1", manifest("m:1"), 1, 0.0))
+
+    async def damage_in(files, read):
+        passes.append(answer := asyncio.get_running_loop().create_future())
+        return await answer
+
+    catalog = SimpleNamespace(state=state.state, format=1)
+    audit = Audit(catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time)
+    first = asyncio.create_task(audit.verify("m:1", ()))
+    await until(lambda: len(passes) == 1)
+    later = [asyncio.create_task(audit.verify("m:1", ())) for _ in range(10)]
+    await asyncio.sleep(0)
+    passes[0].set_result([])
+    await until(lambda: len(passes) == 2)
+    passes[1].set_result(found := [Damage("weights", "")])
+    assert await asyncio.gather(first, *later) == [({"m:1": []}, 0)] + [({"m:1": found}, 0)] * 10
 
 
 def report(ledger: SchedulerCache, message: str) -> None:

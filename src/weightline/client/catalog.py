@@ -75,7 +75,16 @@ class CatalogClient(Client):
         probe = {"probed": "true", "answered": ",".join(self._answering(without))}
         query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe)
         headers = self._headers | {"Content-Type": "application/octet-stream"}
-        call = Call("POST", f"/v1/catalog/restore?{query}", path.read_bytes(), headers, LONG_CALL_S)
+        # A second controller would refuse it, and advise discarding the generation that the first one began.
+        advice = "see with `weightline catalog status` whether a new generation has begun"
+        call = Call(
+            "POST",
+            f"/v1/catalog/restore?{query}",
+            path.read_bytes(),
+            headers,
+            LONG_CALL_S,
+            instead_of_retrying=advice,
+        )
         self.catalog()  # Finds a controller that answers, since this call must not go to two.
         return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
 

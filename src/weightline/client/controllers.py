@@ -57,6 +57,8 @@ class Call:
     headers: Mapping[str, str]
     timeout_s: float
     stream: bool = False
+    instead_of_retrying: str | None = None
+    """If set, a copy that may have had its effect is not sent again, and this tells the user what to do."""
 
 
 class Attempt:
@@ -213,6 +215,9 @@ class _Race:
                 if attempt.error is None or self._is_final(attempt.error):
                     self._won(attempt)
                     return attempt
+                if (advice := self._call.instead_of_retrying) and attempt.may_have_acted:
+                    message = f"{attempt.error}; the outcome is unknown, so {advice}"
+                    raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "outcome_unknown")
                 self._failed(attempt, attempt.error)
         finally:
             for attempt in self._running:

@@ -81,10 +81,13 @@ class Recovery:
         try:
             await catalog.barrier()
             generation = catalog.generation
-            retired = (await self.known_facts(catalog.cluster, need_origin=True) or Lasting()).retired
+            facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
-                    command = SaveVersion(manifest, gpus, 0, purged, retired=manifest.version in retired)
+                    name = manifest.version
+                    command = SaveVersion(
+                        manifest, gpus, 0, purged or name in facts.purged, retired=name in facts.retired
+                    )
                     await self._submitter.submit(command)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:

@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: which cluster this is, retired versions and revoked machines.
+"""Facts that a restore must not undo: the cluster's id, retired and purged versions, and revoked machines.
 
 They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
 credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
@@ -25,23 +25,28 @@ class Lasting(Data):
     retired: frozenset[str] = frozenset()
     revoked: frozenset[tuple[str, str]] = frozenset()
     """Pairs of a machine's name and a credential."""
+    purged: frozenset[str] = frozenset()
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
         cluster = newer.cluster or self.cluster
-        return Lasting(cluster, self.retired | newer.retired, self.revoked | newer.revoked)
+        return Lasting(
+            cluster, self.retired | newer.retired, self.revoked | newer.revoked, self.purged | newer.purged
+        )
 
 
 def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
-    retired, revoked = set[str](), set[tuple[str, str]]()
+    retired, purged, revoked = set[str](), set[str](), set[tuple[str, str]]()
     for record in records:
         if type(record) is Version and record.retired:
             retired.add(record.name)
+            if record.purged:
+                purged.add(record.name)
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
-    return Lasting(cluster, frozenset(retired), frozenset(revoked))
+    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged))
 
 
 def recall(config: ControllerConfig) -> Lasting:

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
 from weightline.origin.examiner import Examiner
+from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
 from weightline.records.machines import Duty, Machine
@@ -35,7 +36,11 @@ SAVE_WAITS_S = 5.0
 FORGET_WAITS_S = 2.0
 VERIFY_BYTES = 20 * 1000**3
 VERIFY_UNCACHED = 200
+VERIFY_AT_ONCE = 8
 MOST_NOTICES = 5
+
+_Findings = tuple[dict[str, list[Damage]], int]
+"""The damage in each version, and how many versions were too large to be read as well."""
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +66,8 @@ class Audit:
         """SHA-256s that one version has lost or regained, and that others may share."""
         self._to_read: asyncio.Queue[str] = asyncio.Queue()
         """Versions with one damaged file, whose other files are then read too."""
+        self._passes: dict[object, tuple[asyncio.Task[_Findings], bool]] = {}
+        """By what `verify` was asked: the latest pass, and whether it has yet to begin."""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -130,10 +137,28 @@ class Audit:
             message = "a file of this version may be damaged at the origin, and is being read; try again soon"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "origin_being_read") from None
 
-    async def verify(
-        self, version: str | None, machines: Collection[str]
-    ) -> tuple[dict[str, list[Damage]], int]:
-        """The damage in each version, and how many of them were too large to be read as well."""
+    async def verify(self, version: str | None, machines: Collection[str]) -> _Findings:
+        """Callers who ask the same during one pass share the next, which begins after all of their calls."""
+        asked = version, frozenset(machines)
+        earlier, waiting = self._passes.get(asked, (None, False))
+        if earlier and waiting:
+            return await asyncio.shield(earlier)
+
+        async def take_turn() -> _Findings:
+            if earlier:
+                await asyncio.wait([earlier])
+            self._passes[asked] = task, False
+            try:
+                return await self._verify(version, machines)
+            finally:
+                if self._passes[asked][0] is task:
+                    del self._passes[asked]
+
+        task: asyncio.Task[_Findings] = asyncio.create_task(take_turn())
+        self._passes[asked] = task, True
+        return await asyncio.shield(task)
+
+    async def _verify(self, version: str | None, machines: Collection[str]) -> _Findings:
         if version:
             names = [version]
         else:
@@ -141,17 +166,17 @@ class Audit:
             names += [] if machines else self._uncached(VERIFY_UNCACHED)
         budget, unread = VERIFY_BYTES, 0
         seen: set[str] = set()
-        findings = {}
+        to_read: dict[str, Collection[str]] = dict.fromkeys(names, ())
         for name in names:
             sizes = {f.sha256: f.bytes for f in self._files(name) if f.sha256 not in seen}
             if version or sum(sizes.values()) <= budget:
                 budget -= sum(sizes.values())
                 seen.update(sizes)
-                findings[name] = await self.examine(name, sizes)
+                to_read[name] = sizes
             else:
                 unread += 1
-                findings[name] = await self.examine(name)
-        return findings, unread
+        damage = await in_parallel(lambda name: self.examine(name, to_read[name]), to_read, VERIFY_AT_ONCE)
+        return dict(zip(to_read, damage, strict=True)), unread
 
     async def before_losing(self, machines: Collection[str]) -> None:
         """Examines the versions that only these machines have, as far as a caller can wait."""

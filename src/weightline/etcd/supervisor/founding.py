@@ -80,7 +80,7 @@ async def _write(etcd: Etcd, writes: Iterable[staging.Write]) -> None:
 
 
 async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
-    """Drops what a lost write may have changed, and repeats the retirements and revocations."""
+    """Drops what a lost write may have changed, and repeats retirements, purges and revocations."""
     revoked: defaultdict[str, list[str]] = defaultdict(list)
     for name, credential in sorted(lasting.revoked):
         revoked[name].append(credential)
@@ -106,7 +106,11 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
     async for deployment in _records(etcd, Deployment):
         changes.append(replace(deployment, restored=True))
     async for version in _records(etcd, Version):
-        if version.name in lasting.retired and not version.retired:
+        if version.name in lasting.purged and not version.purged:
+            changes.append(
+                replace(version, retired=True, warm=0, keep=0, purged=True, origin_broken=False, damage=())
+            )
+        elif version.name in lasting.retired and not version.retired:
             changes.append(replace(version, retired=True, warm=0, keep=0))
     return changes
 
