@@ -5,11 +5,11 @@ from itertools import repeat
 from pathlib import Path
 
 import pytest
-from aiohttp import web
 
 from tests.support.origin import noise
 from tests.support.transfer import Rig, transfer_rig, until
-from weightline.origin.server import StandIn
+from weightline.origin.http_server import Reply, Request
+from weightline.origin.server import StandIn, range_in
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code
 
@@ -31,27 +31,25 @@ class Mischief:
         self.starts: list[int] = []
         get, spot = StandIn._get, int(0.4 * SIZE)
 
-        async def misbehave(stand_in: StandIn, request: web.BaseRequest, key: str) -> web.StreamResponse:
-            if "/data/" not in key or request.method != "GET":
-                return await get(stand_in, request, key)
-            start, stop, _ = request.http_range.indices(SIZE)
+        def misbehave(stand_in: StandIn, request: Request, key: str) -> Reply | None:
+            if "/data/" not in key or request.command != "GET":
+                return get(stand_in, request, key)
+            start, stop = range_in(request.headers["range"], SIZE)
             self.starts.append(start)
             fault = next(self.left, None) if start <= spot < stop else None
             if isinstance(fault, int):
-                return web.Response(status=fault, body=b"!" * (stop - start))
+                return Reply(fault, b"!" * (stop - start))
             if fault == WHOLE:
-                request = request.clone(
-                    headers={k: v for k, v in request.headers.items() if k.lower() != "range"}
-                )
+                del request.headers["range"]
             elif fault == DROP:
-                cut_at[request.transport] = spot
-            return await get(stand_in, request, key)
+                cut_at[request] = spot
+            return get(stand_in, request, key)
 
         send, cut_at = StandIn._send, {}
 
-        async def send_until_cut(stand_in, request, response, descriptor, at, end) -> None:
-            cut = cut_at.pop(request.transport, None)
-            await send(stand_in, request, response, descriptor, at, cut or end)
+        def send_until_cut(stand_in, request, descriptor, at, end) -> None:
+            cut = cut_at.pop(request, None)
+            send(stand_in, request, descriptor, at, cut or end)
             if cut:
                 raise EOFError
 

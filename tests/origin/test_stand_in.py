@@ -156,3 +156,35 @@ async def test_a_crash_in_mid_upload_costs_only_time(tmp_path):
         assert await read_all(origin.reader(), await task) == files
         assert await read_all(origin.reader(), earlier.files) == {"w": noise(2 * MIB)}
         assert origin.drafts() == []
+
+
+async def test_a_far_origin_answers_late_and_limits_each_connection(tmp_path):
+    async with origin_in_loop(tmp_path / "origin", far=True) as origin:
+        await call(origin, "PUT", "/weightline/a", origin.admin_token, noise(17_000_000))
+        began = time.monotonic()
+        assert await call(origin, "GET", "/weightline/a", origin.admin_token) == (200, noise(17_000_000))
+        assert time.monotonic() - began >= 0.03 + 0.2
+
+
+@pytest.mark.parametrize(
+    ("asked", "status", "body"),
+    [("2-3", 206, b"cd"), ("4-", 206, b"ef"), ("-2", 206, b"ef"), ("5-99", 206, b"f"), ("6-7", 416, None)]
+    + [(malformed, 400, None) for malformed in ("-", "a-b", "0-1,3-4")],
+)
+async def test_ranges(origin, asked, status, body):
+    await call(origin, "PUT", "/weightline/a", origin.admin_token, b"abcdef")
+    headers = {"authorization": f"Bearer {origin.admin_token}", "range": f"bytes={asked}"}
+    async with aiohttp.request("GET", f"{origin.url}/weightline/a", headers=headers) as reply:
+        assert reply.status == status and body in (None, await reply.read())
+
+
+async def test_a_connection_that_goes_quiet_is_closed_and_holds_up_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr("weightline.origin.http_server.IDLE_S", 1.0)
+    async with origin_in_loop(tmp_path / "origin") as origin:
+        reader, writer = await asyncio.open_connection(*origin.url.partition("//")[2].split(":"))
+        head = f"PUT /weightline/a HTTP/1.1\r\nauthorization: Bearer {origin.admin_token}\r\n"
+        writer.write(f"{head}content-length: 9\r\n\r\nhalf".encode())
+        assert (await call(origin, "GET", "/weightline/a", origin.admin_token))[0] == 404
+        assert await reader.read() == b""
+        writer.close()
+    assert origin.objects() == []

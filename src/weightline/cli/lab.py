@@ -32,6 +32,7 @@ def up(
     disk: str | None = None,
     link: str | None = None,
     origin_rate: str | None = None,
+    far_origin: bool | None = None,
     fleet: Path | None = None,
     runtimes: Path | None = None,
     dead_after: float | None = None,
@@ -56,6 +57,8 @@ def up(
         Each machine's rate, each way, like 125MB/s. Default: no limit.
     origin_rate
         The origin's total rate. Default: no limit.
+    far_origin
+        The origin answers late and limits each connection, as object storage does.
     fleet
         A workload file, or its `fleet` object. Other options override it.
     runtimes
@@ -76,6 +79,7 @@ def up(
         "runtimes": runtimes and str(runtimes.expanduser().absolute()),
         "dead_after_s": dead_after,
         "policy": policy,
+        "far_origin": far_origin,
         **{name: parse_setting(name, text) for name, text in quantities.items() if text is not None},
     }
     options = options_of_fleet(load_fleet(fleet)) if fleet else {}

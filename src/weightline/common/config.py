@@ -149,6 +149,8 @@ class OriginConfig(Config, kw_only=True):
     tokens_file: FilePath
     read_token_file: FilePath
     bytes_per_s: Size | None = None
+    far: bool = False
+    """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None
     credentials: FilePath | None = None
     """With it the origin serves HTTPS."""

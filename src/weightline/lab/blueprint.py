@@ -23,6 +23,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     disk_bytes: Count = 4_000_000_000
     link_bytes_per_s: Count | None = None
     origin_bytes_per_s: Count | None = None
+    far_origin: bool = False
     rack_bytes_per_s: Count | None = None
     disk_bytes_per_s: Count | None = None
     slow: dict[Index, Count] = {}

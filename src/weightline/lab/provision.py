@@ -57,7 +57,8 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
     options, addresses = blueprint.options, node.addresses
     common = {"dir": str(layout.disk(node.name)), "gate_file": str(layout.gate(node.name))}
     if node.role is Kind.ORIGIN:
-        return common | {"listen": addresses["http"], "bytes_per_s": options.origin_bytes_per_s}
+        pace = {"bytes_per_s": options.origin_bytes_per_s, "far": options.far_origin}
+        return common | {"listen": addresses["http"]} | pace
     if node.role is Kind.CONTROLLER:
         return common | {
             "listen_etcd_peer": addresses["etcd_peer"],

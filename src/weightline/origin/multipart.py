@@ -1,12 +1,12 @@
 """Uploads in parts. Each part goes straight to its place in one file, so finishing copies nothing."""
 
-import asyncio
 import os
+import threading
 import time
-
-from aiohttp import web
+from http import HTTPStatus
 
 from weightline.origin.disk import Draft, ObjectFiles
+from weightline.origin.http_server import Refusal
 
 _ABANDONED_S = 3600.0
 _FIRST_PART_S = 60.0
@@ -21,36 +21,36 @@ class MultipartUpload:
         self.touched_at = time.monotonic()
         self.sizes: dict[int, int] = {}
         self._stride = 0
-        self._begun = asyncio.Event()
+        self._begun = threading.Event()
         self.closed = False
 
-    async def offset_of(self, number: int, size: int) -> int:
+    def offset_of(self, number: int, size: int) -> int:
         self.touched_at = time.monotonic()
         if number == 1 and not self._begun.is_set():
             self._stride = size
             self._begun.set()
-        try:
-            await asyncio.wait_for(self._begun.wait(), _FIRST_PART_S)
-        except TimeoutError:
-            raise web.HTTPBadRequest(text="send the first part first") from None
+        if not self._begun.wait(_FIRST_PART_S):
+            raise Refusal(HTTPStatus.BAD_REQUEST, "send the first part first")
         if number < 1 or size > self._stride:
-            raise web.HTTPBadRequest(text="every part but the last must have the size of the first")
+            raise Refusal(HTTPStatus.BAD_REQUEST, "every part but the last must have the size of the first")
         return (number - 1) * self._stride
 
-    async def write(self, offset: int, pieces: list[bytes]) -> None:
+    def write(self, offset: int, block: memoryview) -> None:
         """A part that was given up and sent again may still be arriving when the upload ends."""
         if self.closed:
-            raise web.HTTPNotFound(text="the upload has ended")
-        await asyncio.to_thread(self.draft.write, offset, pieces)
+            raise Refusal(HTTPStatus.NOT_FOUND, "the upload has ended")
+        self.draft.write(offset, block)
 
     def close(self, parts: int) -> None:
         numbers = range(1, parts + 1)
         if self.sizes.keys() != set(numbers) or any(self.sizes[n] != self._stride for n in numbers[:-1]):
-            raise web.HTTPBadRequest(text="a part is missing or short")
+            raise Refusal(HTTPStatus.BAD_REQUEST, "a part is missing or short")
         self.closed = True
 
 
 class MultipartUploads:
+    """The uploads that are open, by id."""
+
     def __init__(self, disk: ObjectFiles) -> None:
         self._disk = disk
         self._open: dict[str, MultipartUpload] = {}
@@ -66,7 +66,7 @@ class MultipartUploads:
     def get(self, upload_id: str, key: str) -> MultipartUpload:
         upload = self._open.get(upload_id)
         if upload is None or upload.key != key:
-            raise web.HTTPNotFound(text="no such upload; it does not outlive a restart of the origin")
+            raise Refusal(HTTPStatus.NOT_FOUND, "no such upload; it does not outlive a restart of the origin")
         return upload
 
     def end(self, upload_id: str) -> None:

@@ -1,0 +1,212 @@
+"""An HTTP server with a thread for each connection.
+
+Threads send files and encrypt without the interpreter lock, so one process can use many cores.
+An event loop could use only one.
+"""
+
+import logging
+import os
+import select
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from typing import Any, NamedTuple
+from urllib.parse import parse_qsl, unquote
+
+from weightline.common.threads import try_to_start
+
+log = logging.getLogger(__name__)
+
+BLOCK_BYTES = 2 * 1024 * 1024
+IDLE_S = 120.0
+"""A connection that has made no progress for this long is closed."""
+_POLL_S = 0.1
+_DISCARD_S = 10.0
+_decrypting = threading.Lock()
+"""Reading TLS takes the interpreter lock for every 16 KiB, which is far slower if threads compete for it."""
+
+
+class Reply(NamedTuple):
+    status: int = 200
+    body: bytes = b""
+    headers: Mapping[str, str] = {}
+
+
+class Refusal(Exception):
+    def __init__(self, status: HTTPStatus, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Request(BaseHTTPRequestHandler):
+    """One connection, and the request that it is at. `answer` returns a reply, or None if it has sent one."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    connection: socket.socket
+    query: dict[str, str]
+    body_bytes: int
+
+    def __init__(
+        self,
+        connection: socket.socket,
+        answer: Callable[["Request"], Reply | None],
+        alive: Callable[[], None],
+    ) -> None:
+        self._answer = answer
+        self._alive = alive
+        self._unread_bytes = 0
+        no_server: Any = None
+        super().__init__(connection, ("", 0), no_server)
+
+    def do_GET(self) -> None:
+        self._alive()
+        path, _, query = self.path.partition("?")
+        self.path, self.query = unquote(path), dict(parse_qsl(query, keep_blank_values=True))
+        length = self.headers.get("content-length", "0")
+        if "transfer-encoding" in self.headers or not (length.isdecimal() and len(length) < 19):
+            self.send_error(HTTPStatus.LENGTH_REQUIRED, "give a Content-Length")
+            return
+        self.body_bytes = self._unread_bytes = int(length)
+        if reply := self._answer(self):
+            self.send_head(reply.status, reply.headers, len(reply.body), reply.body)
+        # A client reads a refusal only once it has sent its whole body.
+        give_up_at = time.monotonic() + _DISCARD_S
+        for _ in self.blocks():
+            if time.monotonic() > give_up_at:
+                raise TimeoutError
+        self._alive()
+
+    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
+
+    def log_message(self, format: str, *args: Any) -> None:
+        pass
+
+    @property
+    def is_closed(self) -> bool:
+        hung_up = select.poll()
+        hung_up.register(self.connection, select.POLLRDHUP)
+        return bool(hung_up.poll(0))
+
+    def blocks(self) -> Iterator[memoryview]:
+        """The body. Each block is valid until the next."""
+        buffer = memoryview(bytearray(min(self._unread_bytes, BLOCK_BYTES)))
+        while self._unread_bytes:
+            block = buffer[: self._unread_bytes]
+            # Some of the body may have been read along with the head.
+            begun = self.rfile.read1(len(block)) if self._unread_bytes == self.body_bytes else b""
+            block[: len(begun)] = begun
+            filled = len(begun)
+            while filled < len(block):
+                filled += self._receive(block[filled:])
+                self._alive()
+            self._unread_bytes -= filled
+            yield block
+
+    def send_head(self, status: int, headers: Mapping[str, str], length: int, body: bytes = b"") -> None:
+        lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        head = f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{lines}content-length: {length}\r\n\r\n"
+        self.connection.sendall(head.encode() + (b"" if self.command == "HEAD" else body))
+
+    def send_file(self, descriptor: int, offset: int, count: int) -> int:
+        """Returns how many bytes it sent, which is 0 at the file's end."""
+        self._alive()
+        if isinstance(self.connection, ssl.SSLSocket):
+            self.connection.sendall(block := os.pread(descriptor, count, offset))
+            return len(block)
+        return os.sendfile(self.connection.fileno(), descriptor, offset, count)
+
+    def _receive(self, into: memoryview) -> int:
+        if isinstance(self.connection, ssl.SSLSocket):
+            return self._decrypt(into)
+        if count := self.connection.recv_into(into, 0, socket.MSG_WAITALL):
+            return count
+        raise ConnectionResetError
+
+    def _decrypt(self, into: memoryview) -> int:
+        """Takes what has arrived. It waits only outside the lock, so a slow client holds up no other."""
+        filled = 0
+        self.connection.setblocking(False)
+        try:
+            with _decrypting, suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                while filled < len(into):
+                    if not (count := self.connection.recv_into(into[filled:])):
+                        raise ConnectionResetError
+                    filled += count
+        except ssl.SSLError:
+            raise ConnectionResetError from None
+        finally:
+            self.connection.setblocking(True)
+        if filled < len(into):
+            arrived = select.poll()
+            arrived.register(self.connection, select.POLLIN)
+            arrived.poll()
+        return filled
+
+
+class HttpServer:
+    """Accepts connections, and closes those that have gone quiet. Their sockets block with no time limit."""
+
+    def __init__(
+        self, listener: socket.socket, tls: ssl.SSLContext | None, answer: Callable[[Request], Reply | None]
+    ) -> None:
+        self._listener = listener
+        self._tls = tls
+        self._answer = answer
+        self._alive_at: dict[socket.socket, float] = {}
+        self._closing = threading.Lock()
+
+    def serve(self, stop: threading.Event) -> None:
+        self._listener.settimeout(_POLL_S)
+        sweep_at = 0.0
+        while not stop.is_set():
+            try:
+                self._accept()
+            except TimeoutError:
+                pass
+            except OSError as error:
+                log.debug("cannot accept a connection: %s", error)
+                stop.wait(_POLL_S / 10)
+            if (now := time.monotonic()) > sweep_at:
+                sweep_at = now + IDLE_S / 10
+                self._hang_up(now - IDLE_S)
+        self._hang_up(float("inf"))
+
+    def _accept(self) -> None:
+        connection = self._listener.accept()[0]
+        if self._tls:
+            connection = self._tls.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+        self._note_alive(connection)
+        if not try_to_start("origin", partial(self._converse, connection)):
+            self._close(connection)
+
+    def _converse(self, connection: socket.socket) -> None:
+        try:
+            with suppress(OSError):
+                if isinstance(connection, ssl.SSLSocket):
+                    connection.do_handshake()
+                Request(connection, self._answer, partial(self._note_alive, connection))
+        finally:
+            self._close(connection)
+
+    def _note_alive(self, connection: socket.socket) -> None:
+        self._alive_at[connection] = time.monotonic()
+
+    def _close(self, connection: socket.socket) -> None:
+        with self._closing:
+            del self._alive_at[connection]
+            connection.close()
+
+    def _hang_up(self, quiet_since: float) -> None:
+        with self._closing:
+            for connection, alive_at in self._alive_at.copy().items():
+                if alive_at < quiet_since:
+                    with suppress(OSError):
+                        # SSLSocket's own method would also drop the TLS state that its thread is using.
+                        socket.socket.shutdown(connection, socket.SHUT_RDWR)
