@@ -65,7 +65,7 @@ class Fleet:
         install = Installation(folder / "config", [], self.origin_url)
         self.token = install.tokens.admin[0]
         cap = {} if options.namespaces else {"bytes_per_s": round(fleet.origin_bytes_per_s)}
-        path = install.add_origin(folder / "origin", f"{host}:20000", **cap)
+        path = install.add_origin(folder / "origin", f"{host}:20000", far=fleet.far_origin, **cap)
         self.ca_file = str(path.with_name("credentials") / "ca.pem")
         origin = subprocess.Popen([sys.executable, "-m", "weightline.origin", path], stderr=subprocess.PIPE)
         exits.callback(origin.wait)

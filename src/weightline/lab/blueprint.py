@@ -36,7 +36,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 def options_of_fleet(fleet: Fleet) -> dict[str, object]:
     rates = ("link_bytes_per_s", "origin_bytes_per_s", "rack_bytes_per_s", "disk_bytes_per_s")
     return {
-        **{name: getattr(fleet, name) for name in ("machines", "racks", "gpus", "disk_bytes")},
+        **{name: getattr(fleet, name) for name in ("machines", "racks", "gpus", "disk_bytes", "far_origin")},
         **{name: round(rate) for name in rates if (rate := getattr(fleet, name))},
         "slow": {slow.machine: round(slow.link_bytes_per_s) for slow in fleet.slow},
     }

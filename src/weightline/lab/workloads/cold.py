@@ -27,6 +27,7 @@ class ColdBurst:
     killed_share: float = 0.0
     uplink_links: int | None = None
     steady_per_s: float = 0.0
+    far_origin: bool = False
     values: Values = "random"
 
     def generate(self, name: str, rng: Random) -> Workload:
@@ -72,6 +73,7 @@ class ColdBurst:
             disk_bytes=self.model_bytes * 5 // 4,
             link_bytes_per_s=link,
             origin_bytes_per_s=4 * link,
+            far_origin=self.far_origin,
             rack_bytes_per_s=self.uplink_links * link if self.uplink_links else None,
             slow=tuple(SlowMachine(index, link / 4) for index in self._some_machines(self.slow_share, rng)),
         )

@@ -38,6 +38,8 @@ class Fleet(Data):
     """Simulator only: how fast a server reads files that are in memory. None takes no time."""
     page_cache_bytes: Count | None = None
     """Simulator only: the memory that a machine has for files. None is an eighth of the disk."""
+    far_origin: bool = False
+    """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
 
     def __post_init__(self) -> None:
         for slow in self.slow:
