@@ -128,6 +128,8 @@ class SteerPods(Data, tag=True):
     """Gives one start for each Pod, in order. This and the next three commands need format 2."""
 
     pods: tuple[PodRequest, ...]
+    released: tuple[str, ...] = ()
+    """The UIDs of Pods whose starts are to be cancelled, unless a node has claimed them."""
 
 
 class ClaimPod(Data, tag=True):

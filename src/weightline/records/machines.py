@@ -28,6 +28,8 @@ class MachineSpec(Data):
     """Changes with a reboot, and differs between a machine and its clone."""
     gpu_indexes: tuple[int, ...] = ()
     """The device numbers of the GPUs that starts may use, rising. Empty means the first `gpus`."""
+    memory_bytes: int = 0
+    """The most of the page cache that is counted on for verified copies. 0 means no memory tier."""
     runtime_versions: dict[str, tuple[str, ...]] = {}
     """The names that a start must give under `with`, for each runtime that needs some."""
     kubernetes: bool = False
@@ -43,8 +45,6 @@ class Node(Data):
     """Less those of Pods that have no start."""
     groups: tuple[str, ...] = ()
     """The groups of Pods that it suits. Pods with the same selectors and tolerations form a group."""
-    memory_bytes: int = 0
-    """The most of the page cache that is counted on for verified copies. 0 means no memory tier."""
 
 
 class Duty(StrEnum):

@@ -1,11 +1,18 @@
-"""What the catalog knows of Kubernetes, beyond the starts that Pods own."""
+"""What the catalog knows of Kubernetes, beyond the starts that Pods own, and the API's form of it."""
 
 from fnmatch import fnmatchcase
+from typing import Annotated
+
+from msgspec import Meta
 
 from weightline.records.base import Data
+from weightline.records.machines import Node
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Owner, StartSpec
+from weightline.records.views import Body, Names, StartView, View
 
+MAX_PODS_A_CALL = 500
+MAX_NODES_A_CALL = 500
 POD_RUNTIME = "(pod)"
 """The runtime in a Pod's start. Only Kubernetes nodes have it, and they have no other."""
 NOT_ALLOWED = "namespace_not_allowed"
@@ -40,3 +47,49 @@ class PodAccess(Data, tag="pod_access"):
                 )
                 return Reason(Code.FORBIDDEN, message, NOT_ALLOWED)
         return None
+
+
+class AccessBody(Body):
+    allowed: dict[str, tuple[str, ...]]
+
+
+class NodesBody(Body):
+    nodes: Annotated[dict[str, Node], Meta(max_length=MAX_NODES_A_CALL)]
+
+
+class Described(View):
+    """Those of the machines that are Kubernetes nodes. The others were passed over."""
+
+    machines: tuple[str, ...]
+
+
+class SteerBody(Body):
+    """`released` lists the UIDs of Pods that will not reach a node."""
+
+    pods: Annotated[tuple[PodRequest, ...], Meta(max_length=MAX_PODS_A_CALL)] = ()
+    released: Names = ()
+
+
+class PodLookupBody(Body):
+    ids: Names = ()
+    uids: Names = ()
+
+
+class PodStarts(View):
+    """Starts by the UID of their Pod, and for each one's version a sample of the machines that hold it."""
+
+    starts: dict[str, StartView]
+    holders: dict[str, tuple[str, ...]]
+
+
+class KubernetesView(View):
+    """`nodes` has every machine that is a Kubernetes node, with null until it has been described.
+
+    `unclaimed` lists the UIDs of Pods whose starts wait for them, and `damaged` the Pods on a damaged copy.
+    """
+
+    allowed: dict[str, tuple[str, ...]]
+    nodes: dict[str, Node | None]
+    silent: tuple[str, ...]
+    unclaimed: tuple[str, ...]
+    damaged: tuple[Owner, ...]

@@ -16,6 +16,7 @@ from weightline.controller.core import Core
 from weightline.net.pki.tokens import TokenFile
 from weightline.policy.state import Transition, machines_in
 from weightline.records.catalog import STILL_RECOVERING, Record
+from weightline.records.levels import require_format
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -68,6 +69,12 @@ class Api:
     async def catch_up(self) -> None:
         """Returns once the mirror has all that any client has been shown."""
         await self.core.barrier()
+
+    async def require_upgrade(self, feature: str) -> None:
+        """Refuses a feature of level 2, which an older leader would not understand."""
+        if self.core.catalog.format < 2:
+            await self.catch_up()
+            require_format(self.core.catalog.format, 2, feature)
 
     async def tally(self) -> FleetTally:
         tally = self._tally

@@ -9,7 +9,6 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.levels import require_format
 from weightline.records.names import check_name, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Body, DeploymentBody, DeploymentPatch, DeploymentView, Page, StartView
@@ -74,7 +73,7 @@ async def change_deployment(
     """
     if query.create:
         check_name("deployment", name)
-    await _require_upgrade(api, "a partial update")
+    await api.require_upgrade("a partial update")
     fields = asdict(body)
     del fields["key"]
     if isinstance(body.params, dict):
@@ -97,15 +96,9 @@ async def _if_match(api: Api, request: web.Request) -> tuple[str, ...] | None:
     """The header's tags, whether or not they are quoted. A proxy that compresses marks them as weak."""
     if "If-Match" not in request.headers:
         return None
-    await _require_upgrade(api, "If-Match")
+    await api.require_upgrade("If-Match")
     tags = ",".join(request.headers.getall("If-Match")).split(",")
     return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
-
-
-async def _require_upgrade(api: Api, feature: str) -> None:
-    if api.core.catalog.format < 2:
-        await api.catch_up()
-        require_format(api.core.catalog.format, 2, feature)
 
 
 def _find(api: Api, name: str) -> Deployment:

@@ -19,6 +19,7 @@ from weightline.controller.api import (
     events,
     fleet,
     joining,
+    kubernetes,
     metrics,
     snapshot,
     starts,
@@ -57,7 +58,19 @@ _RANK: dict[Role, int] = {"metrics": 0, "read": 1, "start": 2, "admin": 3}
 
 ROUTES = Routes(
     route
-    for part in (starts, stops, versions, deployments, fleet, events, metrics, snapshot, catalog, joining)
+    for part in (
+        starts,
+        stops,
+        versions,
+        deployments,
+        fleet,
+        events,
+        metrics,
+        snapshot,
+        catalog,
+        joining,
+        kubernetes,
+    )
     for route in part.routes
 )
 

@@ -41,6 +41,12 @@ class Pods:
             return self._starts.refuse(spec, spot, request.owner)
         return self._starts.attempt(self._starts.new(spec, owner=request.owner), spot)
 
+    def release(self, uids: tuple[str, ...]) -> None:
+        """A Pod can leave the API while its container runs, so only its node ends a claimed start."""
+        for start in filter(None, map(self._cache.state.start_of_pod.get, uids)):
+            if is_steered(start):
+                self._starts.stop(start)
+
     def claim(self, command: ClaimPod) -> Start:
         """Kubernetes has bound the Pod, so the machine's duty and free GPUs are not considered."""
         self._require_upgrade()

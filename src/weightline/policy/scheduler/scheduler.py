@@ -233,6 +233,7 @@ class Scheduler:
                 self._lifecycle.adopt(command)
             case commands.SteerPods():
                 self._check_queue(len(command.pods))
+                self._pods.release(command.released)
                 return list(map(self._pods.steer, command.pods))
             case commands.ClaimPod():
                 # A pin that the agent has already reported lets the start be placed in this same commit.

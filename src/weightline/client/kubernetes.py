@@ -1,0 +1,39 @@
+"""The calls that the Kubernetes gate controller makes."""
+
+from collections.abc import Mapping, Sequence
+
+from weightline.client.calls import Client
+from weightline.records import pods
+from weightline.records.machines import Node
+from weightline.records.pods import KubernetesView, PodRequest, PodStarts
+
+
+class KubernetesCalls:
+    """One method for each call under `/v1/kubernetes`. Those that change something need the admin token."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    def read(self) -> KubernetesView:
+        return self._client.call("GET", "/v1/kubernetes", KubernetesView)
+
+    def allow(self, allowed: Mapping[str, Sequence[str]]) -> None:
+        self._client.call("PUT", "/v1/kubernetes/access", pods.AccessBody, {"allowed": allowed})
+
+    def describe_nodes(self, nodes: Mapping[str, Node]) -> None:
+        listed = list(nodes.items())
+        for first in range(0, len(listed), pods.MAX_NODES_A_CALL):
+            body = pods.NodesBody(dict(listed[first : first + pods.MAX_NODES_A_CALL]))
+            self._client.call("PATCH", "/v1/kubernetes/nodes", pods.Described, body)
+
+    def steer(self, requests: Sequence[PodRequest], released: Sequence[str] = ()) -> PodStarts:
+        body = pods.SteerBody(tuple(requests), tuple(released))
+        return self._client.call("POST", "/v1/kubernetes/pods", PodStarts, body)
+
+    def progress(self, ids: Sequence[str] = (), uids: Sequence[str] = ()) -> PodStarts:
+        body = pods.PodLookupBody(tuple(ids), tuple(uids))
+        return self._client.call("POST", "/v1/kubernetes/lookups", PodStarts, body)
+
+    def forget(self, machine: str) -> None:
+        self._client.manage("declare-dead", machine)
+        self._client.manage("forget", machine)

@@ -1,0 +1,91 @@
+"""The gate controller's parts, wired together."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from lightkube import ALL_NS, AsyncClient
+from lightkube.core.exceptions import ConfigError
+from lightkube.resources.core_v1 import Node, Pod
+
+from weightline.client import Client
+from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.gate import settings
+from weightline.kubernetes.gate.cluster import Cluster
+from weightline.kubernetes.gate.election import Election
+from weightline.kubernetes.gate.steering import Steering
+from weightline.kubernetes.gate.upkeep import Upkeep
+from weightline.kubernetes.gate.watching import follow
+from weightline.records.reasons import Code, WeightlineError
+
+RELOAD_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class GateController:
+    """One replica. It always follows Nodes and Pods, so that it can take over as soon as it has the lease."""
+
+    def __init__(self, client: Client, settings_file: Path, lease_namespace: str | None) -> None:
+        self._settings_file = settings_file
+        self._settings = settings.load(settings_file)
+        try:
+            self._kube = kube = AsyncClient()
+        except ConfigError as error:
+            message = f"cannot find the Kubernetes API; run in a Pod or set KUBECONFIG ({error})"
+            raise WeightlineError(Code.BAD_CONFIG, message) from None
+        self._calls = KubernetesCalls(client)
+        self._election = Election(kube, lease_namespace or kube.namespace or "default")
+        self._cluster = Cluster()
+        self._steering = Steering(kube, self._calls, self._cluster, lambda: self._settings)
+
+    async def run(self) -> None:
+        kube, nodes, pods = self._kube, asyncio.Event(), asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._reload_settings())
+            tasks.create_task(follow(kube, Node, self._cluster.set_node, self._remove_node, nodes))
+            tasks.create_task(follow(kube, Pod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS))
+            # With half a list, it would forget machines and cancel starts.
+            await nodes.wait()
+            await pods.wait()
+            while True:
+                await self._election.win()
+                await self._lead()
+
+    async def _lead(self) -> None:
+        log.info("this replica now steers Pods")
+        upkeep = Upkeep(self._kube, self._calls, self._cluster, self._steering, lambda: self._settings)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                work = [
+                    tasks.create_task(each)
+                    for each in (upkeep.run(), self._steering.run(upkeep.describe_nodes))
+                ]
+                await self._election.hold()
+                for task in work:
+                    task.cancel()
+        finally:
+            await self._election.resign()
+        log.warning("this replica has lost the lease, and stands by")
+
+    async def _reload_settings(self) -> None:
+        complaint = ""
+        while True:
+            await asyncio.sleep(RELOAD_S)
+            try:
+                self._settings, complaint = settings.load(self._settings_file), ""
+            except WeightlineError as error:
+                if complaint != str(error):
+                    log.error("keeping the earlier settings: %s", error)
+                complaint = str(error)
+
+    def _set_pod(self, pod: Pod) -> None:
+        self._cluster.set_pod(pod)
+        self._steering.set_pod(pod)
+
+    def _remove_pod(self, name: str, uid: str) -> None:
+        self._cluster.remove_pod(uid)
+        self._steering.remove_pod(uid)
+
+    def _remove_node(self, name: str, uid: str) -> None:
+        self._cluster.remove_node(name)

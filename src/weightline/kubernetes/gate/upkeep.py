@@ -1,0 +1,163 @@
+"""Keeps the catalog's picture of the cluster right: its Nodes, and what each namespace may mount."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from itertools import islice
+
+from httpx2 import HTTPError
+from lightkube import AsyncClient
+from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
+from lightkube.resources import core_v1
+from lightkube.types import PatchType
+
+from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.gate.cluster import Cluster
+from weightline.kubernetes.gate.constraints import NodeFacts
+from weightline.kubernetes.gate.settings import Settings
+from weightline.kubernetes.gate.steering import Steering
+from weightline.kubernetes.pods import MACHINE_LABEL, NOT_READY_TAINT
+from weightline.records.machines import Node
+from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
+from weightline.records.reasons import WeightlineError
+from weightline.records.starts import Owner
+
+PERIOD_S = 1.0
+FORGET_AFTER_S = 5.0
+"""How long a machine must be both silent and without its Node."""
+FORGOTTEN_A_PASS = 50
+
+log = logging.getLogger(__name__)
+
+
+class Upkeep:
+    """Compares the catalog with the cluster once a second, so a restore or a lost call mends itself."""
+
+    def __init__(
+        self,
+        kube: AsyncClient,
+        calls: KubernetesCalls,
+        cluster: Cluster,
+        steering: Steering,
+        settings: Callable[[], Settings],
+    ) -> None:
+        self._kube = kube
+        self._calls = calls
+        self._cluster = cluster
+        self._steering = steering
+        self._settings = settings
+        self._described: dict[str, Node | None] | None = None
+        """What the catalog has, for each machine that is a Kubernetes node."""
+        self._silent: set[str] = set()
+        self._orphaned_at: dict[str, float] = {}
+        self._mounting: set[str] = set()
+        self._writing = asyncio.Lock()
+        self._writes = 0
+
+    async def run(self) -> None:
+        while True:
+            await _logging_failure("compare the catalog with the cluster", self._compare())
+            await asyncio.sleep(PERIOD_S)
+
+    async def describe_nodes(self) -> None:
+        """Returns once the catalog knows of every change to the Nodes so far, and of the settings."""
+        async with self._writing:
+            if self._described is None:
+                await self._adopt(await asyncio.to_thread(self._calls.read))
+            described = self._described or {}
+            names, self._cluster.changed = self._cluster.changed, set()
+            changes = {
+                name: node
+                for name in names & described.keys()
+                if (node := self._description(name, described[name])) != described[name]
+            }
+            if changes:
+                self._writes += 1
+                try:
+                    await asyncio.to_thread(self._calls.describe_nodes, changes)
+                except WeightlineError:
+                    self._cluster.changed.update(changes)
+                    raise
+                described.update(changes)
+
+    async def _compare(self) -> None:
+        writes = self._writes + self._writing.locked()
+        view = await asyncio.to_thread(self._calls.read)
+        async with self._writing:
+            await self._adopt(view, stale=writes != self._writes)
+        self._steering.release_unexpected(view.unclaimed)
+        self._cluster.drop_idle_groups(self._steering.groups)
+        await self._find_startless_pods()
+        await self._forget_orphans()
+        for name, node in list(self._cluster.nodes.items()):
+            tainted = any(taint.key == NOT_READY_TAINT for taint in node.taints)
+            if tainted and MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent:
+                await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
+        for owner in view.damaged:
+            await _logging_failure(f"evict {owner.namespace}/{owner.name}", self._evict(owner))
+
+    async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
+        """A `stale` view was read while Nodes were being described, so it may lack those changes."""
+        if view.allowed != (allowed := self._settings().allowed_versions):
+            await asyncio.to_thread(self._calls.allow, allowed)
+            self._steering.ask_again()
+        before, self._silent = self._described or {}, set(view.silent)
+        self._described = {
+            name: (node and before.get(name, node)) if stale else node for name, node in view.nodes.items()
+        }
+        self._cluster.changed.update(view.nodes)
+
+    def _description(self, machine: str, described: Node | None) -> Node:
+        """A machine whose Node has gone suits nobody, and keeps that Node's UID until it is forgotten."""
+        node = self._cluster.describe(machine)
+        replaced = node and described and described.uid not in ("", node.uid) and machine in self._silent
+        return node if node and not replaced else Node(described.uid if described else "")
+
+    async def _find_startless_pods(self) -> None:
+        """Only Pods that were mounting at the last pass too, since a claim takes a moment."""
+        lingering = list(islice(self._mounting & self._cluster.mounting, MAX_PODS_A_CALL))
+        self._mounting = set(self._cluster.mounting)
+        if lingering:
+            known = (await asyncio.to_thread(self._calls.progress, uids=lingering)).starts
+            for uid in lingering:
+                self._cluster.set_has_start(uid, uid in known)
+
+    async def _forget_orphans(self) -> None:
+        """A machine that still answers is kept, whatever has become of its Node."""
+        now, nodes = time.monotonic(), self._cluster.nodes
+        self._orphaned_at = {
+            name: self._orphaned_at.get(name, now)
+            for name, described in (self._described or {}).items()
+            if name in self._silent
+            and (name not in nodes or (described and described.uid not in ("", nodes[name].uid)))
+        }
+        due = [name for name, since in self._orphaned_at.items() if now - since >= FORGET_AFTER_S]
+        for name in due[:FORGOTTEN_A_PASS]:
+            log.info("forgetting machine %s, whose Node was deleted", name)
+            await _logging_failure(f"forget {name}", asyncio.to_thread(self._calls.forget, name))
+
+    async def _untaint(self, node: NodeFacts) -> None:
+        path = f"/spec/taints/{[taint.key for taint in node.taints].index(NOT_READY_TAINT)}"
+        patch = [
+            {"op": "test", "path": f"{path}/key", "value": NOT_READY_TAINT},
+            {"op": "remove", "path": path},
+        ]
+        await self._kube.patch(core_v1.Node, node.name, patch, patch_type=PatchType.JSON)
+
+    async def _evict(self, owner: Owner) -> None:
+        """A restarted container would load the damaged copy again, since it gets no new mount."""
+        eviction = core_v1.Pod.Eviction(
+            metadata=ObjectMeta(name=owner.name, namespace=owner.namespace),
+            deleteOptions=DeleteOptions(preconditions=Preconditions(uid=owner.uid)),
+        )
+        if self._steering.expects(owner.uid):
+            log.warning("evicting Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
+            await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
+
+
+async def _logging_failure(aim: str, work: Awaitable[object]) -> None:
+    try:
+        await work
+    except (WeightlineError, HTTPError) as error:
+        log.warning("cannot %s, and will try again: %s", aim, str(error) or repr(error))

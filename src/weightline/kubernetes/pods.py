@@ -1,0 +1,63 @@
+"""What a Pod asks of Weightline, read from its manifest."""
+
+from collections.abc import Mapping
+
+from lightkube.models.core_v1 import Container
+from lightkube.resources.core_v1 import Pod
+from lightkube.utils.quantity import parse_quantity
+
+from weightline.records.limits import MAX_GPUS
+from weightline.records.names import check_version
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Owner, StartSpec
+
+DRIVER = "weightline"
+GATE = "weightline/copy"
+"""The scheduling gate, and the Pod condition that says what it waits for."""
+MACHINE_LABEL = "weightline/machine"
+"""The kubelet puts it on a Node once the driver has registered there. Its value is the machine's name."""
+NOT_READY_TAINT = "weightline/not-ready"
+"""A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
+
+
+def owner_of(pod: Pod) -> Owner:
+    assert pod.metadata
+    return Owner(pod.metadata.namespace or "", pod.metadata.name or "", pod.metadata.uid or "")
+
+
+def spec_of(pod: Pod) -> StartSpec | None:
+    """The versions of all its Weightline volumes, and its GPUs. None if it has no such volume."""
+    versions = {}
+    for volume in (pod.spec and pod.spec.volumes) or ():
+        if volume.csi and volume.csi.driver == DRIVER:
+            version = (volume.csi.volumeAttributes or {}).get("version", "").strip()
+            if not version:
+                message = f"volume {volume.name} needs `volumeAttributes.version`, such as llama:v1"
+                raise WeightlineError(Code.BAD_REQUEST, message)
+            check_version(version)
+            versions[volume.name] = version
+    if not versions:
+        return None
+    main = versions.pop(next(iter(versions)))
+    return StartSpec(main, gpus_of(pod), with_versions=versions)
+
+
+def gpus_of(pod: Pod) -> int:
+    """As the Kubernetes scheduler counts them: init containers run one at a time, but sidecars stay."""
+    assert pod.spec
+    sidecars = peak = 0
+    for container in pod.spec.initContainers or ():
+        peak = max(peak, sidecars + _gpus_for(container))
+        if container.restartPolicy == "Always":
+            sidecars += _gpus_for(container)
+    return min(MAX_GPUS, max(peak, sidecars + sum(map(_gpus_for, pod.spec.containers))))
+
+
+def count_gpus(resources: Mapping[str, str] | None) -> int:
+    """Of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
+    amounts = (amount for name, amount in (resources or {}).items() if name.endswith("/gpu"))
+    return min(MAX_GPUS, sum(int(parse_quantity(amount) or 0) for amount in amounts))
+
+
+def _gpus_for(container: Container) -> int:
+    return count_gpus(container.resources.limits if container.resources else None)
