@@ -113,11 +113,9 @@ async def test_a_peer_is_reached_by_name(
     assert len(asked) == 1 and not fetch.work().detail.unreachable
 
 
-async def test_a_slow_disk_holds_up_no_peer_and_its_last_flush_is_progress(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch
-) -> None:
+async def test_a_slow_disk_holds_up_no_peer_and_is_named(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     model = await rig.publish({"w": noise(4_000_000)})
-    relay, machine = await rig.machine(), await rig.machine()
+    relay, machine = await rig.machine(link_bytes_per_s=4_000_000), await rig.machine()
     disk, write_back = threading.Semaphore(0), files._write_back
 
     def slow_disk(descriptor: int, *arguments: int) -> None:
@@ -129,20 +127,15 @@ async def test_a_slow_disk_holds_up_no_peer_and_its_last_flush_is_progress(
     fetch = relay.fetch(model, FetchPlan())
     await machine.get(model, via(relay))
     await until(lambda: fetch.work().reason)
-    assert (fetch.work().done_bytes, fetch.work().reason.cause) == (0, "slow_disk")
-    finishing, seen = asyncio.create_task(relay.finish(fetch, model)), []
-    while not finishing.done():
-        disk.release()
-        await asyncio.sleep(0.1)
-        seen.append(fetch.work().done_bytes)
-    await finishing
-    assert seen == sorted(seen) and len(set(seen)) > 3 and seen[-1] == model.manifest.bytes
+    assert (fetch.backlog(), fetch.work().reason.cause) == ((model.manifest.bytes, 0), "slow_disk")
+    disk.release()  # The fetch waits only for the call that is under way.
+    await relay.finish(fetch, model)
 
 
 async def test_write_back_begins_before_the_last_byte(rig: Rig, model: Model) -> None:
     machine = await rig.machine(link_bytes_per_s=100_000)
     fetch = machine.fetch(model, FetchPlan())
-    await until(lambda: fetch.work().done_bytes)
+    await until(lambda: fetch.backlog()[1])
     assert machine.transfers.fetched_bytes < model.manifest.bytes
 
 
@@ -154,7 +147,7 @@ async def test_a_failed_write_back_ends_the_fetch(
 
     monkeypatch.setattr(files, "_write_back", broken_disk)
     with pytest.raises(WeightlineError) as caught:
-        await (await rig.machine()).fetch(model, FetchPlan()).wait()
+        await (await rig.machine(link_bytes_per_s=500_000)).fetch(model, FetchPlan()).wait()
     assert (caught.value.reason.code, caught.value.__cause__.errno) == (Code.DISK_ERROR, errno.EIO)
 
 

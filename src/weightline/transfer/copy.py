@@ -42,6 +42,8 @@ class ArrivingCopy:
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
+        self.writes: set[int] = set()
+        """The threads that are in the middle of a write."""
         self._manifest = manifest
         self._served = served
         self._write_back = write_back
@@ -87,7 +89,11 @@ class ArrivingCopy:
 
     def write(self, file: ArrivingFile, first: int, chunks: Sequence[Buffer]) -> None:
         """Stores neighbouring chunks that have passed their hashes."""
-        file.write(first, chunks)
+        self.writes.add(thread := threading.get_ident())
+        try:
+            file.write(first, chunks)
+        finally:
+            self.writes.discard(thread)
         for chunk in range(first, first + len(chunks)):
             self._hold(file, chunk)
         self.advanced_at = time.monotonic()

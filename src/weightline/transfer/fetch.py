@@ -35,6 +35,7 @@ REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
 MAX_UNREACHABLE = 8
 """So many are reported, which keeps a report small."""
+_SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
 )
@@ -59,7 +60,6 @@ class Fetch:
         self._fetchers: list[StripeFetcher] = []
         self._stop_fetchers = threading.Event()
         self._stop = threading.Event()
-        self._verified = asyncio.Event()
         self._ended = asyncio.Event()
         self._failure: WeightlineError | None = None
 
@@ -88,7 +88,6 @@ class Fetch:
             fetcher.awaited = self._rank > 0
 
     def work(self) -> CopyWork:
-        """Bytes count as done once they are on the disk, so the last flush is progress like any other."""
         now = time.monotonic()
         if (checked := self._copy.checked_bytes) is not None:
             return CopyWork(self._version, Phase.VERIFYING, checked, self._total_bytes)
@@ -98,12 +97,10 @@ class Fetch:
         problems = {peer: problem for each in machines for peer, problem in each.router.unreachable.items()}
         unreachable = tuple(UnreachablePeer(peer.name, peer.address, text) for peer, text in problems.items())
         bytes_per_s = sum(machine.meter.read(now).plain_bytes_per_s for machine in machines)
-        if self._is_behind_on_disk(bytes_per_s):
-            bytes_per_s = self._write_back.bytes_per_s
         return CopyWork(
             self._version,
             Phase.FETCHING,
-            self._total_bytes - self._wanted_bytes + self._write_back.written_bytes,
+            self._total_bytes - sum(self._copy.stripes.lacking_bytes),
             self._total_bytes,
             float(round(bytes_per_s)),
             self._stall_reason(sources, now),
@@ -112,20 +109,21 @@ class Fetch:
             ),
         )
 
-    async def verified(self) -> dict[str, bytes]:
-        """Like `wait`, but returns once every byte is hashed and in the page cache."""
-        await self._verified.wait()
+    def backlog(self) -> tuple[int, float]:
+        """The bytes that have arrived but are not on the disk yet, and the disk's rate, or 0 if unknown."""
+        arrived = self._wanted_bytes - sum(self._copy.stripes.lacking_bytes)
+        return max(arrived - self._write_back.written_bytes, 0), self._write_back.bytes_per_s
+
+    async def wait(self) -> dict[str, bytes]:
+        """Each target's chunk list, once every byte is hashed and in the page cache.
+
+        The write-back has then stopped, and the caller flushes the rest. Raises WeightlineError, whose
+        `__cause__` is the OSError if this machine's disk failed.
+        """
+        await self._ended.wait()
         if self._failure:
             raise self._failure
         return {digest: file.chunk_list or b"" for digest, file in self._copy.files.items()}
-
-    async def wait(self) -> dict[str, bytes]:
-        """Each target's chunk list, once every byte is hashed and written back. The caller still syncs.
-
-        Raises WeightlineError, whose `__cause__` is the OSError if this machine's disk failed.
-        """
-        await self._ended.wait()
-        return await self.verified()
 
     async def close(self) -> None:
         """Stops fetching and serving the targets. Nothing writes to them once it has returned."""
@@ -149,8 +147,7 @@ class Fetch:
             if self._stop_fetchers.is_set():
                 self._make_fetchers()
             await asyncio.gather(*(self._ending_on_failure(self._run(each)) for each in self._fetchers))
-        self._verified.set()
-        self._write_back.finish()
+        self._write_back.stop()
         await writing
         self._end(None)
 
@@ -202,11 +199,10 @@ class Fetch:
     def _end(self, failure: WeightlineError | None) -> None:
         if not self._ended.is_set():
             self._failure = failure
-            self._verified.set()
             self._ended.set()
             self._stop.set()
             self._halt_fetchers()
-            self._write_back.cancel()
+            self._write_back.stop()
 
     def _observe(self, now: float) -> Observed:
         """From the stripes' threads."""
@@ -231,22 +227,11 @@ class Fetch:
         keepalive = fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
         return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))
 
-    def _is_behind_on_disk(self, arriving_bytes_per_s: float) -> bool:
-        unwritten = (
-            self._wanted_bytes - sum(self._copy.stripes.lacking_bytes) - self._write_back.written_bytes
-        )
-        return unwritten > arriving_bytes_per_s * ACTIVE_S and self._write_back.busy_since is not None
-
     def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
-        if (busy_since := self._write_back.busy_since) is not None:
-            stuck = now > max(busy_since, self._write_back.advanced_at) + REASON_AFTER_S
-            return (
-                Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
-                if stuck
-                else None
-            )
-        if now <= self._copy.advanced_at + REASON_AFTER_S or self._copy.complete:
+        if now <= self._copy.advanced_at + REASON_AFTER_S:
             return None
+        if self._copy.complete or self._copy.writes:
+            return _SLOW_DISK if self._copy.writes or self._write_back.busy_since else None
         machines = [fetcher.machine for fetcher in self._fetchers]
         if reasons := [machine.reason for machine in machines if machine.reason]:
             return min(reasons, key=lambda reason: reason.code == Code.STALLED)

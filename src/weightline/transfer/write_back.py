@@ -1,6 +1,7 @@
 """Getting a fetch's chunks from the page cache onto the disk as they arrive."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from contextlib import suppress
@@ -9,15 +10,18 @@ from weightline.common.threads import in_thread
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import ArrivingFile
 
-PAUSE_S = 0.5
-"""How long chunks gather while the disk keeps up."""
-BATCH_S = 0.5
-"""A thread begins no further range after this long, so that fetches share it and ranges are resized."""
-RANGE_S = 0.25
-"""A range is sized to take at most this long, so that progress shows on any disk."""
-RANGE_BYTES = (256 * 1024, 4 * 1024 * 1024)
+MIB = 1024 * 1024
+PAUSE_S = (0.01, 0.5)
+"""How long chunks gather while the disk keeps up: about as long as GATHER_BYTES take to arrive."""
+GATHER_BYTES = 32 * MIB
+TURN_S = 0.25
+"""A thread begins no further range after this long, so that fetches share it."""
+WINDOW_S = 0.1
+"""The disk is given this much work at a time. More would only delay other writers, and the fetch's end."""
+WINDOW_BYTES = (MIB, 128 * MIB)
+MAX_RANGE_BYTES = 8 * MIB
 MAX_BATCH_RANGES = 256
-IN_FLIGHT_BYTES = 32 * 1024 * 1024
+RATE_MEMORY_S = 0.5
 
 Range = tuple[ArrivingFile, int, int]
 """A file, an offset and a length."""
@@ -26,86 +30,110 @@ Range = tuple[ArrivingFile, int, int]
 class WriteBack:
     """One fetch's write-back. It has threads of its own, so a slow disk holds up neither receiving nor peers.
 
-    It makes nothing durable, but leaves the store's final fsync little to do.
+    It makes nothing durable, but leaves the store's flush little to do.
     """
 
     def __init__(self, threads: asyncio.Semaphore) -> None:
         self.pending: deque[Range] = deque()
         """Any thread may add to it."""
         self.written_bytes = 0
-        self.advanced_at = time.monotonic()
         self.bytes_per_s = 0.0
-        """Of the last batch."""
+        """While the disk had work. It is 0 until that is known."""
         self.busy_since: float | None = None
+        """Since when the disk has had work without a break."""
+        self.advanced_at = time.monotonic()
         self._threads = threads
-        self._range_bytes = 4 * RANGE_BYTES[0]
-        self._finishing = asyncio.Event()
-        self._cancelled = False
+        self._window_bytes = 8 * MIB
+        self._recent_bytes = self._recent_s = 0.0
+        self._stopping = asyncio.Event()
 
-    def finish(self) -> None:
-        """Nothing more will be added, so `run` returns once all is written."""
-        self._finishing.set()
-
-    def cancel(self) -> None:
-        """`run` returns after the batch under way."""
-        self._cancelled = True
-        self._finishing.set()
+    def stop(self) -> None:
+        """`run` returns after the system call under way, and leaves the rest to the store's flush."""
+        self._stopping.set()
 
     async def run(self) -> None:
         """Raises OSError if the disk fails. A later fsync might not report that error again."""
-        while not self._cancelled and (self.pending or not self._finishing.is_set()):
-            batch = self._take_batch()
-            is_behind = bool(self.pending)
-            if batch:
-                await self._write(batch)
-            if not (is_behind or batch):
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(self._finishing.wait(), PAUSE_S)
+        pause_s = PAUSE_S[0]
+        while not self._stopping.is_set():
+            before = self.written_bytes
+            if self.pending and await self._take_turn():
+                continue
+            self.busy_since = None
+            pause_s *= 2 if self.written_bytes - before < GATHER_BYTES else 0.5
+            pause_s = min(max(pause_s, PAUSE_S[0]), PAUSE_S[1])
+            with suppress(TimeoutError):
+                async with asyncio.timeout(pause_s):
+                    await self._stopping.wait()
 
-    def _take_batch(self) -> deque[Range]:
-        """Ranges that follow one another in a file are joined, and long ones are cut."""
-        starts: dict[tuple[ArrivingFile, int], int] = {}
-        while self.pending and len(starts) < MAX_BATCH_RANGES:
-            file, offset, length = self.pending.popleft()
-            if length > self._range_bytes:
-                self.pending.appendleft((file, offset + self._range_bytes, length - self._range_bytes))
-                length = self._range_bytes
-            end = offset + length
-            joins = end - starts.get((file, offset), offset) <= self._range_bytes
-            starts[file, end] = starts.pop((file, offset), offset) if joins else offset
-        return deque((file, start, end - start) for (file, end), start in starts.items())
-
-    async def _write(self, batch: deque[Range]) -> None:
-        """Leaves in the batch what was not written, and makes that pending again."""
-        self.busy_since, before = time.monotonic(), self.written_bytes
+    async def _take_turn(self) -> bool:
+        """Returns whether the disk is behind."""
+        self.busy_since = self.busy_since or time.monotonic()
+        while self._threads.locked() and not self._stopping.is_set():
+            await asyncio.sleep(PAUSE_S[0])
+        if self._stopping.is_set():
+            return False
         try:
             async with self._threads:
-                await in_thread("write-back", self._write_ranges, batch)
+                return await in_thread("write-back", self._write)
         except OSError as error:
             if not is_shortage(error):
                 raise
-            await asyncio.sleep(RETRY_S)
-        took_s, self.busy_since = time.monotonic() - self.busy_since, None
-        self.pending.extendleft(reversed(batch))
-        self.bytes_per_s = (self.written_bytes - before) / max(took_s, 0.001)
-        self._range_bytes = min(max(round(self.bytes_per_s * RANGE_S), RANGE_BYTES[0]), RANGE_BYTES[1])
+        await asyncio.sleep(RETRY_S)
+        return False
 
-    def _write_ranges(self, batch: deque[Range]) -> None:
-        """Keeps the disk busy with later ranges while it waits for the first, and then takes that off."""
-        deadline = time.monotonic() + BATCH_S
-        begun = in_flight_bytes = 0
-        while batch and not self._cancelled:
-            in_time = time.monotonic() < deadline
-            if in_time and begun < len(batch) and in_flight_bytes < IN_FLIGHT_BYTES:
-                file, offset, length = batch[begun]
-                file.write_back(offset, length, wait=False)
-                begun, in_flight_bytes = begun + 1, in_flight_bytes + length
-            elif begun:
-                file, offset, length = batch[0]
-                file.write_back(offset, length, wait=True)
-                batch.popleft()
-                begun, in_flight_bytes = begun - 1, in_flight_bytes - length
-                self.written_bytes += length
-                self.advanced_at = time.monotonic()
-            else:
-                return
+    def _write(self) -> bool:
+        """Keeps a window of ranges at the disk until it has caught up, or the turn is over."""
+        self.advanced_at = began_at = time.monotonic()
+        batch, begun, begun_bytes = self._take_batch(), 0, 0
+        try:
+            while batch and not self._stopping.is_set():
+                in_time = time.monotonic() < began_at + TURN_S
+                if in_time and begun == len(batch) and begun_bytes >= self._window_bytes / 4:
+                    batch += self._take_batch()
+                if in_time and begun < len(batch) and begun_bytes < self._window_bytes:
+                    file, offset, length = batch[begun]
+                    file.write_back(offset, length, wait=False)
+                    begun, begun_bytes = begun + 1, begun_bytes + length
+                elif begun:
+                    count, size = self._wait_for_oldest(batch, begun)
+                    begun, begun_bytes = begun - count, begun_bytes - size
+                else:
+                    break
+            return time.monotonic() >= began_at + TURN_S
+        finally:
+            self.pending.extendleft(reversed(batch))
+
+    def _wait_for_oldest(self, batch: deque[Range], begun: int) -> tuple[int, int]:
+        """Takes a quarter of the window off the batch, and returns how many ranges and bytes that was.
+
+        A disk works roughly in order, so only the last range is waited for. That saves turns at the GIL.
+        """
+        count = size = 0
+        while count < begun and size < self._window_bytes / 4:
+            file, offset, length = batch[count]
+            count, size = count + 1, size + length
+        file.write_back(offset, length, wait=True)
+        for _ in range(count):
+            batch.popleft()
+        self._advance(size, time.monotonic())
+        return count, size
+
+    def _advance(self, size: int, now: float) -> None:
+        took_s, self.advanced_at = now - self.advanced_at, now
+        kept = math.exp(-took_s / RATE_MEMORY_S)
+        self._recent_bytes, self._recent_s = self._recent_bytes * kept + size, self._recent_s * kept + took_s
+        self.written_bytes += size
+        self.bytes_per_s = self._recent_bytes / max(self._recent_s, 1e-6)
+        window = min(round(self.bytes_per_s * WINDOW_S), 2 * self._window_bytes, WINDOW_BYTES[1])
+        self._window_bytes = max(window, WINDOW_BYTES[0])
+
+    def _take_batch(self) -> deque[Range]:
+        """Ranges that follow one another in a file are joined."""
+        most = min(self._window_bytes // 4, MAX_RANGE_BYTES)
+        starts: dict[tuple[ArrivingFile, int], int] = {}
+        while self.pending and len(starts) < MAX_BATCH_RANGES:
+            file, offset, length = self.pending.popleft()
+            end = offset + length
+            joins = end - starts.get((file, offset), offset) <= most
+            starts[file, end] = starts.pop((file, offset), offset) if joins else offset
+        return deque((file, start, end - start) for (file, end), start in starts.items())
