@@ -51,6 +51,11 @@ class FakeAgent:
     servers: dict[str, Server] = field(default_factory=dict)
     pins: dict[str, Start] = field(default_factory=dict)
     """The records of pins whose server is not launched. Like servers, they outlive the agent."""
+    pod_pins: dict[str, events.PodPin] = field(default_factory=dict)
+    mounts: dict[str, tuple[str, dict[str, File]]] = field(default_factory=dict)
+    """By target: the version, and its files as they were when it was mounted."""
+    claims: list[actions.ClaimStart] = field(default_factory=list)
+    volume_answers: dict[str, Reason | None] = field(default_factory=dict)
     launches: list[str] = field(default_factory=list)
     fetched: list[str] = field(default_factory=list)
     """Every file that was downloaded, in order."""
@@ -80,6 +85,8 @@ class FakeAgent:
         """When each file last hashed right, unless it is known to have been written since."""
         self._intruded: set[File] = set()
         """Files whose lease is broken."""
+        self._scans: list[int] = []
+        self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted()))
         alive = self.servers.values()
         adopted = tuple(events.Adoption(server.start, None, READY_TIMEOUT_S) for server in alive)
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
@@ -89,6 +96,7 @@ class FakeAgent:
     def lose_power(self, rng: Random, survival: float = 0.5) -> None:
         self.servers.clear()
         self.pins.clear()
+        self.mounts.clear()
         self.disk.lose_power(rng, survival)
         self.restart()
 
@@ -113,6 +121,16 @@ class FakeAgent:
                     self.servers[action.start_id].stopping = True
                 case actions.AnswerVerify():
                     self.answers.append(action)
+                case actions.ClaimStart():
+                    self.claims.append(action)
+                case actions.SavePodPin(pin=None):
+                    self.pod_pins.pop(action.uid, None)
+                case actions.SavePodPin():
+                    self.pod_pins[action.uid] = action.pin
+                case actions.AnswerVolume():
+                    self.volume_answers[action.target] = action.refusal
+                case actions.ScanMounts():
+                    self._scans.append(action.job)
                 case _ if isinstance(action, actions.StoreAction):
                     self._queue.append(self._perform(action))
         for message in self.state.messages(self.clock()):
@@ -121,7 +139,26 @@ class FakeAgent:
             self.tell(follow_up)
 
     def chores(self) -> list[Chore]:
-        return [*self.disk_chores(), *self.fetch_chores(), *self.read_chores(), *self.server_chores()]
+        scans = [self._scan_mounts] if self._scans else []
+        return [*self.disk_chores(), *self.fetch_chores(), *self.read_chores(), *self.server_chores(), *scans]
+
+    def mount(self, target: str, version: str) -> None:
+        files = self.disk.files(layout.copy_path(version))
+        assert files and all(
+            self.clock() - self._hashed_at[file] <= ROT_MAY_PASS_S for file in files.values()
+        )
+        self.mounts[target] = version, files
+        self.tell(events.VolumeMounted(target))
+
+    def unmount(self, target: str) -> None:
+        del self.mounts[target]
+        self.tell(events.VolumeReleased(target))
+
+    def _mounted(self) -> frozenset[str]:
+        return frozenset(version for version, _ in self.mounts.values())
+
+    def _scan_mounts(self) -> None:
+        self.tell(events.MountsScanned(self._scans.pop(0), self._mounted()))
 
     def disk_chores(self) -> list[Chore]:
         flushes = [partial(self._turn, self.flushes, job) for job in self.flushes]
@@ -200,6 +237,8 @@ class FakeAgent:
         assert self.disk.used_bytes() <= self.cap_bytes, "over the cap"
         for server in self.servers.values():
             assert self._files_of(server.start) == server.files, "pin broken"
+        for version, files in self.mounts.values():
+            assert self.disk.files(layout.copy_path(version)) == files, "mounted copy changed"
 
     def _perform(self, action: actions.StoreAction) -> Iterator[None]:
         match action:

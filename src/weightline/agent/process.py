@@ -18,6 +18,7 @@ from weightline.agent.host import host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
+from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.storage import Storage
@@ -115,6 +116,7 @@ class Agent:
         self._servers = Servers(
             config, root, LaunchSpecBuilder(config, root, config_file), watcher, tasks, self._emit
         )
+        self._pods = PodService(root, self._state, tasks, self._emit)
         remembered = self._known.addresses or directory.known_controllers(root)
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()
@@ -132,7 +134,11 @@ class Agent:
                 cleanup.callback((await metrics.serve(config.metrics_address, self._samples)).close)
             except WeightlineError as error:
                 raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `metrics_address`") from None
+        if config.pods_socket:
+            await self._pods.boot()
         await self._servers.boot()
+        if config.pods_socket:
+            cleanup.callback((await self._pods.listen(config.pods_socket)).close)
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
@@ -174,6 +180,10 @@ class Agent:
                 self._servers.launch(start, self._state.store.ledger.copies[start.spec.version].manifest)
             case actions.StopServer():
                 self._servers.stop(action.start_id)
+            case actions.ClaimStart():
+                self._link.send(messages.Claim(action.owner, action.spec))
+            case actions.SavePodPin() | actions.AnswerVolume() | actions.ScanMounts():
+                self._pods.perform(action)
             case actions.AnswerVerify():
                 log.info(
                     "verified %d copies, of which %d were damaged", len(action.checked), len(action.damaged)
@@ -198,6 +208,8 @@ class Agent:
                 self._transfers.set_revoked(self._link.revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
+            case messages.ClaimRefused():
+                self._emit(events.ClaimRefused(message.uid, message.reason))
             case messages.Question(ask=messages.VerifyCopies(version=version)):
                 self._emit(events.VerifyAsked(message.id, version))
             case messages.Question(ask=messages.ReadLogs() as ask):
@@ -261,6 +273,7 @@ class Agent:
             default_runtime=config.default_runtime,
             labels=config.labels,
             level=LEVEL,
+            kubernetes=config.pods_socket is not None,
             host_id=host_id(self._root),
         )
 

@@ -131,6 +131,8 @@ class AgentConfig(Config, kw_only=True):
     rack_bytes_per_s: Size | None = None
     metrics_address: Address | None = None
     gate_file: FilePath | None = None
+    pods_socket: FilePath | None = None
+    """On a Kubernetes node: the Unix socket on which the CSI driver asks for Pods' volumes."""
     import_dirs: tuple[FilePath, ...] = ()
     """Folders searched for identical files before fetching."""
     scrub_period_s: Annotated[float, Meta(ge=0, extra={"kind": "duration"})] = 7 * 86_400.0

@@ -6,11 +6,12 @@ job that `frees` space has failed, the shell skips every job up to the next `Sca
 effect at once.
 """
 
+from weightline.policy.agent.events import PodPin
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Reason
-from weightline.records.starts import Start
+from weightline.records.starts import Owner, Start, StartSpec
 
 
 class Write(Data):
@@ -193,6 +194,36 @@ class StopServer(Data):
     start_id: str
 
 
+class ClaimStart(Data):
+    """Asks the leader for a Pod's start on this machine. Answered by Orders, or by ClaimRefused."""
+
+    owner: Owner
+    spec: StartSpec
+
+
+class SavePodPin(Data):
+    """Replaces the Pod's pin file, or with None removes it. The file is not synced."""
+
+    uid: str
+    pin: PodPin | None
+
+
+class AnswerVolume(Data):
+    """Without a refusal, the copy is verified and pinned, and may be mounted at the target."""
+
+    target: str
+    refusal: Reason | None = None
+
+
+class ScanMounts(Data):
+    """Answered by MountsScanned."""
+
+    job: int
+
+
+PodAction = ClaimStart | SavePodPin | AnswerVolume | ScanMounts
+
+
 class AnswerVerify(Data):
     question: int
     checked: tuple[str, ...]
@@ -217,6 +248,7 @@ Action = (
     | DiscardServer
     | Launch
     | StopServer
+    | PodAction
     | AnswerVerify
     | Note
 )

@@ -9,7 +9,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork
-from weightline.records.starts import Start
+from weightline.records.starts import Owner, Start, StartSpec
 
 
 class Stamp(NamedTuple):
@@ -172,6 +172,53 @@ class ServerExited(Data):
     reason: Reason
 
 
+class PodPin(Data):
+    """What a pin file holds."""
+
+    start: Start
+    targets: tuple[str, ...]
+    """The paths at which the kubelet has asked for the Pod's volumes, and has not given them back."""
+
+
+class PodsFound(Data):
+    """Comes before Booted, on a machine that serves Pods."""
+
+    pins: tuple[PodPin, ...]
+    mounted: frozenset[str]
+
+
+class VolumeAsked(Data):
+    """The kubelet wants one of a Pod's volumes. `spec` has the versions of them all."""
+
+    target: str
+    owner: Owner
+    spec: StartSpec
+    direct_io: bool = False
+
+
+class VolumeMounted(Data):
+    target: str
+
+
+class VolumeReleased(Data):
+    """It is no longer mounted for the kubelet. A container may still have it."""
+
+    target: str
+
+
+class MountsScanned(Data):
+    job: int
+    versions: frozenset[str]
+    """Those whose copy some process on the machine has mounted."""
+
+
+class ClaimRefused(Data):
+    uid: str
+    reason: Reason
+
+
+PodEvent = PodsFound | VolumeAsked | VolumeMounted | VolumeReleased | MountsScanned | ClaimRefused
+
 Event = (
     Booted
     | Welcomed
@@ -194,4 +241,5 @@ Event = (
     | ServerReady
     | ServerTrouble
     | ServerExited
+    | PodEvent
 )

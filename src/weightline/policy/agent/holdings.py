@@ -2,10 +2,10 @@
 
 A pin is a holding in one of PINNING. Its record passes to the next agent process, and proves that the server
 was never launched. Without the record, only the process that granted the pin may launch.
+A Pod's start takes the same path up to its launch, from where `pods` looks after it.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
@@ -20,7 +20,8 @@ from weightline.policy.agent.actions import (
 )
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerTrouble
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
-from weightline.policy.agent.pins import Pin
+from weightline.policy.agent.pins import Hold, Pin
+from weightline.policy.agent.pods import Pods
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
@@ -32,38 +33,12 @@ GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
 
-@dataclass(slots=True)
-class Hold:
-    start: Start
-    """As last ordered, or as launched."""
-    phase: Phase
-    launched: bool = False
-    inherited: bool = False
-    """An earlier agent process granted the pin, and left its record."""
-    due: bool = False
-    """Only a last look at its files stands between it and its launch."""
-    due_at: float = inf
-    endpoint: str | None = None
-    reason: Reason | None = None
-    trouble: Reason | None = None
-    """What is wrong with its live server at present, or what holds up its launch."""
-    deadline: float = inf
-    ready_timeout_s: float = inf
-    runtime_digest: str | None = None
-    cache_dir: str | None = None
-
-    @property
-    def version(self) -> str:
-        return self.start.spec.version
-
-    @property
-    def pin(self) -> Pin:
-        return Pin(self.start.name, self.start.owner, self.start.spec.versions)
-
-
 class Holdings:
+    """Follows the orders for each start, and grants pins and launches once the copies have been checked."""
+
     def __init__(self, actions_due: ActionQueue) -> None:
         self.holds: dict[str, Hold] = {}
+        self.pods = Pods(self.holds, actions_due)
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
@@ -73,6 +48,10 @@ class Holdings:
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {v: None for hold in self.holds.values() if hold.phase in phases for v in hold.pin.versions}
+
+    def pinned(self) -> dict[str, None]:
+        """The versions whose copies must stay as they are."""
+        return self.versions(PINNING) | self.pods.mounted
 
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
@@ -86,6 +65,7 @@ class Holdings:
         self._lost = orders.machine.lost
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
+        self.pods.obey(self._ordered, self._lost)
         for name, hold in list(self.holds.items()):
             start = self._ordered.get(name)
             if hold.phase in ALIVE:
@@ -101,7 +81,8 @@ class Holdings:
                 continue
             if start.state is State.QUEUED:
                 self.holds[name] = Hold(start, Phase.WAITING)
-                self._actions_due.add(PrepareServer(start))
+                if not start.owner:
+                    self._actions_due.add(PrepareServer(start))
             else:
                 cause = "the catalog was restored" if restored else "its machine or agent restarted"
                 restarted = Reason(Code.MACHINE_RESTARTED, f"{cause}, and it is not running")
@@ -132,7 +113,10 @@ class Holdings:
                 continue
             if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
-                self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
+                if not hold.start.owner:
+                    self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
+            elif hold.due and hold.start.owner:
+                self.pods.grant(hold)
             elif hold.due and not self._users_of(hold.start.gpus):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
@@ -144,7 +128,10 @@ class Holdings:
         for name, hold in self.holds.items():
             reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
             if (hold.phase is Phase.WAITING or hold.due) and (reason := next(filter(None, reasons), None)):
-                self._end(hold, Phase.REJECTED, reason)
+                if hold.phase in ALIVE:
+                    self.pods.end(hold, reason)
+                else:
+                    self._end(hold, Phase.REJECTED, reason)
 
     def launched(self, event: ServerLaunched, now: float) -> None:
         hold = self.holds[event.start_id]
@@ -171,10 +158,14 @@ class Holdings:
 
     def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], now: float) -> None:
         for hold in self.holds.values():
-            if hold.phase in ALIVE:
+            sound = all(map(may_be_sound, hold.pin.versions))
+            if hold.phase in ALIVE and hold.start.owner:
+                self.pods.watch(hold, sound)
+            elif hold.phase in ALIVE:
                 self._watch(hold, now)
             elif hold.phase is not Phase.EXITED:
-                self._consider(hold, incarnation, all(map(may_be_sound, hold.pin.versions)), now)
+                self._consider(hold, incarnation, sound, now)
+        self.pods.advance(now)
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}
@@ -195,6 +186,7 @@ class Holdings:
                 folder,
                 hold.trouble or hold.reason,
                 start.deployment,
+                start.owner,
                 cache_dir=hold.cache_dir,
                 runtime_digest=hold.runtime_digest,
             )
@@ -221,7 +213,7 @@ class Holdings:
             self._end(
                 hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
             )
-        if start.state is State.STOPPING or start.name in self._lost:
+        if start.state is State.STOPPING or start.name in self._lost or self.pods.is_abandoned(hold, now):
             self._end(hold, Phase.EXITED, None)
         elif start.state is State.QUEUED:
             return
@@ -232,6 +224,8 @@ class Holdings:
         ):
             stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")
             self._end(hold, Phase.EXITED, hold.reason or stale)
+        elif start.owner:
+            hold.due = self.pods.awaits(hold)
         elif not (users := self._users_of(start.gpus)):
             hold.due, hold.due_at = True, min(hold.due_at, now)
             if now >= hold.due_at + EXPLAIN_AFTER_S:
@@ -252,6 +246,8 @@ class Holdings:
         self._actions_due.add(StopServer(hold.start.name))
 
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
-        if hold.phase in UNLAUNCHED:
+        if hold.phase in UNLAUNCHED and not hold.start.owner:
             self._actions_due.add(DiscardServer(hold.start.name))
+        elif hold.phase in UNLAUNCHED and reason:
+            self.pods.failed(hold, reason)
         hold.phase, hold.reason, hold.trouble, hold.due = phase, reason, None, False

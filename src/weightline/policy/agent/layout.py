@@ -23,6 +23,8 @@ UNFINISHED_BLOBS = "format-1"
 """A folder in STAGING with the files, by digest, that format 1 was still fetching when it was migrated."""
 LOGS = "logs"
 """Has a budget of its own, and is no part of the store."""
+POD_PINS = "pins"
+"""A file for each Pod that may have copies mounted, by its UID. It is no part of the store."""
 
 _FOLDERS_BYTES = 16 * BLOCK_BYTES
 _MIB = 1024 * 1024
@@ -51,6 +53,11 @@ def manifest_path(version: str) -> str:
 
 def copy_path(version: str) -> str:
     return f"{COPIES}/{copy_folder(version)}"
+
+
+def version_in(folder: str) -> str:
+    """The inverse of `copy_folder`."""
+    return folder.replace("+", "/").replace("@", ":")
 
 
 def staged_path(version: str) -> str:

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import Action, ActionQueue
-from weightline.policy.agent.holdings import PINNING, UNLAUNCHED, Holdings
+from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.store import Condition, Needs, Store
@@ -71,7 +71,7 @@ class AgentState:
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
         elif self.store.condition is Condition.BROKEN:
-            self._versions = tuple(sorted(self.holdings.versions(PINNING)))
+            self._versions = tuple(sorted(self.holdings.pinned()))
         versions = self._versions
         if versions != self._sent_versions:
             self._sent_versions = versions
@@ -129,7 +129,7 @@ class AgentState:
             case events.VerifyAsked():
                 self.verifier.verify(event)
             case events.DiskScanned():
-                self.store.surveyed(event, self.holdings.versions(PINNING), now)
+                self.store.surveyed(event, self.holdings.pinned(), now)
             case events.DiskDone():
                 self.store.disk_done(event)
             case events.StoreReplaced():
@@ -161,12 +161,14 @@ class AgentState:
                 self.holdings.troubled(event)
             case events.ServerExited():
                 self.holdings.exited(event)
+            case _:
+                self.holdings.pods.handle(event)
 
     def _advance(self, now: float) -> None:
         wants = self._guidance.wants
         self._reject_hopeless()
         self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
-        pinned = self.holdings.versions(PINNING)
+        pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
         waiting = self._with_manifests(self.holdings.waiting())

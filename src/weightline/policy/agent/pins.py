@@ -1,8 +1,12 @@
-"""What a pin is to the store."""
+"""What a pin is to the store, and to the start that holds it."""
 
+from dataclasses import dataclass
+from math import inf
 from typing import NamedTuple
 
-from weightline.records.starts import Owner
+from weightline.records.reasons import Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import Owner, Start
 
 
 class Pin(NamedTuple):
@@ -12,3 +16,37 @@ class Pin(NamedTuple):
     owner: Owner | None
     """None if it is for a server that the agent launches."""
     versions: tuple[str, ...]
+    direct_io: bool = False
+    """Its reader passes the page cache by, so the bytes on the disk are the ones to verify."""
+
+
+@dataclass(slots=True)
+class Hold:
+    """One attempt of one start on this machine. For a Pod, the launch is the grant of its mounts."""
+
+    start: Start
+    """As last ordered, or as launched."""
+    phase: Phase
+    launched: bool = False
+    inherited: bool = False
+    """An earlier agent process granted the pin, and left its record."""
+    due: bool = False
+    """Only a last look at its files stands between it and its launch."""
+    due_at: float = inf
+    endpoint: str | None = None
+    reason: Reason | None = None
+    trouble: Reason | None = None
+    """What is wrong with its live server at present, or what holds up its launch."""
+    deadline: float = inf
+    ready_timeout_s: float = inf
+    runtime_digest: str | None = None
+    cache_dir: str | None = None
+    direct_io: bool = False
+
+    @property
+    def version(self) -> str:
+        return self.start.spec.version
+
+    @property
+    def pin(self) -> Pin:
+        return Pin(self.start.name, self.start.owner, self.start.spec.versions, self.direct_io)

@@ -1,0 +1,73 @@
+"""Finds the copies that some process on this machine has mounted, in any mount namespace."""
+
+import errno
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+from weightline.policy.agent.layout import version_in
+
+_HEAD_BYTES = 1024
+_GONE = "//deleted"
+
+
+class _Mount(NamedTuple):
+    id: str
+    device: str
+    root: str
+    """The folder that it shows, as a path within its file system."""
+    point: str
+
+
+def mounted_versions(copies: Path) -> frozenset[str]:
+    """A mount of a part of a copy counts, such as a `subPath`. Raises OSError if it cannot tell."""
+    try:
+        device, prefix = _locate(copies)
+    except FileNotFoundError:
+        return frozenset()
+    roots = {mount.root for table in _tables() for mount in _parse(table) if mount.device == device}
+    inside = (root.removeprefix(prefix) for root in roots if root.startswith(prefix))
+    return frozenset(version_in(path.partition("/")[0]) for path in inside if not path.endswith(_GONE))
+
+
+def mount_id(path: Path) -> str:
+    """Of the mount that the path lies on. Unlike a device number, it tells a bind mount from its source."""
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        return str(re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_text())[0])
+    finally:
+        os.close(descriptor)
+
+
+def _locate(folder: Path) -> tuple[str, str]:
+    """Its device and its path within that file system, which are the same inside a container and outside."""
+    wanted = mount_id(folder)
+    mount = next(m for m in _parse(Path("/proc/self/mountinfo").read_bytes()) if m.id == wanted)
+    return mount.device, f"{PurePosixPath(mount.root) / folder.resolve().relative_to(mount.point)}/"
+
+
+def _tables() -> Iterator[bytes]:
+    """Mounts have ids of their own in each namespace, so a table that begins like another is the same one."""
+    seen = set()
+    for name in filter(str.isdecimal, os.listdir("/proc")):
+        try:
+            with open(f"/proc/{name}/mountinfo", "rb", buffering=0) as file:
+                if (head := file.read(_HEAD_BYTES)) not in seen:
+                    yield head + file.readall()
+                    seen.add(head)
+        except OSError as error:
+            # A process that has just ended gives one of these.
+            if error.errno not in (errno.ENOENT, errno.ESRCH, errno.EINVAL):
+                raise
+
+
+def _parse(table: bytes) -> Iterator[_Mount]:
+    for line in os.fsdecode(table).split("\n")[:-1]:
+        number, _, device, root, point, _ = line.split(" ", 5)
+        yield _Mount(number, device, _unescape(root), _unescape(point))
+
+
+def _unescape(path: str) -> str:
+    return re.sub(r"\\([0-7]{3})", lambda found: chr(int(found[1], 8)), path) if "\\" in path else path

@@ -1,0 +1,139 @@
+"""Serves the CSI driver's calls, and carries out the state machine's actions for Pods."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from weightline.agent.pods import pin_files
+from weightline.agent.pods.mounts import mounted_versions
+from weightline.common.threads import in_thread
+from weightline.policy.agent import AgentState, actions, events, layout
+from weightline.protocol import volumes
+from weightline.records.names import check_name
+from weightline.records.reasons import Code, Reason, WeightlineError
+
+log = logging.getLogger(__name__)
+
+REPORT_EVERY_S = 0.5
+SCAN_AGAIN_S = 1.0
+SAVE_PATIENCE_S = 1.0
+"""A disk that hangs delays a mount by no more than this. The mount keeps the copy without the pin file."""
+
+
+class PodService:
+    """The agent's end of the socket to the CSI driver. Nothing in it waits for the disk on the event loop."""
+
+    def __init__(
+        self, root: Path, state: AgentState, tasks: asyncio.TaskGroup, emit: Callable[[events.Event], None]
+    ) -> None:
+        self._root = root
+        self._state = state
+        self._tasks = tasks
+        self._emit = emit
+        self._answers: dict[str, set[asyncio.Future[Reason | None]]] = {}
+        self._saves: asyncio.Queue[actions.SavePodPin] = asyncio.Queue()
+
+    async def boot(self) -> None:
+        """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
+        pins = await in_thread("disk", pin_files.load, self._root / layout.POD_PINS)
+        self._emit(events.PodsFound(pins, await self._find_mounts()))
+        self._tasks.create_task(self._save_in_order())
+
+    async def listen(self, path: str) -> asyncio.Server:
+        try:
+            Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            server = await asyncio.start_unix_server(self._serve, path, limit=volumes.MAX_LINE_BYTES)
+            # Whoever can call may speak for any Pod.
+            os.chmod(path, 0o600)
+        except OSError as error:
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"cannot listen on `pods_socket`, {path}: {error}"
+            ) from None
+        return server
+
+    def perform(self, action: actions.SavePodPin | actions.AnswerVolume | actions.ScanMounts) -> None:
+        match action:
+            case actions.SavePodPin():
+                self._saves.put_nowait(action)
+            case actions.AnswerVolume():
+                for answer in self._answers.pop(action.target, ()):
+                    answer.set_result(action.refusal)
+            case actions.ScanMounts():
+                self._tasks.create_task(self._scan(action.job))
+
+    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError):
+            try:
+                match await volumes.receive(reader, volumes.Call):
+                    case volumes.Acquire() as call:
+                        await self._acquire(call, reader, writer)
+                    case volumes.Release(target=target):
+                        self._emit(events.VolumeReleased(target))
+                        gone = Reason(Code.CONFLICT, "the volume was given back")
+                        self.perform(actions.AnswerVolume(target, gone))
+                        await self._saved()
+                        volumes.send(writer, volumes.Done())
+                    case volumes.Mounted() as call:
+                        self._confirm(call, writer)
+                    case volumes.ListTargets():
+                        volumes.send(writer, volumes.Done(tuple(self._state.holdings.pods.targets)))
+            except (ValueError, msgspec.DecodeError, WeightlineError) as error:
+                volumes.send(writer, volumes.Refused(Reason(Code.BAD_REQUEST, str(error))))
+
+    async def _acquire(
+        self, call: volumes.Acquire, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """The fetch goes on if the caller hangs up, since the kubelet calls again."""
+        check_name("Pod UID", call.owner.uid)
+        if call.version not in call.spec.versions:
+            raise ValueError(f"{call.version} is not among the versions of the Pod's volumes")
+        answer: asyncio.Future[Reason | None] = asyncio.get_running_loop().create_future()
+        self._answers.setdefault(call.target, set()).add(answer)
+        try:
+            self._emit(events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io))
+            while (await asyncio.wait([answer], timeout=REPORT_EVERY_S))[1]:
+                volumes.send(writer, self._progress(call))
+        finally:
+            self._answers.get(call.target, set()).discard(answer)
+        if refusal := answer.result():
+            return volumes.send(writer, volumes.Refused(refusal))
+        await self._saved()
+        volumes.send(writer, volumes.Granted(self._state.model_dir(call.version)))
+        return self._confirm(await volumes.receive(reader, volumes.Mounted), writer)
+
+    def _confirm(self, call: volumes.Mounted, writer: asyncio.StreamWriter) -> None:
+        if self._state.holdings.pods.is_granted(call.target):
+            self._emit(events.VolumeMounted(call.target))
+            volumes.send(writer, volumes.Done())
+
+    def _progress(self, call: volumes.Acquire) -> volumes.Waiting:
+        state = self._state
+        work = (*state.store.work(), *state.verifier.work())
+        own = tuple(item for item in work if item.version in call.spec.versions)
+        return volumes.Waiting(own, state.holdings.pods.obstacle(call.owner.uid))
+
+    async def _saved(self) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._saves.join(), SAVE_PATIENCE_S)
+
+    async def _save_in_order(self) -> None:
+        while True:
+            save = await self._saves.get()
+            await in_thread("disk", pin_files.save, self._root / layout.POD_PINS, save.uid, save.pin)
+            self._saves.task_done()
+
+    async def _scan(self, job: int) -> None:
+        self._emit(events.MountsScanned(job, await self._find_mounts()))
+
+    async def _find_mounts(self) -> frozenset[str]:
+        while True:
+            try:
+                return await in_thread("mounts", mounted_versions, self._root / layout.COPIES)
+            except OSError as error:
+                log.warning("cannot tell which copies are mounted, so they stay: %s", error)
+                await asyncio.sleep(SCAN_AGAIN_S)

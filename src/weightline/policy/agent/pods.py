@@ -1,0 +1,240 @@
+"""Pods' pins: claiming a start for a Pod, granting its mounts, and keeping its copies until no mount is left.
+
+The agent cannot stop a Pod. So nothing that the catalog says ends a granted pin: only the kubelet does, by
+giving back every volume. Even then a container may still run, so the copies stay until the mounts are gone.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+from math import inf
+from zlib import crc32
+
+from msgspec.structs import replace
+
+from weightline.policy.agent import events
+from weightline.policy.agent.actions import ActionQueue, AnswerVolume, ClaimStart, SavePodPin, ScanMounts
+from weightline.policy.agent.pins import Hold
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import ALIVE, Phase
+from weightline.records.starts import Owner, Start, StartSpec, State, start_id
+
+CLAIM_AGAIN_S = 1.0
+LONGEST_CLAIM_PAUSE_S = 15.0
+"""Each start that fails here is a record in the catalog, so the pause before the next claim doubles."""
+ABANDON_AFTER_S = 10.0
+"""How long a claimed start waits for the driver to ask again after a restart. A later call claims anew."""
+SCAN_EVERY_S = 0.5
+
+_FINAL_REFUSALS = frozenset(
+    {Code.FORBIDDEN, Code.BAD_REQUEST, Code.UNKNOWN_VERSION, Code.VERSION_RETIRED, Code.MODEL_TOO_LARGE}
+)
+"""Waiting does not help with these, so the kubelet is told."""
+_IN_USE = (Phase.STARTING, Phase.READY)
+
+
+@dataclass(slots=True)
+class Pod:
+    """A Pod of which the kubelet has asked for at least one volume, and not given it back."""
+
+    owner: Owner
+    spec: StartSpec
+    direct_io: bool = False
+    targets: set[str] = field(default_factory=set)
+    asking: set[str] = field(default_factory=set)
+    """The targets that wait for a grant."""
+    granted: Hold | None = None
+    setback: Reason | None = None
+    """Why its last claim or start failed."""
+    claimed_at: float = -inf
+    claim_pause_s: float = CLAIM_AGAIN_S
+
+
+class Pods:
+    """The Pods on this node. It shares `holds` with `Holdings`, which waits, verifies and pins for them."""
+
+    def __init__(self, holds: dict[str, Hold], actions_due: ActionQueue) -> None:
+        self.mounted: dict[str, None] = {}
+        """Versions that a mount may show although no pin has them. Only a scan takes one out."""
+        self._holds = holds
+        self._actions_due = actions_due
+        self._pods: dict[str, Pod] = {}
+        self._scan_job = 0
+        self._scan_at = -inf
+
+    @property
+    def targets(self) -> list[str]:
+        return [target for pod in self._pods.values() for target in pod.targets]
+
+    def is_granted(self, target: str) -> bool:
+        return any(pod.granted and target not in pod.asking for pod in self._with_target(target))
+
+    def handle(self, event: events.PodEvent) -> None:
+        match event:
+            case events.PodsFound():
+                self.mounted = dict.fromkeys(sorted(event.mounted))
+                for pin in event.pins:
+                    self._inherit(pin)
+            case events.VolumeAsked():
+                pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
+                pod.direct_io = event.direct_io
+                pod.targets.add(event.target)
+                pod.asking.add(event.target)
+            case events.VolumeMounted():
+                for pod in self._with_target(event.target):
+                    if pod.granted:
+                        pod.granted.phase = Phase.READY
+            case events.VolumeReleased():
+                for pod in self._with_target(event.target):
+                    self._release(pod, {event.target})
+            case events.MountsScanned() if event.job == self._scan_job:
+                self.mounted, self._scan_job = dict.fromkeys(sorted(event.versions)), 0
+            case events.ClaimRefused() if (refused := self._pods.get(event.uid)) and not refused.granted:
+                refused.setback = event.reason
+                if event.reason.code in _FINAL_REFUSALS:
+                    for target in sorted(refused.asking):
+                        self._actions_due.add(AnswerVolume(target, event.reason))
+                    self._release(refused, set(refused.asking))
+
+    def obey(self, ordered: Mapping[str, Start], lost: Collection[str]) -> None:
+        """A pin whose start the catalog has given up or rolled back takes a new id, and is adopted."""
+        for name, hold in list(self._holds.items()):
+            rolled_back = name in ordered and ordered[name].state is State.QUEUED
+            if hold.phase in ALIVE and hold.start.owner and (name in lost or rolled_back):
+                if pod := self._holder(hold):
+                    digest = crc32(name.encode())
+                    hold.start = replace(
+                        hold.start, name=start_id(hold.start.created_at, digest >> 20, digest)
+                    )
+                    self._holds[hold.start.name] = self._holds.pop(name)
+                    self._save(pod)
+                else:
+                    self.end(hold, None)
+
+    def awaits(self, hold: Hold) -> bool:
+        """Whether the kubelet is waiting for mounts that this hold can grant."""
+        pod = self._pod_of(hold)
+        if pod is None or not pod.asking or (pod.granted and pod.granted is not hold):
+            return False
+        return set(pod.spec.versions) <= set(hold.pin.versions)
+
+    def is_abandoned(self, hold: Hold, now: float) -> bool:
+        """Of a start that has not been granted. One that no node has claimed is the gate's, and is kept."""
+        if not hold.start.claimed:
+            return False
+        pod = self._pod_of(hold)
+        hold.deadline = inf if pod and not pod.granted else min(hold.deadline, now + ABANDON_AFTER_S)
+        return now >= hold.deadline
+
+    def failed(self, hold: Hold, reason: Reason) -> None:
+        """Of a start that has not been granted."""
+        if hold.start.claimed and (pod := self._pod_of(hold)):
+            pod.setback, pod.claim_pause_s = reason, min(2 * pod.claim_pause_s, LONGEST_CLAIM_PAUSE_S)
+
+    def grant(self, hold: Hold) -> None:
+        """The hold's copies were verified at this very moment."""
+        hold.due = False
+        if (pod := self._pod_of(hold)) and self.awaits(hold):
+            if not pod.granted:
+                pod.granted, pod.setback, hold.phase, hold.launched = hold, None, Phase.STARTING, True
+            self._save(pod)
+            for target in sorted(pod.asking):
+                self._actions_due.add(AnswerVolume(target))
+            pod.asking.clear()
+
+    def watch(self, hold: Hold, sound: bool) -> None:
+        """Of a hold that has been granted."""
+        hold.due, hold.trouble = self.awaits(hold), None
+        if hold.phase is Phase.STOPPING:
+            if self._unpinned_mounts().isdisjoint(hold.pin.versions):
+                self.end(hold, None)
+        elif not sound:
+            message = "its copy was found damaged; it is repaired once no Pod on this node has it mounted"
+            hold.trouble = Reason(Code.DISK_ERROR, message, COPY_DAMAGED)
+            if hold.due:
+                # As after a reboot. The pin would stand in the way of the repair that the Pod needs.
+                self.end(hold, hold.trouble)
+
+    def end(self, hold: Hold, reason: Reason | None) -> None:
+        """Gives up a granted pin. Whatever is still mounted stays all the same."""
+        if hold.phase is not Phase.STOPPING:
+            self._doubt(hold.pin.versions)
+        if pod := self._holder(hold):
+            pod.granted = None
+        hold.phase, hold.reason, hold.trouble, hold.due = Phase.EXITED, reason, None, False
+        if hold.start.owner and not ((successor := self._pod_of(hold)) and successor.granted):
+            self._actions_due.add(SavePodPin(hold.start.owner.uid, None))
+
+    def advance(self, now: float) -> None:
+        for pod in self._pods.values():
+            for hold in self._claimed_by(pod) if pod.direct_io else ():
+                hold.direct_io = True
+            if pod.asking and not pod.granted:
+                self._claim(pod, now)
+        if self.mounted and not self._scan_job and now >= self._scan_at and self._unpinned_mounts():
+            self._scan_job, self._scan_at = self._actions_due.new_job(), now + SCAN_EVERY_S
+            self._actions_due.add(ScanMounts(self._scan_job))
+
+    def obstacle(self, uid: str) -> Reason | None:
+        """What a Pod's volumes wait for, unless it is work on their copies."""
+        pod = self._pods.get(uid)
+        if pod is None or pod.granted:
+            return None
+        claimed = self._claimed_by(pod)
+        if any(hold.phase is Phase.WAITING or hold.due for hold in claimed):
+            return None
+        return pod.setback or Reason(Code.CATALOG_UNAVAILABLE, "waiting for the catalog to record the pin")
+
+    def _claim(self, pod: Pod, now: float) -> None:
+        under_way = any(hold.phase in (Phase.WAITING, Phase.PINNED) for hold in self._claimed_by(pod))
+        if not under_way and now >= pod.claimed_at + pod.claim_pause_s:
+            pod.claimed_at = now
+            self._actions_due.add(ClaimStart(pod.owner, pod.spec))
+
+    def _release(self, pod: Pod, targets: set[str]) -> None:
+        pod.targets -= targets
+        pod.asking -= targets
+        self._save(pod)
+        if pod.targets:
+            return
+        del self._pods[pod.owner.uid]
+        for hold in self._claimed_by(pod):
+            hold.deadline = -inf
+        if pod.granted:
+            pod.granted.phase = Phase.STOPPING
+            self._doubt(pod.granted.pin.versions)
+
+    def _inherit(self, pin: events.PodPin) -> None:
+        phase = Phase.READY if pin.targets else Phase.STOPPING
+        hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
+        if pin.targets and (owner := pin.start.owner):
+            self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
+
+    def _save(self, pod: Pod) -> None:
+        if pod.granted:
+            pin = events.PodPin(pod.granted.start, tuple(sorted(pod.targets)))
+            self._actions_due.add(SavePodPin(pod.owner.uid, pin))
+
+    def _doubt(self, versions: Iterable[str]) -> None:
+        """These count as mounted until a scan that begins after now says otherwise."""
+        self.mounted |= dict.fromkeys(versions)
+        self._scan_job, self._scan_at = 0, -inf
+
+    def _unpinned_mounts(self) -> set[str]:
+        """A mount does not say whose it is, so of all who share a copy only the last waits for the mounts."""
+        in_use = {v for hold in self._holds.values() if hold.phase in _IN_USE for v in hold.pin.versions}
+        return self.mounted.keys() - in_use
+
+    def _pod_of(self, hold: Hold) -> Pod | None:
+        return self._pods.get(hold.start.owner.uid) if hold.start.owner else None
+
+    def _holder(self, hold: Hold) -> Pod | None:
+        pod = self._pod_of(hold)
+        return pod if pod and pod.granted is hold else None
+
+    def _with_target(self, target: str) -> list[Pod]:
+        return [pod for pod in self._pods.values() if target in pod.targets]
+
+    def _claimed_by(self, pod: Pod) -> list[Hold]:
+        holds = (hold for hold in self._holds.values() if hold.start.claimed)
+        return [hold for hold in holds if hold.start.owner and hold.start.owner.uid == pod.owner.uid]

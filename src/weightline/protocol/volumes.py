@@ -1,0 +1,80 @@
+"""What the CSI driver and the agent of one node say to each other, as lines of JSON on a Unix socket.
+
+Each connection carries one call. The driver keeps no state: the agent remembers every target.
+"""
+
+import asyncio
+from typing import Any
+
+from msgspec import json
+
+from weightline.records.base import Data
+from weightline.records.reasons import Reason
+from weightline.records.reports import CopyWork
+from weightline.records.starts import Owner, StartSpec
+
+MAX_LINE_BYTES = 4 * 1024 * 1024
+
+
+class Acquire(Data, tag="acquire"):
+    """Answered by any number of Waiting, and then by Refused or Granted. After Granted comes Mounted."""
+
+    target: str
+    version: str
+    owner: Owner
+    spec: StartSpec
+    """The versions of all the Pod's volumes, which are pinned together."""
+    direct_io: bool = False
+
+
+class Mounted(Data, tag="mounted"):
+    """After Granted, Done shows that the pin has lasted until now. Without it, the mount must be undone."""
+
+    target: str
+
+
+class Release(Data, tag="release"):
+    """Answered by Done, also for an unknown target."""
+
+    target: str
+
+
+class ListTargets(Data, tag="list"):
+    """Answered by Done."""
+
+
+class Waiting(Data, tag="waiting"):
+    work: tuple[CopyWork, ...] = ()
+    reason: Reason | None = None
+
+
+class Refused(Data, tag="refused"):
+    """The agent has forgotten the target."""
+
+    reason: Reason
+
+
+class Granted(Data, tag="granted"):
+    folder: str
+
+
+class Done(Data, tag="done"):
+    targets: tuple[str, ...] = ()
+
+
+Call = Acquire | Mounted | Release | ListTargets
+Reply = Waiting | Refused | Granted | Done
+
+
+def send(writer: asyncio.StreamWriter, message: Call | Reply) -> None:
+    if writer.is_closing():
+        raise ConnectionResetError("the connection was closed")
+    writer.write(json.encode(message) + b"\n")
+
+
+async def receive(reader: asyncio.StreamReader, kind: Any) -> Any:
+    """Raises OSError if the other side has gone."""
+    line = await reader.readline()
+    if not line.endswith(b"\n"):
+        raise ConnectionResetError("the connection was closed")
+    return json.decode(line, type=kind)

@@ -1,0 +1,200 @@
+"""Pods' pins in the agent's state machine, with the kubelet and the catalog played by the test."""
+
+from collections.abc import Sequence
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from tests.agent.scene import MB, Scene
+from tests.support.fake_agent import manifest_of
+from weightline.policy.agent import actions, events
+from weightline.policy.agent.pods import ABANDON_AFTER_S
+from weightline.records.manifests import Manifest
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import Owner, Start, StartSpec, State
+
+A, B, C = (manifest_of(f"{name}:1", **{name: 400 * MB}) for name in "abc")
+_ids = count()
+
+
+def ask(scene: Scene, uid: str, *manifests: Manifest, volumes: Sequence[int] = (0,)) -> None:
+    scene.manifests |= {manifest.version: manifest for manifest in manifests}
+    spec = StartSpec(manifests[0].version, with_versions={m.version[0]: m.version for m in manifests[1:]})
+    for volume in volumes:
+        scene.agent.tell(events.VolumeAsked(f"{uid}/{volume}", Owner("ns", uid, uid), spec))
+
+
+def commit_claim(scene: Scene) -> str:
+    claim, name = scene.agent.claims.pop(), f"p{next(_ids):04}"
+    spec = replace(claim.spec, machine="m0")
+    scene.starts[name] = Start(name, spec, State.QUEUED, scene.now, "m0", 1, owner=claim.owner)
+    scene.send_orders()
+    scene.settle()
+    return name
+
+
+def run_pod(scene: Scene, uid: str, *manifests: Manifest) -> str:
+    ask(scene, uid, *manifests, volumes=range(len(manifests)))
+    name = commit_claim(scene)
+    scene.place(name)
+    scene.settle()
+    for volume, manifest in enumerate(manifests):
+        assert scene.agent.volume_answers.pop(f"{uid}/{volume}") is None
+        scene.agent.mount(f"{uid}/{volume}", manifest.version)
+    assert scene.phase(name) is Phase.READY
+    scene.change(name, state=State.RUNNING)
+    return name
+
+
+def has_room_for(scene: Scene, *manifests: Manifest) -> bool:
+    name = scene.queue(manifests[0], also=manifests[1:])
+    scene.settle()
+    pinned = scene.phase(name) is Phase.PINNED
+    scene.drop(name)
+    return pinned
+
+
+def test_no_volume_is_granted_before_placed_is_committed() -> None:
+    scene = Scene()
+    ask(scene, "pod", A)
+    assert scene.agent.state.holdings.pods.obstacle("pod").code is Code.CATALOG_UNAVAILABLE
+    name = commit_claim(scene)
+    assert (scene.phase(name), scene.agent.volume_answers) == (Phase.PINNED, {})
+    scene.wait(100)
+    scene.agent.corrupt("a", silently=True)
+    scene.place(name)
+    scene.settle()
+    assert (scene.holding(name).reason.code, scene.agent.volume_answers) == (Code.DISK_ERROR, {})
+
+
+def test_one_pin_covers_all_volumes_or_none() -> None:
+    scene = Scene()
+    ask(scene, "greedy", A, B, C)
+    assert scene.holding(commit_claim(scene)).reason.code is Code.NO_DISK_SPACE
+    assert scene.agent.fetched == []
+    assert scene.agent.state.holdings.pods.obstacle("greedy").code is Code.NO_DISK_SPACE
+    scene.agent.tell(events.VolumeReleased("greedy/0"))
+
+    name = run_pod(scene, "pod", A, B)
+    scene.agent.unmount("pod/0")
+    scene.settle()
+    assert scene.phase(name) is Phase.READY
+    assert not has_room_for(scene, C)
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_the_pin_outlasts_the_unpublish_for_as_long_as_a_container_has_the_mount(restart: bool) -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.agent.tell(events.VolumeReleased("pod/0"))
+    if restart:
+        scene.crash()
+    scene.wait(1000)
+    assert not has_room_for(scene, B, C)
+    assert scene.phase(name) is Phase.STOPPING
+
+    del scene.agent.mounts["pod/0"]
+    scene.wait(1)
+    scene.settle()
+    assert (scene.phase(name), scene.holding(name).reason, scene.agent.pod_pins) == (Phase.EXITED, None, {})
+    assert has_room_for(scene, B, C)
+
+
+def test_a_pod_that_shares_its_copy_ends_without_waiting_for_the_other() -> None:
+    scene = Scene()
+    first, second = run_pod(scene, "first", A), run_pod(scene, "second", A)
+    scene.agent.tell(events.VolumeReleased("first/0"))
+    assert scene.phase(first) is Phase.EXITED
+    scene.agent.unmount("second/0")
+    assert not has_room_for(scene, B, C)
+    assert scene.phase(second) is Phase.STOPPING
+
+
+@pytest.mark.parametrize("lost", ["pin file", "mount", "catalog"])
+def test_a_pin_file_or_a_mount_alone_keeps_the_copy_through_a_restart(lost: str) -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    {"pin file": scene.agent.pod_pins, "mount": scene.agent.mounts, "catalog": scene.starts}[lost].clear()
+    scene.crash()
+    scene.settle()
+    assert not has_room_for(scene, B, C)
+    assert scene.agent.is_whole(A)
+
+
+def test_no_order_ends_a_mounted_pin() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.change(name, state=State.STOPPING)
+    assert not has_room_for(scene, B, C)
+
+    scene.lost = (name,)
+    scene.drop(name)
+    (renamed,) = scene.report.holdings
+    assert (renamed.start_id != name, renamed.phase, renamed.owner.uid) == (True, Phase.READY, "pod")
+    scene.lost = ()
+    scene.crash()
+    scene.settle()
+    assert scene.report.holdings == (renamed,)
+    assert not has_room_for(scene, B, C)
+
+
+def test_a_reboot_verifies_again_and_repairs_before_the_new_mount() -> None:
+    scene = Scene()
+    old = run_pod(scene, "pod", A)
+    scene.agent.mounts.clear()
+    scene.agent.corrupt("a", silently=True)
+    scene.crash()
+    ask(scene, "pod", A)
+    scene.settle()
+    assert (scene.phase(old), scene.agent.volume_answers) == (Phase.EXITED, {})
+
+    scene.drop(old)
+    scene.wait(2)
+    scene.place(commit_claim(scene))
+    scene.settle()
+    assert scene.agent.volume_answers == {"pod/0": None}
+    assert scene.agent.is_whole(A)
+
+
+def test_damage_under_a_mount_is_reported_and_not_repaired() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.agent.corrupt("a")
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.settle()
+    assert (scene.phase(name), scene.holding(name).reason.cause) == (Phase.READY, COPY_DAMAGED)
+    assert not scene.agent.is_whole(A)
+    scene.agent.unmount("pod/0")
+    scene.settle()
+    assert scene.agent.is_whole(A)
+
+
+def test_a_final_refusal_is_passed_on_and_any_other_is_claimed_again() -> None:
+    scene = Scene()
+    ask(scene, "pod", A)
+    scene.agent.tell(events.ClaimRefused("pod", Reason(Code.MACHINE_DEAD, "rejoining")))
+    scene.wait(1)
+    assert [type(claim) for claim in scene.agent.claims] == [actions.ClaimStart] * 2
+
+    scene.agent.tell(events.ClaimRefused("pod", forbidden := Reason(Code.FORBIDDEN, "no")))
+    assert scene.agent.volume_answers == {"pod/0": forbidden}
+    assert scene.agent.state.holdings.pods.targets == []
+
+
+def test_a_claimed_start_ends_once_no_kubelet_wants_it() -> None:
+    scene = Scene()
+    ask(scene, "deleted", A)
+    name = commit_claim(scene)
+    scene.agent.tell(events.VolumeReleased("deleted/0"))
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.EXITED, None)
+
+    ask(scene, "forgotten", A)
+    name = commit_claim(scene)
+    scene.crash()
+    scene.settle()
+    assert scene.phase(name) is Phase.PINNED
+    scene.wait(ABANDON_AFTER_S)
+    assert scene.phase(name) is Phase.EXITED
