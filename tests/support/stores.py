@@ -19,7 +19,7 @@ _AZURITE = "npm install --silent --no-audit --no-fund --prefix . azurite@3.35.0"
 _REGISTRY = "apt-get download docker-registry || (apt-get update && apt-get download docker-registry)"
 
 
-def _installed(name: str, script: str) -> Path:
+def installed(name: str, script: str) -> Path:
     home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "weightline", name)
     home.mkdir(parents=True, exist_ok=True)
     with open(home / "lock", "w") as lock:
@@ -85,7 +85,7 @@ class Azurite:
 
 @contextmanager
 def azurite(folder: Path) -> Iterator[Azurite]:
-    program = _installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
+    program = installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
     port, key = _free_port(), base64.b64encode(os.urandom(48)).decode()
     flags = ["--inMemoryPersistence", "--disableTelemetry", "--skipApiVersionCheck", "--silent"]
     command = [program, "--blobHost", "127.0.0.1", "--blobPort", port, *flags]
@@ -96,7 +96,7 @@ def azurite(folder: Path) -> Iterator[Azurite]:
 @contextmanager
 def registry(folder: Path) -> Iterator[str]:
     """Gives its host and port."""
-    program = _installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
+    program = installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
     port = _free_port()
     (folder / "config.yml").write_text(
         f"version: 0.1\nstorage: {{filesystem: {{rootdirectory: {folder}}}}}\n"

@@ -2,3 +2,14 @@
 
 It needs the `kubernetes` extra.
 """
+
+import logging
+from importlib.util import find_spec
+
+from weightline.records.reasons import Code, WeightlineError
+
+if find_spec("lightkube") is None:
+    raise WeightlineError(Code.BAD_CONFIG, "install Weightline with `pip install '.[kubernetes]'` for this")
+
+# It would log every request.
+logging.getLogger("httpx2").setLevel(logging.WARNING)

@@ -1,0 +1,113 @@
+{{- $name := printf "%s-gate" .Release.Name }}
+{{- $gate := .Values.gate }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: {{ $name }}
+rules:
+  # To lift gates, and to work out free GPUs.
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
+  # To nominate a node and show progress.
+  - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
+  # For a Pod whose copy is damaged or cannot be had.
+  - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
+  # `patch` removes the taint weightline/not-ready.
+  - {apiGroups: [""], resources: [nodes], verbs: [list, watch, patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: {{ $name }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $name }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+rules:
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [get, create, update]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+data:
+  settings.json: {{ dict "allowedVersions" .Values.allowedVersions "liftAfterSeconds" $gate.liftAfterSeconds "strict" $gate.strict | toJson | quote }}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  replicas: {{ $gate.replicas }}
+  selector:
+    matchLabels: {app.kubernetes.io/name: {{ $name }}}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: {{ $name }}}
+    spec:
+      serviceAccountName: {{ $name }}
+      priorityClassName: system-cluster-critical
+      nodeSelector: {{ toJson $gate.selector }}
+      # It is what removes this taint, so it must run where every node has it.
+      tolerations: {{ append $gate.tolerations (dict "key" "weightline/not-ready" "operator" "Exists") | toJson }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: {{ $name }}}
+      containers:
+        - name: gate
+          image: {{ quote .Values.image }}
+          command:
+            - weightline
+            - gate
+            - --cluster=/etc/weightline/admin/cluster.json
+            - --settings=/etc/weightline/settings/settings.json
+          resources:
+            requests: {cpu: 200m, memory: 256Mi}
+          securityContext:
+            runAsNonRoot: true
+            runAsUser: 65532
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
+          volumeMounts:
+            - {name: admin, mountPath: /etc/weightline/admin, readOnly: true}
+            - {name: settings, mountPath: /etc/weightline/settings, readOnly: true}
+      volumes:
+        - {name: admin, secret: {secretName: {{ quote $gate.secret }}}}
+        - {name: settings, configMap: {name: {{ $name }}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: {{ $name }}}

@@ -1,0 +1,128 @@
+{{- $image := required "set `image` to the image that you built from deploy/Containerfile" .Values.image }}
+{{- if not .Values.controllers }}{{ fail "set `controllers` to the hosts that you gave to `weightline init`" }}{{ end }}
+{{- $name := printf "%s-node" .Release.Name }}
+{{- $node := .Values.node }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+  annotations: {{ toJson $node.serviceAccountAnnotations }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: {{ $name }}
+rules:
+  # To learn all of a Pod's volumes, and to show what it waits for.
+  - {apiGroups: [""], resources: [pods], verbs: [get]}
+  - {apiGroups: [""], resources: [events], verbs: [create, patch]}
+  {{- if $node.rackLabel }}
+  - {apiGroups: [""], resources: [nodes], verbs: [get]}
+  {{- end }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: {{ $name }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $name }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  selector:
+    matchLabels: {app.kubernetes.io/name: {{ $name }}}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 10%}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: {{ $name }}}
+    spec:
+      serviceAccountName: {{ $name }}
+      priorityClassName: system-node-critical
+      # The agent looks at every process's mounts before it lets go of a copy.
+      hostPID: true
+      # Weights travel between nodes at the speed of their own links.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      nodeSelector: {{ toJson $node.selector }}
+      tolerations: {{ toJson $node.tolerations }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      containers:
+        - name: agent
+          image: {{ quote $image }}
+          command:
+            - weightline
+            - node-agent
+            - --node=$(NODE)
+            - --host=$(HOST)
+            - --port={{ $node.port }}
+            - --dir=/var/lib/weightline-agent
+            - {{ printf "--store=%s" $node.storePath | quote }}
+            - --socket=/run/weightline/agent.sock
+            - --token-file=/etc/weightline/join.token
+            {{- range .Values.controllers }}
+            - {{ printf "--join=%s" . | quote }}
+            {{- end }}
+            {{- range $option, $value := dict "disk" $node.disk "link" $node.link "rack-label" $node.rackLabel }}
+            {{- if $value }}
+            - {{ printf "--%s=%s" $option (kindIs "float64" $value | ternary (int64 $value) $value | toString) | quote }}
+            {{- end }}
+            {{- end }}
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: HOST, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+          envFrom:
+            {{- range $node.environmentSecrets }}
+            - secretRef: {name: {{ quote . }}}
+            {{- end }}
+          # No memory limit: the page cache that holds verified copies is charged to whoever reads them first.
+          resources:
+            requests: {cpu: 500m, memory: 512Mi}
+          readinessProbe:
+            exec: {command: [test, -S, /run/weightline/agent.sock]}
+          securityContext:
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
+          volumeMounts:
+            - {name: state, mountPath: /var/lib/weightline-agent}
+            - {name: store, mountPath: {{ quote $node.storePath }}}
+            - {name: socket, mountPath: /run/weightline}
+            - {name: join, mountPath: /etc/weightline, readOnly: true}
+        - name: driver
+          image: {{ quote $image }}
+          command:
+            - weightline
+            - csi
+            - --node=$(NODE)
+            - --agent=/run/weightline/agent.sock
+            - {{ printf "--kubelet-dir=%s" $node.kubeletDir | quote }}
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          resources:
+            requests: {cpu: 20m, memory: 128Mi}
+          securityContext:
+            runAsUser: 0
+            # Kubernetes lets only a privileged container make mounts that the node can see.
+            privileged: true
+            readOnlyRootFilesystem: true
+          volumeMounts:
+            - {name: store, mountPath: {{ quote $node.storePath }}, readOnly: true}
+            - {name: socket, mountPath: /run/weightline}
+            - {name: pods, mountPath: {{ printf "%s/pods" $node.kubeletDir | quote }}, mountPropagation: Bidirectional}
+            - {name: plugins, mountPath: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}}
+      volumes:
+        - {name: state, hostPath: {path: {{ quote $node.statePath }}, type: DirectoryOrCreate}}
+        - {name: store, hostPath: {path: {{ quote $node.storePath }}, type: DirectoryOrCreate}}
+        - {name: pods, hostPath: {path: {{ printf "%s/pods" $node.kubeletDir | quote }}, type: Directory}}
+        - {name: plugins, hostPath: {path: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}, type: Directory}}
+        - {name: socket, emptyDir: {}}
+        - {name: join, secret: {secretName: {{ quote $node.secret }}, defaultMode: 0400}}

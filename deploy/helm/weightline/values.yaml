@@ -1,0 +1,45 @@
+# The image that you built from deploy/Containerfile.
+image: ""
+imagePullSecrets: []
+
+# HOST[:PORT] of Weightline's controllers, as given to `weightline init`.
+controllers: []
+
+# The versions that each namespace may mount, such as {serving: ["llama-3:*"]}. A * stands for any text.
+allowedVersions: {}
+
+node:
+  # A Secret with the key join.token.
+  secret: weightline-join
+  # Secrets whose keys become environment variables of the agent, such as the credentials for a bucket.
+  environmentSecrets: []
+  # Where weights go on each node. A disk of their own is best.
+  storePath: /var/lib/weightline/store
+  # The node's key and configuration.
+  statePath: /var/lib/weightline/agent
+  kubeletDir: /var/lib/kubelet
+  # The most that the store may hold, such as 3.5TB. Default: all that the kubelet's eviction leaves room for.
+  disk: ""
+  # A cap on transfers each way, such as 10GB/s.
+  link: ""
+  # For transfers between nodes. The agent's metrics are on the next port, on loopback.
+  port: 7410
+  # Copies are relayed among nodes that have the same value of this label.
+  rackLabel: topology.kubernetes.io/zone
+  selector: {}
+  tolerations:
+    - operator: Exists
+  # For a role at your cloud provider that may read the bucket.
+  serviceAccountAnnotations: {}
+
+gate:
+  # A Secret with the keys cluster.json and ca.pem.
+  secret: weightline-admin
+  # A gate outlasts its controller, so one stands by.
+  replicas: 2
+  # While the catalog is away, a gate is lifted after this long.
+  liftAfterSeconds: 30
+  # Require the chosen node, instead of preferring nodes that hold the copy.
+  strict: false
+  selector: {}
+  tolerations: []

@@ -1,0 +1,94 @@
+"""The two processes that the chart runs on each Kubernetes node."""
+
+import shutil
+from pathlib import Path
+
+from weightline.cli.options import parse_quantity
+from weightline.common import config, logs
+from weightline.records.reasons import Code, WeightlineError
+
+
+def csi(*, node: str, agent: Path, kubelet_dir: Path = Path("/var/lib/kubelet")) -> None:
+    """Run the CSI driver, which mounts pinned copies for Pods.
+
+    Parameters
+    ----------
+    node
+        The name of this Kubernetes Node.
+    agent
+        The socket of this node's agent.
+    kubelet_dir
+        The kubelet's root folder.
+    """
+    from weightline.kubernetes.csi.process import run
+
+    run(node, agent, kubelet_dir.absolute())
+
+
+def node_agent(
+    *,
+    node: str,
+    dir: Path,
+    store: Path,
+    socket: Path,
+    join: list[str],
+    token_file: Path,
+    host: str,
+    port: int | None = None,
+    disk: str | None = None,
+    link: str | None = None,
+    rack_label: str | None = None,
+) -> None:
+    """Run the agent of a Kubernetes node. It enrols whenever it has no key that the cluster accepts.
+
+    Parameters
+    ----------
+    node
+        The name of this Kubernetes Node.
+    dir
+        The folder for this machine's configuration and key.
+    store
+        Where weights go.
+    socket
+        Where to listen for the CSI driver. It should lie on the kubelet's disk, as an emptyDir does.
+    join
+        A controller's HOST[:PORT]. Repeats.
+    token_file
+        A file with the join token.
+    host
+        How other nodes reach this one.
+    port
+        For transfers between machines (7410). Metrics are on the next one, on loopback.
+    disk
+        The most that the store may hold. Default: as much as the kubelet's eviction leaves room for.
+    link
+        A cap on transfers each way, such as 10GB/s.
+    rack_label
+        The label of the Node whose value is its rack.
+    """
+    from weightline.agent.process import run
+    from weightline.install import machine
+    from weightline.install.renewal import keep_renewing
+    from weightline.kubernetes.node import disk_cap, machine_name, rack_of
+
+    home, name = dir.absolute(), machine_name(node)
+    logs.configure(name)
+    wanted_bytes = parse_quantity("--disk", "disk_bytes", disk, real=True) if disk else None
+    given = {
+        "name": name,
+        "gpus": 0,
+        "dir": str(store.absolute()),
+        "pods_socket": str(socket.absolute()),
+        "disk_bytes": disk_cap(store, wanted_bytes, (Path("/"), socket.parent)),
+        "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
+        "rack": rack_of(node, rack_label) if rack_label else "default",
+    }
+    settings = machine.prepare(home, given, host, port, join, token_file)
+    keep_renewing(lambda: machine.renew(home))
+    try:
+        run(settings, home / config.CONFIG_NAME)
+    except WeightlineError as error:
+        if error.reason.code is Code.UNAUTHORIZED:
+            # Its machine was forgotten, as when its Node is deleted and made again. The next start enrols.
+            shutil.rmtree(settings.credentials)
+        raise

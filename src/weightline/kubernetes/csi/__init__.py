@@ -1,0 +1,1 @@
+"""The CSI driver, which gives a Pod's inline volumes their pinned, verified copies."""

@@ -1,0 +1,165 @@
+"""Publishes and unpublishes volumes: it asks the node's agent for the pin, and mounts the copy."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+from lightkube import ApiError, AsyncClient
+from lightkube.resources.core_v1 import Pod
+
+from weightline.kubernetes.csi import binding, protocol
+from weightline.kubernetes.csi.progress import Progress
+from weightline.kubernetes.pods import DRIVER, owner_of, spec_of
+from weightline.protocol import volumes
+from weightline.records.names import check_version, shown
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Owner
+
+log = logging.getLogger(__name__)
+
+VERSION, DIRECT_IO = "version", "directIO"
+RETRY_S = 0.2
+API_RETRY_S = 1.0
+AGENT_PATIENCE_S = 4.0
+"""An agent that is waiting for a copy says so twice a second."""
+SWEEP_EVERY_S = 5.0
+
+
+class Driver:
+    """It keeps no state that matters, so it may restart at any moment. The agent remembers the targets."""
+
+    def __init__(self, agent_socket: str, client: AsyncClient, progress: Progress) -> None:
+        self._agent_socket = agent_socket
+        self._client = client
+        self._progress = progress
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def publish(self, target: str, context: dict[str, str]) -> None:
+        """Waits for as long as waiting can help, since the kubelet doubles its pause after each failure.
+
+        After a WeightlineError the target holds no pin, for the kubelet will not unpublish it.
+        """
+        version, owner = _read_context(context)
+        async with self._lock(target):
+            if binding.is_bound(Path(target)):
+                # A restarted kubelet asks again for its running Pods, which must not depend on the agent.
+                await self._try_to_call(volumes.Mounted(target))
+                return
+            try:
+                call = await self._read_pod(target, version, owner)
+                while not await self._mount(call):
+                    await asyncio.sleep(RETRY_S)
+            except WeightlineError:
+                await self._try_to_call(volumes.Release(target))
+                raise
+        self._progress.pinned(owner, call.spec.versions)
+
+    async def unpublish(self, target: str) -> None:
+        """Without the agent it still succeeds, and `sweep` releases the pin later."""
+        async with self._lock(target):
+            await asyncio.to_thread(binding.unbind, Path(target))
+            await self._try_to_call(volumes.Release(target))
+
+    async def sweep(self) -> None:
+        """Releases the targets whose folder the kubelet has removed, for which no call will come any more."""
+        while True:
+            listed = await self._try_to_call(volumes.ListTargets())
+            for target in listed.targets if isinstance(listed, volumes.Done) else ():
+                if target not in self._locks and not Path(target).parent.exists():
+                    await self.unpublish(target)
+            await asyncio.sleep(SWEEP_EVERY_S)
+
+    async def _read_pod(self, target: str, version: str, owner: Owner) -> volumes.Acquire:
+        """The kubelet names one volume in each call, and the pin must cover them all."""
+        pod: Pod | None = None
+        while pod is None:
+            try:
+                async with asyncio.timeout(AGENT_PATIENCE_S):
+                    pod = await self._client.get(Pod, owner.name, namespace=owner.namespace)
+            except Exception as error:  # The client's errors share no base class.
+                if isinstance(error, ApiError) and error.status.code == 404:
+                    break
+                self._explain(owner, f"cannot read the Pod: {str(error) or 'no answer'}", "api_server_away")
+                await asyncio.sleep(API_RETRY_S)
+        spec = spec_of(pod) if pod and owner_of(pod) == owner else None
+        if not (pod and pod.spec and spec):
+            raise WeightlineError(Code.NOT_FOUND, f"Pod {owner.namespace}/{owner.name} has been deleted")
+        sources = (volume.csi for volume in pod.spec.volumes or () if volume.csi)
+        ours = [source.volumeAttributes or {} for source in sources if source.driver == DRIVER]
+        return volumes.Acquire(target, version, owner, spec, any(a.get(DIRECT_IO) == "true" for a in ours))
+
+    async def _mount(self, call: volumes.Acquire) -> bool:
+        """Returns False if the agent went away, and leaves no mount in that case."""
+        target, confirmed = Path(call.target), False
+        try:
+            async with self._connection() as (reader, writer):
+                volumes.send(writer, call)
+                while isinstance(reply := await _reply(reader), volumes.Waiting):
+                    self._progress.waiting(call.owner, reply)
+                if isinstance(reply, volumes.Refused):
+                    raise WeightlineError.of(reply.reason)
+                if isinstance(reply, volumes.Granted):
+                    _bind(reply.folder, target)
+                    volumes.send(writer, volumes.Mounted(call.target))
+                    confirmed = isinstance(await _reply(reader), volumes.Done)
+        except OSError as error:
+            cause = error.strerror or str(error) or "no answer"
+            self._explain(call.owner, f"the Weightline agent of this node is away: {cause}", "agent_away")
+        finally:
+            if not confirmed:
+                binding.unbind(target)
+        return confirmed
+
+    async def _try_to_call(self, call: volumes.Call) -> volumes.Reply | None:
+        with suppress(OSError):
+            async with self._connection() as (reader, writer):
+                volumes.send(writer, call)
+                return await _reply(reader)
+        return None
+
+    @asynccontextmanager
+    async def _connection(self) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+        reader, writer = await asyncio.open_unix_connection(self._agent_socket, limit=volumes.MAX_LINE_BYTES)
+        with closing(writer):
+            yield reader, writer
+
+    def _explain(self, owner: Owner, message: str, cause: str) -> None:
+        self._progress.waiting(owner, volumes.Waiting(reason=Reason(Code.STALLED, message, cause)))
+
+    def _lock(self, target: str) -> asyncio.Lock:
+        return self._locks.setdefault(target, asyncio.Lock())
+
+
+def _read_context(context: dict[str, str]) -> tuple[str, Owner]:
+    try:
+        owner = Owner(context[protocol.POD_NAMESPACE], context[protocol.POD_NAME], context[protocol.POD_UID])
+    except KeyError:
+        message = f"the kubelet did not name the Pod; set `podInfoOnMount: true` in the CSIDriver {DRIVER}"
+        raise WeightlineError(Code.BAD_REQUEST, message) from None
+    for name in context:
+        if name not in (VERSION, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
+            message = f"{shown(name)} is not a volume attribute; they are `{VERSION}` and `{DIRECT_IO}`"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+    if VERSION not in context:
+        raise WeightlineError(Code.BAD_REQUEST, f'add `{VERSION}: "NAME:TAG"` to the `volumeAttributes`')
+    if context.get(DIRECT_IO, "true") not in ("true", "false"):
+        raise WeightlineError(Code.BAD_REQUEST, f'`{DIRECT_IO}` must be "true" or "false"')
+    check_version(version := context[VERSION].strip())
+    return version, owner
+
+
+def _bind(folder: str, target: Path) -> None:
+    try:
+        binding.bind(folder, target)
+    except OSError as error:
+        raise WeightlineError(Code.DISK_ERROR, f"cannot mount {folder}: {error.strerror}") from None
+
+
+async def _reply(reader: asyncio.StreamReader) -> volumes.Reply:
+    """Raises OSError, of which TimeoutError is one."""
+    async with asyncio.timeout(AGENT_PATIENCE_S):
+        reply: volumes.Reply = await volumes.receive(reader, volumes.Reply)
+    return reply

@@ -1,0 +1,98 @@
+"""The CSI driver's process: one gRPC server, with which it also registers itself with the kubelet."""
+
+import asyncio
+import logging
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+
+import grpc
+from lightkube import AsyncClient
+
+from weightline.common.node import run_until_stopped
+from weightline.kubernetes.csi import protocol
+from weightline.kubernetes.csi.driver import Driver
+from weightline.kubernetes.csi.progress import Progress
+from weightline.kubernetes.node import machine_name
+from weightline.kubernetes.pods import DRIVER, MACHINE_LABEL
+from weightline.records.reasons import Code, WeightlineError
+
+log = logging.getLogger(__name__)
+
+
+def socket_path(kubelet_dir: Path) -> Path:
+    """The kubelet watches this folder, and calls whoever makes a socket in it."""
+    return kubelet_dir / "plugins_registry" / f"{DRIVER}.sock"
+
+
+def run(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
+    """Returns on SIGTERM or SIGINT, and leaves every mount in place."""
+    run_until_stopped(node, lambda: _serve(node, agent_socket, socket_path(kubelet_dir)))
+
+
+async def _serve(node: str, agent_socket: Path, endpoint: Path) -> None:
+    if not endpoint.parent.is_dir():
+        message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
+        raise WeightlineError(Code.BAD_CONFIG, message)
+    client, server = AsyncClient(), grpc.aio.server()
+    async with asyncio.TaskGroup() as tasks:
+        driver = Driver(str(agent_socket), client, Progress(client, node, tasks))
+        service = _Service(driver, node, endpoint)
+        protocol.serve(server, service.handlers())
+        server.add_insecure_port(f"unix:{endpoint}")
+        await server.start()
+        tasks.create_task(driver.sweep())
+        try:
+            raise WeightlineError(Code.BAD_CONFIG, f"the kubelet refused the driver: {await service.refusal}")
+        finally:
+            await server.stop(None)
+
+
+class _Service:
+    """Turns the kubelet's calls into the driver's, and the driver's refusals into gRPC statuses."""
+
+    def __init__(self, driver: Driver, node: str, endpoint: Path) -> None:
+        self.refusal: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        self._driver = driver
+        self._node = node
+        self._endpoint = endpoint
+
+    def handlers(self) -> dict[str, protocol.Handler]:
+        plugin = {"type": "CSIPlugin", "name": DRIVER, "endpoint": str(self._endpoint)}
+        # The kubelet makes a label of the topology, by which the gate controller steers Pods.
+        topology = {"segments": {MACHINE_LABEL: machine_name(self._node)}}
+        return {
+            "GetInfo": _constant(plugin | {"supported_versions": ["1.0.0"]}),
+            "GetPluginInfo": _constant({"name": DRIVER, "vendor_version": version("weightline")}),
+            "NodeGetInfo": _constant({"node_id": self._node, "accessible_topology": topology}),
+            "NotifyRegistrationStatus": self._registered,
+            "NodePublishVolume": self._publish,
+            "NodeUnpublishVolume": self._unpublish,
+        }
+
+    async def _registered(self, status: Any, context: Any) -> dict[str, Any]:
+        if status.plugin_registered:
+            log.info("registered with the kubelet")
+        elif not self.refusal.done():
+            self.refusal.set_result(status.error)
+        return {}
+
+    async def _publish(self, request: Any, context: Any) -> dict[str, Any]:
+        try:
+            await self._driver.publish(request.target_path, dict(request.volume_context))
+        except WeightlineError as error:
+            # The kubelet uses the message as a format string.
+            message = f"{error} [{error.reason.code}]".replace("%", " percent")
+            await context.abort(grpc.StatusCode.FAILED_PRECONDITION, message)
+        return {}
+
+    async def _unpublish(self, request: Any, context: Any) -> dict[str, Any]:
+        await self._driver.unpublish(request.target_path)
+        return {}
+
+
+def _constant(reply: dict[str, Any]) -> protocol.Handler:
+    async def answer(request: Any, context: Any) -> dict[str, Any]:
+        return reply
+
+    return answer
