@@ -10,7 +10,7 @@ from weightline.common.config import AgentConfig
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
-from weightline.transfer.read_ahead import start_origin_client
+from weightline.transfer.origin_reader import start_origin_client
 from weightline.transfer.service import Transfers
 
 

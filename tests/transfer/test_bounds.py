@@ -17,7 +17,7 @@ from tests.support.transfer import Model, Rig, until, via
 from weightline.common import chunks
 from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.plans import FetchPlan
-from weightline.transfer import origin_source, pool, read_ahead, stripe_fetcher, upload
+from weightline.transfer import origin_reader, origin_source, pool, stripe_fetcher, upload
 from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 
@@ -69,7 +69,7 @@ async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
 async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, room: int
 ) -> None:
-    monkeypatch.setattr(read_ahead, "MEMORY_BYTES", room)
+    monkeypatch.setattr(origin_reader, "MEMORY_BYTES", room)
     models = [await rig.publish({"w": noise(2_000_000 + i)}, f"many:{i}") for i in range(3)]
     machine, lengths, most = await rig.machine(), [], []
     origin = machine.transfers.context.origin
@@ -128,7 +128,7 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
                 threads.append(psutil.Process(child.pid).num_threads())
                 await asyncio.sleep(0.05)
         peak_bytes = int((await finishing)[0]) * 1024
-    origin_client_threads = 2 + 2 * (read_ahead.MAX_READS + pool.MAX_THREADS)
+    origin_client_threads = 2 + 2 * (origin_reader.MAX_READS + pool.MAX_THREADS)
     assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
     # A connection holds a chunk sealed and plain. The origin's reads and the interpreter take the rest.
     assert peak_bytes < (upload.MAX_CONNECTIONS + pool.MAX_THREADS) * 2 * chunks.MAX_CHUNK_BYTES + 200e6
@@ -137,12 +137,12 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
         copy.unlink()
 
 
-def test_the_origins_client_has_its_two_threads_from_the_start() -> None:
+def test_the_origins_client_has_its_threads_from_the_start() -> None:
     script = (
-        "import os, weightline.transfer.read_ahead as it; it.start_origin_client();"
+        "import os, weightline.transfer.origin_reader as it; it.start_origin_client();"
         "print(len(os.listdir('/proc/self/task')))"
     )
-    assert check_output([sys.executable, "-c", script]) == b"3\n"
+    assert check_output([sys.executable, "-c", script]) == b"%d\n" % (1 + origin_reader.client_threads())
 
 
 async def test_a_peer_that_stops_reading_keeps_no_withdrawn_file_open(

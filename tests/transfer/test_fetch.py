@@ -17,6 +17,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Route, stripe_count
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
+from weightline.transfer.origin_source import AHEAD_S, FIRST_RATE_S
 from weightline.transfer.requests import MIN_WINDOW_CHUNKS
 
 ORIGIN = FetchPlan()
@@ -29,7 +30,7 @@ async def test_from_the_origin(rig: Rig, model: Model) -> None:
     assert fetch.work().done_bytes == fetch.work().total_bytes == model.manifest.bytes
 
 
-async def test_reads_of_the_origin_run_no_further_ahead_than_what_has_arrived(
+async def test_reads_of_the_origin_run_ahead_only_in_proportion_to_what_has_arrived(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     machine = await rig.machine()
@@ -39,7 +40,7 @@ async def test_reads_of_the_origin_run_no_further_ahead_than_what_has_arrived(
     async def counted(file: FileEntry, offset: int, length: int, at_once: bool) -> AsyncIterator[Buffer]:
         nonlocal asked, arrived, excess
         asked += length
-        excess = max(excess, asked - 2 * arrived)
+        excess = max(excess, asked - (1 + AHEAD_S[0] / FIRST_RATE_S[0]) * arrived)
         async for part in read(file, offset, length, at_once):
             arrived += len(part)
             yield part

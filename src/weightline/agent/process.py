@@ -37,7 +37,7 @@ from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.read_ahead import start_origin_client
+from weightline.transfer.origin_reader import start_origin_client
 from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)

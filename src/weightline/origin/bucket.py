@@ -14,7 +14,8 @@ from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
 from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.origin.errors import Gone as Gone
-from weightline.origin.errors import Passing, TooSlow, cause_of, kind_of, timed_out
+from weightline.origin.errors import Passing, TooSlow, cause_of, is_panic, kind_of, timed_out
+from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
 from weightline.records.reasons import Code, WeightlineError
 
@@ -57,11 +58,12 @@ class Bucket:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"the origin {access.url!r} is not an s3://, gs://, az:// or https:// URL"
             )
-        self.is_object_storage = self._scheme in BUCKET_SCHEMES
+        self._is_object_storage = self._scheme in BUCKET_SCHEMES
         self._gate = gate
         self._given_token = token
         self._trouble = trouble
         self._store: ObjectStore | None = None
+        self._hedger = Hedger(margin=1.25, least_s=0.1, first_guess_s=0.1)
         self._opened_patient = False
         self._patient_until = 0.0
         self._token: str | None = None
@@ -71,6 +73,15 @@ class Bucket:
         """Another bucket, with this one's other settings if it is of the same provider."""
         options = (self.access.options if urlsplit(url).scheme == self._scheme else {}) | settings
         return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._gate)
+
+    @property
+    def answer_s(self) -> float:
+        """How long a node usually waits for the head of a reply."""
+        return self._hedger.usual_s
+
+    async def hedged(self, request: Callable[[], Awaitable[T]]) -> T:
+        """For a request that changes nothing, and has a short reply. A node repeats it if it is late."""
+        return await (request() if self._gate is None else self._hedger.first(request))
 
     async def get(self, key: str) -> bytes:
         async def get() -> bytes:
@@ -204,7 +215,8 @@ class Bucket:
             await asyncio.sleep(0.1 * 2**attempt)
 
     async def _request(self, key: str, options: "GetOptions") -> "GetResult":
-        return await (await self._open()).get_async(key, options=options)
+        store = await self._open()
+        return await self.hedged(lambda: store.get_async(key, options=options))
 
     async def _pass_gate(self) -> None:
         deadline = time.monotonic() + _NODE_SILENCE_S
@@ -254,7 +266,7 @@ class Bucket:
         if self._authorities is not None:
             client["root_certificate"] = self._authorities
         options: Any = dict(self.access.options)
-        if self.is_object_storage:
+        if self._is_object_storage:
             endpoint = Provider(self._scheme, options).endpoint or ""
             if allow_http := options.pop("allow_http", None) or os.environ.get("AWS_ALLOW_HTTP"):
                 client["allow_http"] = allow_http
@@ -278,7 +290,7 @@ class Bucket:
         """Whether a new connection has to ask a name server."""
         own = (
             Provider(self._scheme, self.access.options).endpoint
-            if self.is_object_storage
+            if self._is_object_storage
             else self.access.url
         )
         host = urlsplit(own or "").hostname or "the provider's"
@@ -305,6 +317,12 @@ class Bucket:
             raise kind_of(error, uploading)(
                 self._trouble, f"cannot use {self.access.url}: {cause_of(error)}"
             ) from None
+        except BaseException as error:
+            if not is_panic(error):
+                raise
+            # A panic, as when descriptors run out, can leave the store's pool of connections unusable.
+            self._store = None
+            raise Passing(self._trouble, f"cannot use {self.access.url}: its client failed") from None
 
 
 def _call_s() -> float:

@@ -11,7 +11,7 @@ from weightline.common.chunks import digest_of
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
 from weightline.origin.layout import FILES, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
-from weightline.origin.tasks import in_parallel
+from weightline.origin.tasks import SharedCalls, in_parallel
 
 _FEW_FILES = 48
 
@@ -29,6 +29,7 @@ class Copies:
         self._bucket = bucket
         self._linked_buckets: dict[tuple[object, ...], Bucket] = {}
         self._links: dict[str, ObjectLink | None] = {}
+        self._shared_record = SharedCalls(self.record)
 
     async def find(self, hashes: Collection[str]) -> dict[str, list[StoredCopy]]:
         """Every copy of each SHA-256, the best first."""
@@ -87,7 +88,7 @@ class Copies:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
         if copy.kind is Kind.LINKED and copy.id not in self._links:
-            self._links[copy.id] = (await self.record(copy)).link
+            self._links[copy.id] = (await self._shared_record(copy)).link
         if (link := self._links.get(copy.id)) is None:
             return Place(self._bucket, data_key(copy.id))
         where = (link.bucket_url, *sorted(link.settings.items()))

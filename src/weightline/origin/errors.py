@@ -70,3 +70,8 @@ def cause_of(error: Exception) -> str:
 
 def timed_out(error: Exception) -> bool:
     return isinstance(error, TimeoutError) or "TimedOut" in str(error)
+
+
+def is_panic(error: BaseException) -> bool:
+    """Of obstore's Rust side. Neither class can be imported."""
+    return type(error).__name__ in ("RustPanic", "PanicException")

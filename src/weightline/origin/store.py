@@ -14,7 +14,7 @@ from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, StoredCopy
 from weightline.origin.purge import Purge
-from weightline.origin.tasks import in_parallel
+from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -32,6 +32,7 @@ class Origin:
         self.copies = Copies(self.bucket)
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0
+        self._look_up = SharedCalls(self._list_copies)
 
     async def read(
         self, file: FileEntry, offset: int, length: int, at_once: bool = False
@@ -76,11 +77,14 @@ class Origin:
         tried = self._known.get(file.digest, [])
         for copy in tried:
             yield copy
-        found = (await self.copies.find([file.sha256]))[file.sha256]
+        found = await self._look_up(file.sha256)
         self._known[file.digest] = found = [copy for copy in found if copy.digest == file.digest]
         for copy in found:
             if copy not in tried:
                 yield copy
+
+    async def _list_copies(self, sha256: str) -> list[StoredCopy]:
+        return (await self.bucket.hedged(lambda: self.copies.find([sha256])))[sha256]
 
     async def complete_manifest(
         self, version: str, files: Sequence[tuple[str, int, str]], folders: Sequence[str] = ()

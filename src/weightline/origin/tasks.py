@@ -1,8 +1,9 @@
 """Doing many requests at once, but not all at once."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -35,3 +36,27 @@ async def together(*work: Awaitable[object]) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class SharedCalls(Generic[T, R]):
+    """Callers that want the same thing at the same time wait for one call."""
+
+    def __init__(self, call: Callable[[T], Awaitable[R]]) -> None:
+        self._call = call
+        self._running: dict[T, asyncio.Future[R]] = {}
+        self._waiting: Counter[asyncio.Future[R]] = Counter()
+
+    async def __call__(self, key: T) -> R:
+        if key not in self._running or self._running[key].done():
+            self._running[key] = asyncio.ensure_future(self._call(key))
+        running = self._running[key]
+        self._waiting[running] += 1
+        try:
+            return await asyncio.shield(running)
+        finally:
+            self._waiting[running] -= 1
+            if not self._waiting[running]:
+                del self._waiting[running]
+                running.cancel()
+                if self._running.get(key) is running:
+                    del self._running[key]

@@ -7,10 +7,10 @@ from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
 from weightline.transfer.link import Direction, Inbound
+from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.packing import Codec
 from weightline.transfer.pool import FetchPool
 from weightline.transfer.probing import Prober
-from weightline.transfer.read_ahead import ReadAhead
 from weightline.transfer.served import ServedFiles
 from weightline.transfer.stream import Streams
 
@@ -28,7 +28,7 @@ class TransferContext:
         self.streams = Streams(Credentials(config.credentials), gate, config.encrypt_transfers)
         self.prober = Prober(self.streams)
         self.origin = Origin(config.origin, gate)
-        self.read_ahead = ReadAhead()
+        self.origin_reader = OriginReader(self.origin)
         self.pool = FetchPool()
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
         self.inbound = Inbound(config)

@@ -1,6 +1,7 @@
-"""Reading a stripe from the origin."""
+"""Reading a stripe from the origin, whatever kind it is."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -9,65 +10,76 @@ from functools import partial
 from itertools import chain
 
 from weightline.common.chunks import Buffer
+from weightline.origin.tasks import together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
-from weightline.transfer.context import TransferContext
+from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
-from weightline.transfer.throttle import Throttle
 from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
-MIB = 1024 * 1024
-AHEAD_S = 0.8
-"""How far ahead to read the origin: longer than a request takes through full queues."""
+RANGE_BYTES = 4 * 1024 * 1024
+"""Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
+AHEAD_S = (0.4, 2.0)
+AHEAD_ANSWERS = 4
+"""It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
+FIRST_RATE_S = (0.05, 0.8)
+"""The least and the most time over which the rate is taken from the first bytes."""
+PART_S = 0.06
+LEAST_PART_BYTES = 64 * 1024
+"""A paced request is for this much of the rate. Its answer comes in a burst, which has to fit in a queue."""
+LONGEST_PAUSE_S = 0.5
+"""A very low rate may come from a stall that waiting will not cure."""
 LOST_S = 30.0
 """The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives."""
 
 
 class OriginSource:
-    """Keeps several ranges in flight, since each request to a bucket is slow. Raises WeightlineError."""
+    """Keeps as many ranges in flight as the link needs, and delivers them in order. Raises WeightlineError.
 
-    def __init__(self, context: TransferContext) -> None:
-        self._context = context
+    The origin's client hides its sockets, so their windows cannot be limited as a peer's are. On a link that
+    others need too, the requests are paced instead, which works however long the origin takes to answer.
+    """
+
+    def __init__(self, reader: OriginReader) -> None:
+        self._reader = reader
         self._unsent: deque[list[Piece]] = deque()
         self._reads: deque[tuple[Future[memoryview], int]] = deque()
         """Each with the bytes that it has booked, oldest first."""
         self._unread = memoryview(b"")
         self._unread_booked = self._received_bytes = 0
         self._arrived_bytes = self._reported_bytes = 0
-        """What the event loop has read so far, and how much of that has been in a delivery."""
-        self._opened_at = time.monotonic()
+        """What the reader's thread has read so far, and how much of that has been in a delivery."""
+        self._first_bytes_at = math.inf
         self._ahead_bytes = 0.0
-        """What arrives in AHEAD_S, whether or not there is room for it."""
-        self._throttle = Throttle()
+        """What the link carries in the time that it reads ahead, whether or not there is room for it."""
+        self._paced_bytes_per_s = math.inf
+        self._next_request_at = 0.0
+        self._line = asyncio.Lock()
         self._aborted: Future[memoryview] = Future()
-        context.read_ahead.readers.add(self)
+        reader.join(self)
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        if self._throttle.probing:
-            self._opened_at = time.monotonic()
-        # Ranges in flight tend to end together, which looks far faster than the link. Asking on that evidence
-        # would leave nothing to forward for seconds, so the rate since the start decides.
-        steady = self._received_bytes * AHEAD_S / max(time.monotonic() - self._opened_at, AHEAD_S)
-        self._ahead_bytes = min(steady, 2 * AHEAD_S * bytes_per_s, 4 * self._throttle.in_flight_bytes)
-        return min(self._ahead_bytes, self._context.read_ahead.share_bytes)
+        # The first ranges end together, so that over a short span they look far faster than the link.
+        if (span_s := time.monotonic() - self._first_bytes_at) < FIRST_RATE_S[1]:
+            bytes_per_s = self._received_bytes / max(span_s, FIRST_RATE_S[0])
+        answers_s = AHEAD_ANSWERS * self._reader.origin.bucket.answer_s
+        self._ahead_bytes = bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
+        return min(self._ahead_bytes, self._reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
-        # A bucket may answer quickly at first, but it has a long tail and bills each request.
-        if not self._context.origin.bucket.is_object_storage:
-            self._throttle.share_bytes_per_s = bytes_per_s
+        self._paced_bytes_per_s = bytes_per_s or math.inf
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        # Where room and not the link limits the window, fewer and longer ranges fill it at less cost.
-        quarter = max(window_bytes, self._ahead_bytes) / 4
-        self._unsent += runs(pieces, min(quarter, window_bytes / 2, 8 * MIB))
+        self._unsent += runs(pieces, min(window_bytes / 8, RANGE_BYTES))
 
     def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
         if not self._unread:
             self._drop_unread()
         self._send_reads()
         if not self._unread:
-            wait((self._reads[0][0], self._aborted), KEEPALIVE_S, FIRST_COMPLETED)
+            if not self._reads[0][0].done():
+                wait((self._reads[0][0], self._aborted), KEEPALIVE_S, FIRST_COMPLETED)
             if self._reads[0][0].done():
                 read, self._unread_booked = self._reads.popleft()
                 self._unread = read.result()
@@ -87,21 +99,21 @@ class OriginSource:
             self._aborted.set_result(memoryview(b""))
 
     def close(self) -> None:
-        self._context.read_ahead.readers.discard(self)
         self._drop_unread()
         while self._reads:
             read, booked = self._reads.popleft()
             read.cancel()
-            self._context.read_ahead.release(booked)
+            self._reader.release(booked)
+        self._reader.leave(self)
 
     def _drop_unread(self) -> None:
-        self._context.read_ahead.release(self._unread_booked)
+        self._reader.release(self._unread_booked)
         self._unread, self._unread_booked = memoryview(b""), 0
 
     def _send_reads(self) -> None:
         while self._unsent:
             run = self._unsent[0]
-            booked = self._context.read_ahead.book(sum(piece.size for piece in run))
+            booked = self._reader.book(sum(piece.size for piece in run))
             if not booked and (self._reads or self._unread):
                 return
             self._unsent.popleft()
@@ -109,32 +121,56 @@ class OriginSource:
             if not booked and len(run) > 1:
                 self._unsent.appendleft(run[1:])
                 run = run[:1]
-            self._reads.append(
-                (asyncio.run_coroutine_threadsafe(self._read(run), self._context.loop), booked)
-            )
+            self._reads.append((self._reader.submit(self._read(run)), booked))
 
     async def _read(self, run: list[Piece]) -> memoryview:
         file = run[0].file.entry
         try:
             if run[0].chunk == CHUNK_LIST:
                 async with asyncio.timeout(LOST_S):
-                    chunk_list = await self._context.origin.chunk_list(file)
+                    chunk_list = await self._reader.origin.chunk_list(file)
                 self._arrived_bytes += len(chunk_list)
                 return memoryview(chunk_list)
             offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
-            parts = [*chain(*await self._throttle.read(offset, length, partial(self._read_range, file)))]
-            return memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
+            if self._paced_bytes_per_s < math.inf:
+                buffers = await self._read_paced(file, offset, length)
+            else:
+                buffers = await self._read_range(file, offset, length)
+            return memoryview(buffers[0] if len(buffers) == 1 else b"".join(buffers))
         except TimeoutError:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
             ) from None
 
+    async def _read_paced(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
+        """In parts, each asked for when the rate allows. Earlier ranges go first."""
+        parts: list[asyncio.Task[list[Buffer]]] = []
+        try:
+            async with self._line:
+                while length and not any(part.done() and part.exception() for part in parts):
+                    await asyncio.sleep(self._next_request_at - time.monotonic())
+                    rate = self._paced_bytes_per_s
+                    count = -(-length // max(round(length / max(rate * PART_S, LEAST_PART_BYTES)), 1))
+                    began_at = max(self._next_request_at, time.monotonic() - PART_S / 2)
+                    self._next_request_at = began_at + min(count / rate, LONGEST_PAUSE_S)
+                    parts.append(asyncio.create_task(self._read_range(file, offset, count)))
+                    offset, length = offset + count, length - count
+            await together(*parts)
+            return [*chain(*(part.result() for part in parts))]
+        finally:
+            for part in parts:
+                part.cancel()
+
     async def _read_range(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
-        parts = []
+        return await self._reader.bodies.first(partial(self._request, file, offset, length))
+
+    async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
+        buffers = []
         async with asyncio.timeout(LOST_S) as silence:
-            # Only a range that may take long has to show that it is moving.
-            async for part in self._context.origin.read(file, offset, length, length <= self._ahead_bytes):
-                parts.append(part)
-                self._arrived_bytes += len(part)
+            # Only a range that may take long has to show that it is moving. Others come in one buffer.
+            async for buffer in self._reader.origin.read(file, offset, length, length <= self._ahead_bytes):
+                buffers.append(buffer)
+                self._arrived_bytes += len(buffer)
+                self._first_bytes_at = min(self._first_bytes_at, time.monotonic())
                 silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
-        return parts
+        return buffers

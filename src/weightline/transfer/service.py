@@ -41,11 +41,13 @@ class Transfers:
     async def start(self) -> None:
         SPARE.reserve()
         self.context.loop = asyncio.get_running_loop()
+        await self.context.origin_reader.start()
         self._uploads.listen(self.context.config.listen_peer or self.context.config.peer_address)
 
     async def close(self) -> None:
         await self._uploads.close()
         await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
+        await self.context.origin_reader.close()
 
     def set_revoked(self, credentials: Iterable[str]) -> None:
         self.context.revoked = frozenset(credentials)

@@ -142,7 +142,7 @@ class StripeFetcher:
             else:
                 if self.machine.reason and self.machine.reason.code is Code.ORIGIN_CHANGED:
                     self._context.origin.forget_copies()
-                self._source = OriginSource(self._context)
+                self._source = OriginSource(self._context.origin_reader)
         except OSError as error:
             return self._failure(error)
         self._context.inbound.readers.add(self)

@@ -195,10 +195,8 @@ class StripeMachine:
             self._advanced_at, self.reason, self.last_fault = now, None, None
             if isinstance(source, Peer):
                 self.router.fed(source, now)
-            else:
-                self._paused_until = self._share.reserve(event.wire_bytes, self._around.stripes, now)
-                if chunks:
-                    self.router.origin_failures = self._origin_wrongs = 0
+            elif chunks:
+                self.router.origin_failures = self._origin_wrongs = 0
         if event.wrong:
             self._reject(source, now)
         elif not isinstance(source, Peer) or self._is_worth_waiting_for(source, event, now):

@@ -1,0 +1,272 @@
+"""Times reading from the origin, with fresh random data. Each run prints one line of JSON.
+
+    python -m bench.origin start [--release DIR]   one cold start in a local cluster, from request to pin
+    python -m bench.origin read [--readers 8]      the reader alone: each process reads and hashes its share
+    python -m bench.origin read --client crt       the same by AWS's client (pip install awscrt), unhashed
+
+The origin is this checkout's stand-in, and is far unless --near is given. With --s3, `read` uses SeaweedFS.
+--release names another checkout, whose cluster is then timed against that same origin.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections import deque
+from contextlib import ExitStack, suppress
+from multiprocessing.pool import ThreadPool
+from pathlib import Path
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+import msgspec
+import psutil
+from blake3 import blake3
+
+from bench.memory import touch_free_memory
+from tests.support.origin import StandInOrigin, configure_origin, origin_process, save
+from tests.support.seaweed import s3_server
+from weightline.client import Client, ClusterFile, State
+from weightline.common import config
+from weightline.common.chunks import HASH_BYTES
+from weightline.common.config import OriginAccess, OriginConfig
+from weightline.lab.scratch import scratch_folder
+from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.pki.authority import Authority
+from weightline.net.pki.identity import Role
+from weightline.origin.layout import data_key
+from weightline.origin.store import Origin
+from weightline.records.manifests import Manifest
+from weightline.records.units import parse_bytes
+from weightline.transfer.meter import Meter
+from weightline.transfer.origin_reader import OriginReader, start_origin_client
+from weightline.transfer.origin_source import OriginSource
+from weightline.transfer.requests import MAX_WINDOW_PIECES, MIN_WINDOW_CHUNKS, REFILL_AT
+from weightline.transfer.stripes import Piece, cut, file_order
+
+FILES = 8
+STRIPES = 8
+
+
+def write_model(folder: Path, size: int) -> str:
+    def write(number: int) -> None:
+        with open(folder / f"{number}.bin", "wb") as file:
+            for at in range(0, size // FILES, 2**25):
+                file.write(blake3(os.urandom(16)).digest(min(2**25, size // FILES - at)))
+
+    folder.mkdir()
+    with ThreadPool(FILES) as threads:
+        threads.map(write, range(FILES))
+    return str(folder)
+
+
+def time_start(options: argparse.Namespace, folder: Path, exits: ExitStack) -> dict[str, float]:
+    def weightline(*arguments: object) -> None:
+        program = options.release / ".venv/bin/weightline"
+        command = [program, *map(str, arguments), "--dir", folder / "cluster"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    link = round(options.gbit * 1e9 / 8)
+    fleet = "--machines", options.replicas, "--disk", f"{2 * options.size}B", "--link", f"{link}B/s"
+    weightline("up", *fleet)
+    exits.callback(weightline, "down")
+    described = folder / "cluster/cluster.json"
+    client = exits.enter_context(Client.from_file(described))
+    client.publish("cold:1", write_model(folder / "model", options.size), warm=0)
+    shutil.rmtree(folder / "model")
+    weightline("fault", "kill", "origin")
+    [path] = (folder / "cluster").glob("**/origin/config.toml")
+    settings = msgspec.structs.replace(config.load(path, OriginConfig), far=not options.near)
+    origin = exits.enter_context(
+        origin_process(StandInOrigin("", settings, ClusterFile.load(described).token))
+    )
+    agents = [each for each in psutil.process_iter() if is_agent_in(each, folder)]
+    tracker = exits.enter_context(client.tracker())
+    touch_free_memory(options.size * options.replicas)
+    cpu_s, began = -cpu_of(agents), time.time()
+    starts = client.start("cold:1", replicas=options.replicas, gpus=8)
+    peak_bytes = 0
+    while not all(client.get_start(start.id).placed_at for start in starts):
+        peak_bytes = max(peak_bytes, *(agent.memory_info().rss for agent in agents))
+        assert time.time() < began + 120
+        time.sleep(0.2)
+    cpu_s += cpu_of(agents)
+    starts = tracker.wait(starts, timeout_s=120)
+    assert all(start.state is State.RUNNING for start in starts), starts
+    wait_s = max(start.placed_at for start in starts) - began
+    time.sleep(1.5)
+    return {
+        "wait_s": wait_s,
+        "over_floor": wait_s / (options.size / link),
+        "origin_copies": origin.counter("sent") / options.size,
+        "agent_cores": cpu_s / wait_s / len(agents),
+        "peak_mb": peak_bytes / 1e6,
+        "idle_anonymous_mb": max((m := agent.memory_info()).rss - m.shared for agent in agents) / 1e6,
+    }
+
+
+def is_agent_in(process: psutil.Process, folder: Path) -> bool:
+    with suppress(psutil.Error):
+        words = process.cmdline()
+        return "weightline.agent" in words and any(word.startswith(str(folder)) for word in words)
+    return False
+
+
+def cpu_of(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
+    """Drives a source as a stripe's fetcher does, but writes nothing."""
+    bounds, unasked, chunk_lists = cut(manifest, STRIPES), deque(), {}
+    for digest in file_order(manifest, stripe, STRIPES):
+        entry = manifest.distinct_files()[digest]
+        file, chunk_lists[digest] = (
+            SimpleNamespace(entry=entry),
+            reader.submit(reader.origin.chunk_list(entry)),
+        )
+        for chunk in range(*bounds[digest][stripe : stripe + 2]):
+            size = min(entry.chunk_bytes, entry.bytes - chunk * entry.chunk_bytes)
+            unasked.append(Piece(0, stripe, file, chunk, size))
+    source, meter, asked, chunk_bytes = OriginSource(reader), Meter(), deque(), unasked[0].size
+    while unasked or asked:
+        window = source.window_bytes(meter.read(time.monotonic()).plain_bytes_per_s)
+        pieces = min(max(round(window / chunk_bytes), MIN_WINDOW_CHUNKS), MAX_WINDOW_PIECES)
+        if len(asked) <= REFILL_AT * pieces:
+            new = [unasked.popleft() for _ in range(min(pieces - len(asked), len(unasked)))]
+            source.ask(new, window, True)
+            asked += new
+        for answer in source.receive(asked, 2**22).answers:
+            piece = asked.popleft()
+            at = piece.chunk * HASH_BYTES
+            assert (
+                blake3(answer.data).digest()
+                == chunk_lists[piece.file.entry.digest].result()[at : at + HASH_BYTES]
+            )
+            meter.add(time.monotonic(), piece.size, piece.size, 0.0)
+    source.close()
+
+
+def read_by_us(access: OriginAccess, manifest: Manifest, stripes: range, wait_for_others) -> None:
+    start_origin_client()
+    reader = OriginReader(Origin(access, PartitionSwitch()))
+    asyncio.run(reader.start())
+    with ThreadPool(len(stripes)) as threads:
+        wait_for_others()
+        threads.map(lambda stripe: read_stripe(reader, manifest, stripe), stripes)
+
+
+def read_by_crt(access: OriginAccess, manifest: Manifest, stripes: range, wait_for_others) -> None:
+    """Whole objects, in the parts that it chooses for a link of 100 Gbit/s. It is given their keys."""
+    from awscrt import http, io, s3
+
+    files = [manifest.files[number] for number in stripes]
+    found = asyncio.run(Origin(access).copies.find([file.sha256 for file in files]))
+    address = urlsplit(access.options.get("endpoint", access.url))
+    headers = [("Host", address.netloc)]
+    if access.token_file:
+        headers.append(("authorization", f"Bearer {Path(access.token_file).read_text()}"))
+    settings = {"tls_mode": s3.S3RequestTlsMode.DISABLED}
+    if access.ca_file:
+        trust = io.TlsContextOptions()
+        trust.override_default_trust_store_from_path(ca_filepath=access.ca_file)
+        settings = {"tls_connection_options": io.ClientTlsContext(trust).new_connection_options()}
+    client = s3.S3Client(region="us-east-1", throughput_target_gbps=100 * len(stripes) / STRIPES, **settings)
+    bucket = "weightline" if access.token_file else urlsplit(access.url).netloc
+    wait_for_others()
+    requests = [
+        client.make_request(
+            type=s3.S3RequestType.GET_OBJECT,
+            request=http.HttpRequest(
+                "GET", f"/{bucket}/{data_key(found[file.sha256][0].id)}", http.HttpHeaders(headers)
+            ),
+            recv_filepath=os.devnull,
+        )
+        for file in files
+    ]
+    for request in requests:
+        request.finished_future.result()
+
+
+def run_reader(
+    client: str, access: OriginAccess, manifest: Manifest, stripes: range, barrier, results
+) -> None:
+    began = []
+
+    def wait_for_others() -> None:
+        barrier.wait()
+        began.extend((time.monotonic(), time.process_time()))
+
+    try:
+        {"ours": read_by_us, "crt": read_by_crt}[client](access, manifest, stripes, wait_for_others)
+        results.put((time.monotonic() - began[0], time.process_time() - began[1]))
+    except BaseException as error:
+        results.put(repr(error))
+        raise
+
+
+def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> dict[str, float]:
+    source, origin = write_model(folder / "model", options.size), None
+    if options.s3:
+        server = exits.enter_context(s3_server(folder))
+        access = OriginAccess(url="s3://ready", options=server.options)
+        manifest = asyncio.run(save(Origin(access), "cold:1", source))
+    else:
+        origin = configure_origin(folder / "origin")
+        with origin_process(origin):
+            manifest = asyncio.run(save(origin.writer(), "cold:1", source))
+        settings, ca_file = {"far": not options.near}, None
+        if options.tls:
+            issued = Authority.create(folder / "ca").issue(folder / "id", Role.CONTROLLER, "o", ["127.0.0.1"])
+            settings["credentials"] = str(issued.folder)
+            os.environ["SSL_CERT_FILE"] = ca_file = str(issued.authority)
+        origin.config = msgspec.structs.replace(origin.config, **settings)
+        exits.enter_context(origin_process(origin))
+        access = msgspec.structs.replace(origin.access, ca_file=ca_file)
+    shutil.rmtree(source)
+    spawn, figures = multiprocessing.get_context("spawn"), {}
+    for client in options.client:
+        barrier, results = spawn.Barrier(options.readers), spawn.Queue()
+        sent = origin.counter("sent") if origin else 0
+        serving = [psutil.Process(origin.process.pid)] if origin else []
+        touch_free_memory(min(options.size, 2**32))
+        origin_cpu_s = -cpu_of(serving)
+        for number in range(options.readers):
+            arguments = client, access, manifest, range(number, STRIPES, options.readers), barrier, results
+            spawn.Process(target=run_reader, args=arguments, daemon=True).start()
+        took_s, cpu_s = zip(*(results.get() for _ in range(options.readers)), strict=True)
+        figures[f"{client}_gb_per_s"] = options.size / max(took_s) / 1e9
+        figures[f"{client}_cpu_s_per_gb"] = sum(cpu_s) / options.size * 1e9
+        if origin:
+            figures[f"{client}_copies"] = (origin.counter("sent") - sent) / options.size
+            figures[f"{client}_origin_cpu_s_per_gb"] = (origin_cpu_s + cpu_of(serving)) / options.size * 1e9
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("case", choices=["start", "read"])
+    add("--size", type=parse_bytes, default="9GB")
+    add("--near", action="store_true")
+    add("--dir", type=Path, default=Path("/dev/shm"))
+    add("--gbit", type=float, default=25, help="for start: each machine's link")
+    add("--replicas", type=int, default=1, help="for start")
+    add("--release", type=Path, default=Path(sys.prefix).parent, help="for start")
+    add("--readers", type=int, default=8, choices=[1, 2, 4, 8], help="for read")
+    add("--client", nargs="+", default=["ours"], choices=["ours", "crt"], help="for read")
+    add("--tls", action="store_true", help="for read")
+    add("--s3", action="store_true", help="for read")
+    options = parser.parse_args()
+    with scratch_folder(options.dir) as folder, ExitStack() as exits:
+        figures = (time_start if options.case == "start" else time_reads)(options, folder, exits)
+    print(json.dumps({name: round(value, 3) for name, value in figures.items()}))
+
+
+if __name__ == "__main__":
+    main()

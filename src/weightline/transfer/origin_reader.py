@@ -1,0 +1,104 @@
+"""The thread on which an agent reads the origin, and the memory that all its reads share."""
+
+import asyncio
+import ctypes
+import os
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+import uvloop
+from obstore.store import MemoryStore
+
+from weightline.common import threads
+from weightline.origin.hedging import Hedger
+from weightline.origin.store import Origin
+
+T = TypeVar("T")
+
+MEMORY_BYTES = 1024**3
+"""A third of a second at 25 Gbit/s. A slower link never asks for as much."""
+MAX_READS = 320
+"""Each has a connection, with buffers in the origin's client."""
+_M_ARENA_MAX = -8
+_LIBC = ctypes.CDLL(None)
+
+
+def client_threads() -> int:
+    """Those that receive and decrypt. They are half of the cores that transfers may use."""
+    return max(len(os.sched_getaffinity(0)) // 8, 2)
+
+
+def start_origin_client() -> None:
+    """Call it as the process starts: if the client's first thread is refused, it never works again."""
+    os.environ.setdefault("TOKIO_WORKER_THREADS", str(client_threads()))
+    # With an arena each, the threads would each keep their freed buffers.
+    _LIBC.mallopt(_M_ARENA_MAX, 1)
+    MemoryStore().put("first", b"")
+
+
+class OriginReader:
+    """Runs reads on an event loop of its own, so that thousands a second delay no heartbeat.
+
+    The bytes are moved by obstore's threads, without the interpreter lock. Any thread may call the methods.
+    """
+
+    def __init__(self, origin: Origin) -> None:
+        self.origin = origin
+        self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
+        """For whole ranges. The bucket itself repeats a request that is slow to be answered at all."""
+        self._sources: set[object] = set()
+        self._bytes = self._reads = 0
+        self._lock = threading.Lock()
+
+    async def start(self) -> None:
+        self._loop, self._closing = uvloop.new_event_loop(), asyncio.Event()
+        self._closed: Future[None] = Future()
+        await threads.start("origin", self._run)
+
+    async def close(self) -> None:
+        if not self._closed.done():
+            self._loop.call_soon_threadsafe(self._closing.set)
+            await asyncio.wrap_future(self._closed)
+
+    def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
+        return asyncio.run_coroutine_threadsafe(read, self._loop)
+
+    def join(self, source: object) -> None:
+        self._sources.add(source)
+
+    def leave(self, source: object) -> None:
+        self._sources.discard(source)
+        if not self._sources:
+            self._loop.call_soon_threadsafe(self._loop.call_later, 1.0, self._return_memory)
+
+    @property
+    def share_bytes(self) -> float:
+        return MEMORY_BYTES / max(len(self._sources), 1)
+
+    def book(self, count: int) -> int:
+        """Returns what to release once the read's bytes are used: 0 if there is no room for it."""
+        with self._lock:
+            if self._reads == MAX_READS or self._bytes + count > MEMORY_BYTES:
+                return 0
+            self._reads += 1
+            self._bytes += count
+            return count
+
+    def release(self, booked: int) -> None:
+        with self._lock:
+            self._reads -= booked > 0
+            self._bytes -= booked
+
+    def _run(self) -> None:
+        try:
+            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+                runner.run(self._closing.wait())
+        finally:
+            self._closed.set_result(None)
+
+    def _return_memory(self) -> None:
+        """glibc keeps freed buffers that lie below one that is still in use."""
+        if not self._sources and hasattr(_LIBC, "malloc_trim"):
+            _LIBC.malloc_trim(0)
