@@ -5,6 +5,7 @@ They need nftables, and `delayed` needs vde-switch and vde-wirefilter, because n
 
 import asyncio
 import json
+import os
 import subprocess
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -31,21 +32,26 @@ class Link:
         await must("ip", "link", "set", self.port, "master", self.bridge)
 
     @asynccontextmanager
-    async def delayed(self, round_trip_ms: int) -> AsyncIterator[None]:
-        """The cable leads through two tap devices, between which a program holds each frame back."""
+    async def delayed(self, round_trip_ms: int, step_ms: int) -> AsyncIterator[None]:
+        """The cable leads through two tap devices, between which a program holds each frame back.
+
+        The delay grows by `step_ms` ten times a second. A large step is a silence, which starts an election.
+        """
         near, far, detour = (f"{name}-{self._node}" for name in ("near", "far", "detour"))
         hub = self._scratch / f"{self._node}.hub"
         await must("ip", "link", "add", detour, "up", "type", "bridge")
         for tap, bridge in ((near, detour), (far, BRIDGE)):
             await must("ip", "tuntap", "add", tap, "mode", "tap")
             await must("ip", "link", "set", tap, "up", "master", bridge)
-        delay = f"{round_trip_ms / 2:g}+{round_trip_ms / 20:g}"
         async with (
             _holding(near, "vde_switch", "--hub", "--tap", near, "--sock", hub, until=hub / "ctl"),
-            _holding(far, "wirefilter", "-v", f"{hub}:tap://{far}", "-d", delay),
+            _holding(far, "wirefilter", "-v", f"{hub}:tap://{far}") as wirefilter,
         ):
             self.bridge = detour
             await self.plug_in()
+            for ms in [*range(step_ms, round_trip_ms, step_ms), round_trip_ms]:
+                os.write(wirefilter.stdin.fileno(), f"delay {ms / 2:g}+{ms / 20:g}\n".encode())
+                await asyncio.sleep(0.1)
             yield
             self.bridge = BRIDGE
             await self.plug_in()
@@ -107,7 +113,9 @@ async def _tc(where: list[str], arguments: str) -> None:
 
 
 @asynccontextmanager
-async def _holding(tap: str, *command: object, until: Path | None = None) -> AsyncIterator[None]:
+async def _holding(
+    tap: str, *command: object, until: Path | None = None
+) -> AsyncIterator[subprocess.Popen[bytes]]:
     """Runs a program, from when it has opened the tap device. These programs exit when their input ends."""
     pipe = subprocess.PIPE
     process = subprocess.Popen(list(map(str, command)), stdin=pipe, stdout=subprocess.DEVNULL, stderr=pipe)
@@ -118,7 +126,7 @@ async def _holding(tap: str, *command: object, until: Path | None = None) -> Asy
             if process.poll() is not None:
                 raise RuntimeError(f"{command[0]} has exited: {process.communicate()[1]!r}")
             await asyncio.sleep(0.02)
-        yield
+        yield process
     finally:
         process.kill()
         await asyncio.to_thread(process.communicate)

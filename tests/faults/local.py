@@ -8,6 +8,7 @@ import hashlib
 import json
 import mmap
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -87,6 +88,15 @@ class Local:
         if not own:
             raise RuntimeError(f"{node} has exited by itself; see its log")
         return min(own, key=psutil.Process.create_time)
+
+    def etcd_leader(self) -> str:
+        """The API names only the scheduler's leader, so this goes by the newest election in etcd's logs."""
+
+        def elected_at(node: str) -> str:
+            log = (self.disks[node] / "catalog" / "etcd.log").read_text(errors="replace")
+            return max(re.findall(r'"ts":"([^"]+)".*became leader', log), default="")
+
+        return max(self.controllers, key=elected_at)
 
     def wipe(self, node: str) -> None:
         for entry in self.disks[node].iterdir():

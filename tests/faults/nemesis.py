@@ -298,6 +298,8 @@ class Lane:
 
     async def _slow_down(self, kind: str, node: str) -> None:
         """Any minority of the controllers is slow at once. A firewall may stand before all these machines."""
+        if node in self.local.controllers and self.rng.random() < 0.5:
+            node = self.local.etcd_leader()
         others = [other for other in self.nodes if other != node]
         most = (
             len(self.nodes) // 2 - 1 if node in self.local.controllers else len(others) * (kind == "firewall")

@@ -111,11 +111,11 @@ SAFEGUARDS = {
     ),
     "slow-leader": Sabotage(
         "etcd/supervisor/slowness.py",
-        {"await self._step_down(heir.member_id)": "pass"},
+        {"if sum(waits) >= LAGGING_AFTER_S else": "if False else"},
         ["delay"],
         {"slow_minority"},
         ("--hosts",),
-        seconds=240,
+        seconds=150,
     ),
 }
 

@@ -27,7 +27,10 @@ class Slowness:
 
     async def delay(self, nodes: list[str]) -> None:
         ms = self._rng.choice(ROUND_TRIPS_MS)
-        await self._suffer("delay", nodes, lambda node: self._hosts.links[node].delayed(ms), round_trip_ms=ms)
+        step_ms, links = self._rng.choice([100, 100, ms]), self._hosts.links
+        await self._suffer(
+            "delay", nodes, lambda node: links[node].delayed(ms, step_ms), round_trip_ms=ms, step_ms=step_ms
+        )
 
     async def loss(self, nodes: list[str]) -> None:
         share = self._rng.choice(LOSS_PERCENTS)

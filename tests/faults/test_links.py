@@ -48,7 +48,7 @@ async def measure(folder: Path) -> dict[str, object]:
     peer.stdout.readline()
     results = {}
     for name, fault in {
-        "delayed": link.delayed(400),
+        "delayed": link.delayed(400, step_ms=100),
         "lossy": link.lossy(100),
         "slow": link.slow(100_000),
         "trickling": link.trickling(500_000),
