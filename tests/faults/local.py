@@ -38,6 +38,7 @@ class Local:
         self.controllers = [f"c{index}" for index in range(controllers)]
         self.disks: dict[str, Path] = {}
         self.not_upgraded: list[str] = []
+        self.origin_turn = asyncio.Lock()
         self.crowd = 0
         """How many more clients call during a `stampede`."""
         self.quota_bytes = 0

@@ -41,6 +41,8 @@ LASTING = ["cut", "cut_in", "cut_out", "full_disk", "bad_link"]
 MEANWHILE = ["kill", "crash", "wipe", "kill_child", "pause"]
 OVERLAPS = {"overlap": 12, "relapse": 6}
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4, "lose_at_origin": 3, "trickle": 2}
+# A fetch can escape these only to a well origin, so they take turns with its faults.
+NEED_THE_ORIGIN = {"trickle", "firewall"}
 # 0.3.0 does not withstand these.
 NEWER = {*SLOW_KINDS, "kill_keeper", "clone", "large_commit", "fill_catalog", "stampede", "lose_at_origin"}
 
@@ -73,6 +75,9 @@ class Lane:
             if node in self.local.controllers:
                 await fault(await self._leader() if self.rng.random() < 0.5 else node)
                 await all_controllers_vote(self.load.caller)
+            elif node == "origin" or kind in NEED_THE_ORIGIN:
+                async with self.local.origin_turn:
+                    await fault(node)
             else:
                 await fault(node)
 

@@ -46,7 +46,10 @@ class Slowness:
     async def trickle(self, nodes: list[str]) -> None:
         after = self._rng.choice(TRICKLE_AFTER_BYTES)
         links = self._hosts.links
-        await self._suffer("trickle", nodes, lambda node: links[node].trickling(after), after_bytes=after)
+        async with self._applied(
+            "trickle", nodes, lambda node: links[node].trickling(after), after_bytes=after
+        ):
+            await asyncio.sleep(max(LASTS_S))
 
     async def firewall(self, nodes: list[str]) -> None:
         """Peers cannot reach these machines. It notes which were dialled early on, and the last notices."""

@@ -91,17 +91,18 @@ def reopenings(history: History) -> Iterator[float]:
                 yield answered - fault["at"]
 
 
-def slow_fetch(history: History) -> Iterator[Violation]:
-    """While the origin is well, no peer that trickles or cannot be reached holds up a well machine."""
-    origin = [(one["began"], one["at"] + RETURN_S) for one in history.troubles["origin"]]
+def crawls(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:
+    """For each fetch, the longest time in which it hardly advanced, with its machine and origin well."""
+    origin = [(one["began"], one["at"] + SETTLING_S) for one in history.troubles["origin"]]
     anywhere = origin + closed(history)
     for sightings in history.sightings.values():
         listed = [one for one in sightings if one.sent > 0]
         for machine, run in itertools.groupby(listed, _fetching_on):
             shown = list(run)
-            if machine and shown[-1].sent - shown[0].at > FETCH_WINDOW_S:
+            if machine and shown[-1].sent - shown[0].at > 2:
                 own = [one for one in history.troubles[machine] if one["action"] not in SPARE_FETCHES]
-                yield from _crawls(shown, anywhere + [(one["began"], one["at"] + SETTLING_S) for one in own])
+                excused = anywhere + [(one["began"], one["at"] + SETTLING_S) for one in own]
+                yield max(_crawls(shown, excused), key=lambda crawl: crawl[0])
 
 
 def _fetching_on(one: Sighting) -> str | None:
@@ -109,12 +110,20 @@ def _fetching_on(one: Sighting) -> str | None:
     return one.start["machine"] if fetching else None
 
 
-def _crawls(shown: list[Sighting], excused: list[Span]) -> Iterator[Violation]:
-    for first, last in itertools.combinations(shown, 2):
-        gained = abs(last.start["progress"]["done_bytes"] - first.start["progress"]["done_bytes"])
-        if gained < FETCH_BYTES and max(gaps(first.at, last.sent, excused)) > FETCH_WINDOW_S:
-            yield Violation("slow_fetch", f"{gained} bytes from {first} to {last}")
-            return
+def _crawls(shown: list[Sighting], excused: list[Span]) -> Iterator[tuple[float, Sighting, Sighting]]:
+    for first in shown:
+        done = first.start["progress"]["done_bytes"]
+        *_, last = (one for one in shown if abs(one.start["progress"]["done_bytes"] - done) < FETCH_BYTES)
+        yield max(gaps(first.at, last.sent, excused)), first, last
+
+
+def slow_fetch(history: History) -> Iterator[Violation]:
+    """While the origin is well, no peer that trickles or cannot be reached holds up a well machine."""
+    for seconds, first, last in crawls(history):
+        if seconds > FETCH_WINDOW_S:
+            yield Violation(
+                "slow_fetch", f"{seconds:.1f} s at {first.start['progress']}, from {first} to {last}"
+            )
 
 
 CHECKS = [slow_minority, slow_return, slow_fetch]
