@@ -14,6 +14,8 @@ BEHAVIOURS = {"plain": 85, "lingerer": 5, "forker": 3, "vandal": 3, "quitter": 2
 NEWER_BEHAVIOURS = {"snooper": 3, "parent": 5, "http": 5}
 UNWELL = ("hanger", "sickener")
 HTTP = ("http", *UNWELL)
+# Keeps a byte's sign, and makes the rest one of a few exponents, each half as common as the one before.
+SIGN_AND_EXPONENT = bytes(byte & 0x80 | 0x36 + (byte & 0x7F).bit_length() for byte in range(256))
 
 
 @dataclass(frozen=True)
@@ -22,12 +24,20 @@ class Model:
     files: list[Entry]
 
 
+def make_shard(rng: Random, size: int) -> bytes:
+    """Random bytes, of which none, the second half or all look like BF16 weights and so travel packed."""
+    data = bytearray(rng.randbytes(size))
+    high_bytes = slice(rng.choice([size, size // 2, 0]) | 1, size, 2)
+    data[high_bytes] = data[high_bytes].translate(SIGN_AND_EXPONENT)
+    return bytes(data)
+
+
 def make_model(folder: Path, rng: Random, shard_bytes: int, sibling: Model | None = None) -> Model:
     """Two shards and a small file. With a sibling, the first shard is that model's."""
-    first = (sibling.folder / "shard-0.bin").read_bytes() if sibling else rng.randbytes(shard_bytes)
+    first = (sibling.folder / "shard-0.bin").read_bytes() if sibling else make_shard(rng, shard_bytes)
     contents = {
         "shard-0.bin": first,
-        "more/shard-1.bin": rng.randbytes(shard_bytes),
+        "more/shard-1.bin": make_shard(rng, shard_bytes),
         "config.json": json.dumps({"salt": rng.random()}).encode(),
     }
     (folder / "more").mkdir(parents=True)
