@@ -89,7 +89,7 @@ SAFEGUARDS = {
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",
-        {"Lasting(cluster, frozenset(retired), frozenset(revoked))": "Lasting(cluster)"},
+        {"Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged))": "Lasting(cluster)"},
         ["restore"],
         {"retirement_ignored", "revocation_undone"},
         ("--hosts", "--disasters"),
