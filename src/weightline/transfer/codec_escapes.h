@@ -53,6 +53,7 @@ AVX2 static inline __m256i escapes_among(__m256i codes) { return _mm256_cmpeq_ep
 
 AVX2 static inline int collect_avx2(const uint8_t *symbols, const uint8_t *codes, uint8_t *escapes) {
     uint8_t *next = escapes;
+#pragma GCC unroll 16
     for (int i = 0; i < STRIP; i += 32) {
         uint32_t mask = _mm256_movemask_epi8(escapes_among(_mm256_loadu_si256((const void *)(codes + i))));
         for (int k = 0; k < 32; k += 8) {
@@ -72,6 +73,7 @@ AVX2 static inline __m128i expanding_sixteen(uint16_t mask) {
 
 AVX2 static inline int restore_avx2(const uint8_t *codes, uint32_t table, const uint8_t *escapes, uint8_t *symbols) {
     const uint8_t *next = escapes;
+#pragma GCC unroll 16
     for (int i = 0; i < STRIP; i += 32) {
         __m256i code = _mm256_loadu_si256((const void *)(codes + i)), escaped = escapes_among(code);
         uint32_t mask = _mm256_movemask_epi8(escaped);
@@ -93,6 +95,7 @@ AVX512 static inline __m512i in_register(__m512i value) {
 
 AVX512 static inline int collect_avx512(const uint8_t *symbols, const uint8_t *codes, uint8_t *escapes) {
     uint8_t *next = escapes;
+#pragma GCC unroll 16
     for (int i = 0; i < STRIP; i += 64) {
         __mmask64 escaped = _mm512_cmpeq_epi8_mask(_mm512_loadu_si512(codes + i), _mm512_set1_epi8(ESCAPE));
         _mm512_storeu_si512(next, in_register(_mm512_maskz_compress_epi8(escaped, _mm512_loadu_si512(symbols + i))));
@@ -103,6 +106,7 @@ AVX512 static inline int collect_avx512(const uint8_t *symbols, const uint8_t *c
 
 AVX512 static inline int restore_avx512(const uint8_t *codes, uint32_t table, const uint8_t *escapes, uint8_t *symbols) {
     const uint8_t *next = escapes;
+#pragma GCC unroll 16
     for (int i = 0; i < STRIP; i += 64) {
         __m512i code = _mm512_loadu_si512(codes + i);
         __mmask64 escaped = _mm512_cmpeq_epi8_mask(code, _mm512_set1_epi8(ESCAPE));
