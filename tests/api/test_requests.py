@@ -46,7 +46,11 @@ def test_the_token_for_scraping_opens_only_metrics(cluster):
     scraper = Http(cluster, token=token)
     assert scraper("GET", "/metrics").status == 200
     assert scraper("GET", "/v1/starts/s-1/logs").refusal == (403, "forbidden")
-    assert [route.path for route in ROUTES if route.role == "metrics"] == ["/metrics"]
+    assert [route.path for route in ROUTES if route.role == "metrics"] == [
+        "/metrics",
+        "/v1/metrics/targets",
+        "/v1/metrics/agents/{name}",
+    ]
     scraper.url = ClusterFile.load(cluster.layout.cluster_file).origin
     assert scraper("GET", "/metrics").status == 200
     assert scraper("GET", "/weights?list-type=2").status == 403

@@ -40,7 +40,7 @@ async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Ser
         with closing(writer), suppress(OSError, EOFError, asyncio.LimitOverrunError):
             request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 10)
             if request.startswith((b"GET /metrics ", b"GET /metrics?")):
-                status, body = b"200 OK", _render(sample())
+                status, body = b"200 OK", render(sample())
             else:
                 status, body = b"404 Not Found", b"An agent serves only GET /metrics.\n"
             head = b"HTTP/1.1 %s\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: %d\r\n"
@@ -50,7 +50,7 @@ async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Ser
     return await asyncio.start_server(answer, sock=listening_socket(*split_address(address)))
 
 
-def _render(found: list[Sample]) -> bytes:
+def render(found: list[Sample]) -> bytes:
     # Imported on the first scrape, since it would slow every agent's start.
     from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, generate_latest
 

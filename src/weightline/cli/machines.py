@@ -34,6 +34,7 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
         ("Versions", f"{found.versions}, in {found.copies} copies"),
         ("Starts", format_counts(found.starts) or "none"),
         ("Deployments", found.deployments),
+        *(("Console", f"{c.api}/console/") for c in found.controllers if c.name == found.leader and c.api),
         *(("Notice", notice) for notice in found.notices),
     ]
     return print(printable("\n".join(f"{heading:<13}{text}" for heading, text in lines)))

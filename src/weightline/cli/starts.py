@@ -145,9 +145,15 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     lines = [f"{it.id}: {it.version} is {it.state}" + (f" on {it.machine}" if it.machine else "")]
     if detail := _detail(it):
         lines.append(f"  {detail}")
+    if it.source:
+        lines.append(f"  Its copy came from: {it.source}")
     sections = {
         "Decisions": explanation.decisions,
         "Time": [f"{step:<10} {format_seconds(taken)}" for step, taken in explanation.seconds.items()],
+        "Held up": [
+            f"{format_seconds(each.until - each.since)} or more: {each.reason.message}"
+            for each in explanation.delays
+        ],
         "Other machines, as they are now": [
             f"{group.count} ({', '.join(group.machines[:3])}{', ...' * (group.count > 3)}): {group.why}"
             for group in explanation.others

@@ -1,7 +1,7 @@
 """What controllers say to each other."""
 
 from weightline.etcd.gossip import ReplicaNews
-from weightline.protocol.messages import Answer, ReadLogs, VerifyCopies
+from weightline.protocol.messages import Answer, Query
 from weightline.records.base import Data
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
@@ -51,7 +51,7 @@ class Decided(Data, tag="decided"):
 class Ask(Data, tag="ask"):
     id: int
     machine: str
-    ask: ReadLogs | VerifyCopies
+    ask: Query
 
 
 BetweenControllers = PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer

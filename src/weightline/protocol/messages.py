@@ -76,15 +76,22 @@ class ReadLogs(Data, tag=True):
     max_bytes: int
 
 
+class ReadMetrics(Data, tag=True):
+    """Only for agents of level 2."""
+
+
 class VerifyCopies(Data, tag=True):
     """Re-read every copy, or one version's, and repair what is damaged."""
 
     version: str | None = None
 
 
+Query = ReadLogs | ReadMetrics | VerifyCopies
+
+
 class Question(Data, tag="question"):
     id: int
-    ask: ReadLogs | VerifyCopies
+    ask: Query
 
 
 class Answer(Data, tag="answer"):

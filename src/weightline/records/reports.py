@@ -74,6 +74,8 @@ class Report(Data, tag="report"):
     used_bytes: int = 0
     fetched_bytes: int = 0
     """Received since this agent process began."""
+    wire_bytes: int | None = None
+    """What `fetched_bytes` took on the link. An agent of level 1 packs nothing, and does not say."""
     read_bytes_per_s: float = 0.0
     """How fast its re-reads have been."""
     slow_disk: bool = False

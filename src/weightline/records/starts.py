@@ -1,6 +1,7 @@
 """One replica of a version, from request to end."""
 
 import re
+from itertools import pairwise
 
 from msgspec import json
 from msgspec.structs import replace
@@ -76,6 +77,23 @@ class Owner(Data):
     uid: str
 
 
+class CopySource(OpenEnum):
+    """Where a start's copy was when the start was made, nearest first."""
+
+    MEMORY = "memory"
+    DISK = "disk"
+    PEER = "peer"
+    ORIGIN = "origin"
+
+
+class Delay(Data):
+    """Something that held a start up. It lasted at least from `since` to `until`, in Unix seconds."""
+
+    reason: Reason
+    since: float
+    until: float
+
+
 class Start(Data, tag="start"):
     name: str
     """The start's id. Ids sort by time of creation."""
@@ -106,11 +124,27 @@ class Start(Data, tag="start"):
     """The folder on its machine that its runtime sees as `{cache_dir}`."""
     drain_s: float | None = None
     """How long the drain lasts. Schedulers time it themselves, because the wall clock may be set."""
+    source: CopySource | None = None
+    delays: tuple[Delay, ...] = ()
 
     @property
     def claimed(self) -> bool:
         """Whether it belongs to a Pod that has reached its node."""
         return self.owner is not None and self.spec.machine is not None
+
+    def seconds(self, now: float) -> dict[str, float]:
+        """How long each step took. A step lasts until the next one that happened."""
+        if self.state is State.REFUSED:
+            return {}
+        steps = [
+            ("fetching" if self.fetched else "verifying", self.created_at),
+            ("pinning", self.fetched_at),
+            ("starting", self.placed_at),
+            ("running", self.running_at),
+            ("", self.ended_at or now),
+        ]
+        taken = [(name, at) for name, at in steps if at is not None]
+        return {name: round(max(0.0, ended - began), 3) for (name, began), (_, ended) in pairwise(taken)}
 
 
 class EndedStart(Data, tag="ended"):

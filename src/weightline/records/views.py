@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 from weightline.records.base import OpenEnum
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
 from weightline.records.reasons import Reason
-from weightline.records.starts import State
+from weightline.records.starts import CopySource, Delay, State
 
 Item = TypeVar("Item")
 
@@ -69,6 +69,7 @@ class StartView(View):
     running_at: float | None
     ended_at: float | None
     cache_dir: str | None = None
+    source: CopySource | None = None
 
 
 class StartsBody(Body):
@@ -109,6 +110,8 @@ class Explanation(View):
     decisions: tuple[str, ...]
     seconds: dict[str, float]
     others: tuple[RuledOut, ...]
+    delays: tuple[Delay, ...] = ()
+    """The longest things that held it up, such as an origin that was away."""
 
 
 class Logs(View):
@@ -181,6 +184,8 @@ class MachineView(View):
     labels: dict[str, str]
     runtimes: tuple[str, ...]
     set_aside: bool
+    wire_bytes: int = 0
+    """What `fetched_bytes` took on the link, which is less when weights travel packed."""
 
 
 class MachinesBody(Body):
@@ -267,6 +272,13 @@ class DeploymentView(View):
     serving: int = 0
     settled: bool = False
     etag: str = ""
+
+
+class ScrapeTarget(View):
+    """In the form that Prometheus's `http_sd_configs` reads."""
+
+    targets: tuple[str, ...]
+    labels: dict[str, str]
 
 
 class ControllerView(View):

@@ -6,6 +6,7 @@ from collections.abc import Collection, Sequence
 from aiohttp import web
 from msgspec.structs import replace
 
+from weightline.controller.api import start_metrics
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
 from weightline.controller.api.paging import Pacer
@@ -153,6 +154,8 @@ class Api:
         if revision == self.events.newest.revision:
             # Part of a load, all of which the rebuilding saw.
             return
+        if self.core.leader() == self.core.config.name:
+            start_metrics.count(transitions, ended)
         self.names.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
         starts = [new for _, new in transitions if isinstance(new, Start)] + ended

@@ -10,7 +10,10 @@ from prometheus_client.core import GaugeMetricFamily
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
 from weightline.controller.api.routes import Lane, Routes
-from weightline.records.views import ClusterView, StatusView
+from weightline.protocol.messages import ReadMetrics
+from weightline.records.levels import require_format
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import ClusterView, DeploymentView, ScrapeTarget, StatusView
 
 REQUESTS = Counter("weightline_api_requests", "Calls answered.", ["call", "status"])
 SECONDS = Histogram("weightline_api_request_seconds", "Time to answer a call.", ["call"])
@@ -23,7 +26,40 @@ routes = Routes()
 async def read_metrics(api: Api) -> web.Response:
     """Prometheus metrics of this controller, and of the cluster as it last saw it."""
     status = await sum_up(api, ClusterView(api.core.leader(), (), ()))
-    text = generate_latest() + generate_latest(_ClusterGauges(api, status))
+    deployments = await api.pacer.collect(map(api.render.deployment, list(api.state.deployments.values())))
+    return _exposition(generate_latest() + generate_latest(_ClusterGauges(api, status, deployments)))
+
+
+@routes("GET /v1/metrics/targets", "metrics", Lane.LIST)
+async def list_scrape_targets(api: Api, request: web.Request) -> list[ScrapeTarget]:
+    """The agents, for Prometheus's HTTP service discovery. Each is scraped through this controller."""
+    # A controller that has lost the catalog fails here, and Prometheus then keeps its last list.
+    await api.catch_up()
+    return [
+        ScrapeTarget(
+            (request.host,),
+            {"__metrics_path__": f"/v1/metrics/agents/{name}", "instance": name, "rack": machine.spec.rack},
+        )
+        for name, machine in api.state.machines.items()
+        if not machine.dead and machine.spec.level >= 2
+    ]
+
+
+@routes("GET /v1/metrics/agents/{name}", "metrics", Lane.READ, "text/plain")
+async def read_agent_metrics(api: Api, name: str) -> web.Response:
+    """Prometheus metrics of one agent, which come over its own authenticated connection."""
+    require_format(api.core.catalog.format, 2, "an agent's metrics")
+    if api.machine(name).spec.level < 2:
+        raise WeightlineError(
+            Code.CONFLICT, f"the agent on {name} has not been upgraded", "upgrade_unfinished"
+        )
+    answer = await api.core.ask(name, ReadMetrics())
+    if answer.refusal:
+        raise WeightlineError.of(answer.refusal)
+    return _exposition(answer.text.encode())
+
+
+def _exposition(text: bytes) -> web.Response:
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
 
@@ -31,6 +67,7 @@ async def read_metrics(api: Api) -> web.Response:
 class _ClusterGauges:
     api: Api
     status: StatusView
+    deployments: list[DeploymentView]
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         core, status = self.api.core, self.status
@@ -48,7 +85,18 @@ class _ClusterGauges:
             for state, count in counts.items():
                 family.add_metric([state], count)
             yield family
-        halted = sum(deployment.needs_operator for deployment in self.api.state.deployments.values())
+        replicas = GaugeMetricFamily(
+            "weightline_deployment_replicas", "A deployment's replicas.", labels=["deployment", "kind"]
+        )
+        for each in self.deployments:
+            for kind, count in (
+                ("wanted", each.replicas),
+                ("serving", each.serving),
+                ("up_to_date", each.up_to_date),
+            ):
+                replicas.add_metric([each.name, kind], count)
+        yield replicas
+        halted = sum(deployment.halted for deployment in self.deployments)
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", status.leader == core.config.name),
             ("agents", "Agents that this controller serves.", core.agents()),

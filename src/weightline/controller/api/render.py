@@ -58,6 +58,7 @@ class Renderer:
             start.running_at,
             start.ended_at,
             start.cache_dir,
+            start.source,
         )
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:
@@ -92,6 +93,7 @@ class Renderer:
             disk_bytes=machine.spec.disk_cap_bytes,
             used_bytes=report.used_bytes if report else 0,
             fetched_bytes=report.fetched_bytes if report else 0,
+            wire_bytes=(report.wire_bytes or report.fetched_bytes) if report else 0,
             copies=len(inventory.versions) if inventory and not machine.dead else 0,
             starts=len(starts),
             labels=machine.spec.labels,

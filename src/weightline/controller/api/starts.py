@@ -3,7 +3,6 @@
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
 from typing import Annotated
 
 from msgspec import Meta
@@ -99,8 +98,8 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
         views.RuledOut(why, len(names), tuple(sorted(names)[:EXPLAINED_MACHINES]))
         for why, names in sorted(machines.items(), key=lambda each: -len(each[1]))[:EXPLAINED_REASONS]
     ]
-    seconds = _seconds(start, api.core.now())
-    return views.Explanation(api.render.start(start), start.decisions, seconds, tuple(others))
+    seconds = start.seconds(api.core.now())
+    return views.Explanation(api.render.start(start), start.decisions, seconds, tuple(others), start.delays)
 
 
 @routes("GET /v1/starts/{id}/logs", "read", Lane.READ)
@@ -135,18 +134,3 @@ def _states(listed: str | None) -> set[State]:
         raise WeightlineError(
             Code.BAD_REQUEST, f"{shown(error.args[0])} is not a state; use {', '.join(_STATE_NAMES)}"
         ) from None
-
-
-def _seconds(start: Start, now: float) -> dict[str, float]:
-    """Each step lasts until the next one that happened."""
-    steps = [
-        ("fetching" if start.fetched else "verifying", start.created_at),
-        ("pinning", start.fetched_at),
-        ("starting", start.placed_at),
-        ("running", start.running_at),
-        ("", start.ended_at or now),
-    ]
-    taken = [(name, at) for name, at in steps if at is not None]
-    if start.state is State.REFUSED:
-        return {}
-    return {name: round(max(0.0, ended - began), 3) for (name, began), (_, ended) in pairwise(taken)}

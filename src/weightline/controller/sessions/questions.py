@@ -8,7 +8,7 @@ from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Ask
 from weightline.controller.sessions.agents import AgentSessions
 from weightline.policy.telemetry import Telemetry
-from weightline.protocol.messages import Answer, Question, ReadLogs, VerifyCopies
+from weightline.protocol.messages import Answer, Query, Question, VerifyCopies
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
 
@@ -29,7 +29,7 @@ class Questions:
         self._passed_on: dict[tuple[str, int], str] = {}
         sessions.on_answer = self._pass_back
 
-    async def ask(self, machine: str, ask: ReadLogs | VerifyCopies) -> Answer:
+    async def ask(self, machine: str, ask: Query) -> Answer:
         loop = asyncio.get_running_loop()
         give_up_at = loop.time() + _timeout_s(ask)
         question_id = next(self._ids)
@@ -74,5 +74,5 @@ class Questions:
             self._mesh.send(asker, answer)
 
 
-def _timeout_s(ask: ReadLogs | VerifyCopies) -> float:
-    return LOGS_TIMEOUT_S if isinstance(ask, ReadLogs) else VERIFY_TIMEOUT_S
+def _timeout_s(ask: Query) -> float:
+    return VERIFY_TIMEOUT_S if isinstance(ask, VerifyCopies) else LOGS_TIMEOUT_S

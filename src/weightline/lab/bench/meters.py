@@ -20,14 +20,15 @@ class Meters:
 
     def __init__(self, client: Client, cluster: ClusterFile) -> None:
         self.fetched_bytes = 0
+        self.wire_bytes = 0
         self.origin_bytes = 0
         """Stays 0 if the origin is real object storage."""
         self._client = client
         self._cluster = cluster
         tls = HTTPSHandler(context=ssl.create_default_context(cafile=cluster.ca_file))
         self._opener = build_opener(ProxyHandler({}), tls)
-        self._last: dict[str, int] = {}
-        self._restarting: set[str] = set()
+        self._last: dict[tuple[str, str], int] = {}
+        self._restarting: set[tuple[str, str]] = set()
         self._lock = threading.Lock()
 
     def read(self) -> list[MachineView]:
@@ -40,6 +41,7 @@ class Meters:
             for machine in machines:
                 if machine.state is not MachineState.SILENT:
                     self.fetched_bytes += self._step(machine.name, machine.fetched_bytes)
+                    self.wire_bytes += self._step(machine.name, machine.wire_bytes, "wire")
         return machines
 
     def read_origin(self) -> None:
@@ -56,19 +58,20 @@ class Meters:
 
     def begin(self) -> None:
         self.read()
-        self.fetched_bytes = self.origin_bytes = 0
+        self.fetched_bytes = self.wire_bytes = self.origin_bytes = 0
 
     def expect_restart(self, names: Iterable[str]) -> None:
         with self._lock:
-            self._restarting.update(names)
+            self._restarting.update((name, kind) for name in names for kind in ("plain", "wire"))
 
-    def _step(self, name: str, reading: int) -> int:
-        last = self._last.get(name, 0)
+    def _step(self, name: str, reading: int, kind: str = "plain") -> int:
+        counter = name, kind
+        last = self._last.get(counter, 0)
         if reading < last:
             # Otherwise it is an older reading, from a controller that is a moment behind.
-            if name not in self._restarting:
+            if counter not in self._restarting:
                 return 0
-            self._restarting.remove(name)
+            self._restarting.remove(counter)
             last = 0
-        self._last[name] = reading
+        self._last[counter] = reading
         return reading - last

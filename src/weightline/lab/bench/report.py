@@ -46,6 +46,8 @@ class Details(Struct, frozen=True):
     p99_over_floor: float | None
     origin_copies: float | None
     """What the origin sent, over the bytes of the measured versions."""
+    wire_bytes: int
+    """What `fetched_bytes` took on the links."""
     groups: dict[str, Waits]
     versions: dict[str, Waits]
     events: list[EventFigures]
@@ -73,6 +75,7 @@ def describe(
     replicas: Iterable[PlayedReplica],
     lateness_s: float,
     violations: Mapping[tuple[str, str], str],
+    wire_bytes: int,
 ) -> RunReport:
     measured = [replica for replica in replicas if replica.event.at_s >= workload.measure_from_s]
     ready = sorted((r for r in measured if r.wait_s is not None), key=lambda r: r.wait_s or 0.0)
@@ -87,6 +90,7 @@ def describe(
     details = Details(
         p99_over_floor=summary.wait_p99_s / summary.floor_s if summary.floor_s and ready else None,
         origin_copies=summary.origin_bytes / model_bytes if model_bytes else None,
+        wire_bytes=wire_bytes,
         groups={name: Waits.of(group) for name, group in groups.items()},
         versions={v: Waits.of(group) for v, group in _group(measured, lambda r: r.event.version).items()},
         events=[_event(group) for group in _group(measured, lambda r: id(r.event)).values() if group[1:]],

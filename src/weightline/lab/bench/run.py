@@ -109,7 +109,9 @@ class _Run:
             origin_bytes=meters.origin_bytes,
             violations=len(checks.violations),
         )
-        return describe(workload, summary, player.replicas, player.lateness_s, checks.violations)
+        return describe(
+            workload, summary, player.replicas, player.lateness_s, checks.violations, meters.wire_bytes
+        )
 
     def _do_fault(self, events: list[FaultEvent], over: threading.Event) -> None:
         if self._faults:

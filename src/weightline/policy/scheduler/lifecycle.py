@@ -8,6 +8,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.wait_record import farthest_source, note_delay
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
@@ -127,7 +128,9 @@ class Lifecycle:
                 self._faulty.failed(start, machine.name)
             self._waiting.rejected(start, machine.name, reason)
         elif holding.phase is Phase.FETCHING and not start.fetched:
-            self._cache.write(replace(start, fetched=True))
+            self._cache.write(
+                replace(start, fetched=True, source=farthest_source(self._cache, start, machine.name))
+            )
 
     def _follow_placed(self, machine: Machine, start: Start, holding: Holding) -> None:
         cache = self._cache
@@ -150,6 +153,8 @@ class Lifecycle:
             if start.state is State.PLACED and reason.code in _SERVER_FAULTS and not start.owner:
                 self._faulty.failed(start, machine.name)
             cache.end(start, State.FAILED, reason)
+        elif holding.reason and start.state is State.PLACED and start.placed_at:
+            note_delay(cache, start, holding.reason, start.placed_at)
 
 
 def _is_released(holding: Holding, start: Start) -> bool:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.wait_record import farthest_source
 from weightline.records.levels import require_format
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -82,6 +83,7 @@ class Starts:
             attempt=start.attempt + 1,
             reason=None,
             fetched=start.fetched or spot.fetch,
+            source=farthest_source(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
         self._cache.write(moved)

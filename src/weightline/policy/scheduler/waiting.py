@@ -8,6 +8,7 @@ from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.wait_record import note_delay
 from weightline.policy.telemetry import holding_of, work_for
 from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty
@@ -15,6 +16,7 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import Start, State
 
+NOTE_STALLED_AFTER_S = 3.0
 MOVE_STALLED_AFTER_S = 20.0
 MAX_REJECTIONS = 8
 SWEEP_STARTS = 5_000
@@ -100,10 +102,15 @@ class Waiting:
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)
         if start.owner and (held := holding_of(report, start)) and held.phase is Phase.PINNED:
             known_cause = known_cause or Reason(Code.STALLED, "its Pod never reached a node", "unclaimed")
-        if cache.working_s - wait.advanced_s >= self._stall_timeout_s:
-            silent = self._liveness.is_silent(start.machine or "")
-            message = f"machine {start.machine} made no progress for {self._stall_timeout_s:g} s"
-            reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
+        stalled_s = cache.working_s - wait.advanced_s
+        if stalled_s < min(NOTE_STALLED_AFTER_S, self._stall_timeout_s):
+            return
+        silent = self._liveness.is_silent(start.machine or "")
+        message = f"machine {start.machine} made no progress for {stalled_s:.0f} s"
+        reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
+        note_delay(cache, start, reason, cache.now - stalled_s)
+        start = cache.state.starts[start.name]
+        if stalled_s >= self._stall_timeout_s:
             cache.end(start, State.FAILED, reason)
         elif (
             not (known_cause or start.claimed)
