@@ -11,6 +11,7 @@ from lightkube import AsyncClient
 from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
 from lightkube.resources import core_v1
 from lightkube.types import PatchType
+from msgspec.structs import replace
 
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.gate.cluster import Cluster
@@ -27,6 +28,8 @@ PERIOD_S = 1.0
 FORGET_AFTER_S = 5.0
 """How long a machine must be both silent and without its Node."""
 FORGOTTEN_A_PASS = 50
+SAME_MACHINE_AFTER_S = 10.0
+"""A machine that still answers this long after its Node was replaced has only registered again."""
 
 log = logging.getLogger(__name__)
 
@@ -51,6 +54,7 @@ class Upkeep:
         """What the catalog has, for each machine that is a Kubernetes node."""
         self._silent: set[str] = set()
         self._orphaned_at: dict[str, float] = {}
+        self._replaced_at: dict[str, float] = {}
         self._mounting: set[str] = set()
         self._writing = asyncio.Lock()
         self._writes = 0
@@ -109,10 +113,16 @@ class Upkeep:
         self._cluster.changed.update(view.nodes)
 
     def _description(self, machine: str, described: Node | None) -> Node:
-        """A machine whose Node has gone suits nobody, and keeps that Node's UID until it is forgotten."""
-        node = self._cluster.describe(machine)
-        replaced = node and described and described.uid not in ("", node.uid) and machine in self._silent
-        return node if node and not replaced else Node(described.uid if described else "")
+        """A machine keeps a deleted Node's UID until it is forgotten, or proves to be the new Node too."""
+        node, old_uid = self._cluster.describe(machine), described.uid if described else ""
+        if node is None:
+            return Node(old_uid)
+        if old_uid not in ("", node.uid):
+            since = self._replaced_at.setdefault(machine, time.monotonic())
+            if machine in self._silent or time.monotonic() - since < SAME_MACHINE_AFTER_S:
+                return replace(node, uid=old_uid)
+        self._replaced_at.pop(machine, None)
+        return node
 
     async def _find_startless_pods(self) -> None:
         """Only Pods that were mounting at the last pass too, since a claim takes a moment."""
@@ -135,6 +145,7 @@ class Upkeep:
         due = [name for name, since in self._orphaned_at.items() if now - since >= FORGET_AFTER_S]
         for name in due[:FORGOTTEN_A_PASS]:
             log.info("forgetting machine %s, whose Node was deleted", name)
+            self._replaced_at.pop(name, None)
             await _logging_failure(f"forget {name}", asyncio.to_thread(self._calls.forget, name))
 
     async def _untaint(self, node: NodeFacts) -> None:

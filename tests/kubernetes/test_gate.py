@@ -1,0 +1,254 @@
+"""The gate controller with the real API server and scheduler, and real agents. No kubelet runs."""
+
+import signal
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+from lightkube import ALL_NS
+from lightkube import Client as Kube
+from lightkube.models.core_v1 import PodCondition
+from lightkube.resources.core_v1 import Node, Pod
+from lightkube.types import PatchType
+
+from tests.conftest import Up
+from tests.support.clusters import eventually, publish
+from tests.support.gates import Gates, join_kubernetes, running_gates
+from tests.support.kubernetes import ControlPlane, control_plane, node, pod
+from weightline.client import Client, State
+from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT
+from weightline.lab.cluster import LocalCluster
+from weightline.records.views import StartView
+
+LINK_BYTES_PER_S = 1_000_000
+MACHINES = ("m0", "m1", "m2", "m3")
+
+
+@dataclass
+class Scene:
+    cluster: LocalCluster
+    client: Client
+    plane: ControlPlane
+    kube: Kube
+    gates: Gates
+
+    def get(self, name: str) -> Pod:
+        return self.kube.get(Pod, name)
+
+    def condition(self, name: str, kind: str = GATE) -> PodCondition:
+        found = (each for each in self.get(name).status.conditions or () if each.type == kind)
+        return next(found, PodCondition(type=kind, status="Unknown", message=""))
+
+    def shows(self, name: str, reason: str, kind: str = GATE) -> PodCondition:
+        eventually(lambda: self.condition(name, kind).reason == reason)
+        return self.condition(name, kind)
+
+    def bound(self, name: str) -> str:
+        return eventually(lambda: self.get(name).spec.nodeName)
+
+    def start_of(self, name: str) -> StartView:
+        return next(s for s in self.client.starts(newest_first=True) if s.owner and s.owner.name == name)
+
+    def patch_node(self, name: str, patch: dict[str, Any]) -> None:
+        self.kube.patch(Node, name, patch, patch_type=PatchType.MERGE)
+
+    def described(self) -> dict[str, Any]:
+        return KubernetesCalls(self.client).read().nodes
+
+    def warm_on(self, machine: str, version: str) -> None:
+        """By way of a Pod that is then deleted."""
+        self.kube.create(pod("warmer", version, nodeSelector={"kubernetes.io/hostname": machine}))
+        eventually(lambda: list(self.client.copies(version=version, machine=machine)))
+        self.kube.delete(Pod, "warmer")
+        eventually(lambda: not list(self.client.starts(state="live")))
+
+
+@pytest.fixture(scope="module")
+def shared(shared_up: Up, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Scene]:
+    cluster = shared_up(machines=len(MACHINES), link_bytes_per_s=LINK_BYTES_PER_S)
+    with control_plane(tmp_path_factory.mktemp("plane")) as plane, cluster.client() as client:
+        join_kubernetes(cluster, plane)
+        publish(cluster, "small:1", 50_000, warm=0)
+        with running_gates(cluster.layout.cluster_file, plane) as gates:
+            yield Scene(cluster, client, plane, plane.client(), gates)
+
+
+@pytest.fixture
+def scene(shared: Scene) -> Iterator[Scene]:
+    yield shared
+    shared.gates.configure()
+    for each in list(shared.kube.list(Pod, namespace=ALL_NS)):
+        shared.kube.delete(Pod, each.metadata.name, namespace=each.metadata.namespace, grace_period=0)
+    for each in shared.kube.list(Node):
+        shared.patch_node(each.metadata.name, {"spec": {"taints": None, "unschedulable": None}})
+    eventually(lambda: not list(shared.client.starts(state="live")))
+    eventually(lambda: all(each and each.gpus == 8 for each in shared.described().values()))
+
+
+def affinity(**terms: object) -> dict[str, Any]:
+    return {"nodeAffinity": {f"{kind}DuringSchedulingIgnoredDuringExecution": v for kind, v in terms.items()}}
+
+
+def test_a_pod_waits_with_progress_and_a_nomination_and_is_then_bound_beside_its_copy(scene: Scene) -> None:
+    publish(scene.cluster, "cold:1", 6 * LINK_BYTES_PER_S, warm=0)
+    scene.kube.create(pod("first", "cold:1", "small:1", gpus=2))
+    assert "fetching cold:1" in scene.shows("first", "Fetching").message
+    waiting, start = scene.get("first"), scene.start_of("first")
+    assert waiting.spec.schedulingGates and waiting.status.nominatedNodeName == start.machine
+    assert (start.gpus, start.with_versions) == ((), {"v1": "small:1"})
+
+    machine = scene.bound("first")
+    assert (scene.start_of("first").machine, scene.start_of("first").state) == (machine, State.QUEUED)
+    eventually(lambda: list(scene.client.copies(version="cold:1", machine=machine)))
+    # Left alone, Kubernetes would choose an empty node.
+    scene.kube.create(pod("second", "cold:1", gpus=2))
+    assert scene.bound("second") in {copy.machine for copy in scene.client.copies(version="cold:1")}
+    assert scene.condition("second").reason == "CopyPresent"
+    assert scene.client.start("cold:1")[0].state is State.REFUSED
+
+
+def test_the_affinity_steers_even_if_the_nomination_is_dropped(scene: Scene) -> None:
+    publish(scene.cluster, "dropped:1", 50_000, warm=0)
+    scene.warm_on("m2", "dropped:1")
+    scene.plane.kill("kube-scheduler")
+    own = {"weight": 1, "preference": {"matchExpressions": [{"key": "zone", "operator": "Exists"}]}}
+    scene.kube.create(pod("p", "dropped:1", gpus=1, affinity=affinity(preferred=[own])))
+    eventually(lambda: not scene.get("p").spec.schedulingGates)
+    scene.kube.patch(Pod.Status, "p", {"status": {"nominatedNodeName": None}})
+    scene.plane.restart("kube-scheduler")
+
+    assert scene.bound("p") == "m2"
+    added = scene.get("p").spec.affinity.nodeAffinity
+    keys = [term.preference.matchExpressions[0].key for term in added.preferredDuringSchedulingIgnoredDuringExecution]
+    assert keys == ["zone", MACHINE_LABEL, MACHINE_LABEL]
+    assert added.requiredDuringSchedulingIgnoredDuringExecution is None
+
+
+def test_strict_steering_narrows_each_of_the_users_required_terms(scene: Scene) -> None:
+    scene.gates.configure(strict=True, allowedVersions={"default": ["small:*"]})
+    eventually(lambda: KubernetesCalls(scene.client).read().allowed == {"default": ("small:*",)})
+    terms = [{"matchFields": [{"key": "metadata.name", "operator": "In", "values": [m]}]} for m in ("m1", "m3")]
+    scene.kube.create(pod("p", "small:1", affinity=affinity(required={"nodeSelectorTerms": terms})))
+    assert scene.bound("p") == scene.start_of("p").machine
+    required = scene.get("p").spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution
+    assert [term.matchExpressions[0].key for term in required.nodeSelectorTerms] == [MACHINE_LABEL] * 2
+
+
+def test_cordons_taints_and_other_pods_gpus_rule_nodes_out_until_none_is_left(scene: Scene) -> None:
+    scene.patch_node("m0", {"spec": {"unschedulable": True}})
+    scene.patch_node("m1", {"spec": {"taints": [{"key": "team", "value": "a", "effect": "NoSchedule"}]}})
+    scene.kube.create(pod("foreign", gpus=1, gated=False, nodeName="m2"))
+    eventually(lambda: scene.described()["m2"].gpus == 7)
+    scene.kube.create(pod("plain", "small:1"))
+    assert scene.bound("plain") == scene.start_of("plain").machine == "m3"
+    scene.kube.create(pod("tolerant", "small:1", tolerations=[{"key": "team", "value": "a"}]))
+    assert scene.bound("tolerant") == scene.start_of("tolerant").machine == "m1"
+
+    # Autoscalers and preemption see only a Pod that is not gated, nominated or tied to present nodes.
+    scene.kube.create(pod("surplus", "small:1"))
+    scene.shows("surplus", "Unschedulable", "PodScheduled")
+    surplus = scene.get("surplus")
+    assert (surplus.spec.affinity, surplus.status.nominatedNodeName) == (None, None)
+    assert scene.condition("surplus").reason == "NoRoom"
+
+
+def test_a_bound_pod_that_has_no_start_still_takes_its_gpus(scene: Scene) -> None:
+    scene.kube.create(pod("stuck", "unpublished:1", gpus=3, gated=False, nodeName="m0"))
+    eventually(lambda: scene.described()["m0"].gpus == 5)
+
+
+def test_a_refused_pod_stays_gated_with_the_reason_until_that_is_mended(scene: Scene) -> None:
+    scene.gates.configure(allowedVersions={})
+    eventually(lambda: not KubernetesCalls(scene.client).read().allowed)
+    scene.kube.create(pod("p", "later:1"))
+    scene.kube.create(pod("untagged", "later"))
+    scene.shows("p", "Forbidden")
+    assert "it has no tag" in scene.shows("untagged", "BadRequest").message
+    assert "allowedVersions.default" in scene.condition("p").message
+    assert GATE in scene.plane.kubectl("describe", "pod", "p")
+
+    scene.gates.configure()
+    scene.shows("p", "UnknownVersion")
+    assert scene.get("p").spec.schedulingGates
+    publish(scene.cluster, "later:1", 50_000, warm=0)
+    scene.bound("p")
+
+
+def test_other_gates_go_first_and_a_pod_with_no_volume_is_let_through(scene: Scene) -> None:
+    scene.kube.create(pod("bare", gpus=1))
+    scene.kube.create(pod("queued", "small:1", schedulingGates=[{"name": "queue/admit"}, {"name": GATE}]))
+    scene.bound("bare")
+    assert "queue/admit" in scene.shows("queued", "OtherGates").message
+    assert not list(scene.client.starts(state="live"))
+    scene.kube.patch(Pod, "queued", {"spec": {"schedulingGates": [{"$patch": "delete", "name": "queue/admit"}]}})
+    assert scene.bound("queued") == scene.start_of("queued").machine
+
+
+def test_the_start_of_a_pod_that_is_deleted_or_fits_nowhere_is_cancelled(scene: Scene) -> None:
+    publish(scene.cluster, "slow:1", 30 * LINK_BYTES_PER_S, warm=0)
+    scene.kube.create(pod("deleted", "slow:1"))
+    scene.shows("deleted", "Fetching")
+    scene.kube.delete(Pod, "deleted")
+    greedy = {"name": "c", "image": "none", "resources": {"requests": {"cpu": "1000"}}}
+    scene.kube.create(pod("greedy", "small:1", containers=[greedy]))
+    scene.shows("greedy", "Unschedulable", "PodScheduled")
+    eventually(lambda: {scene.start_of(name).state for name in ("deleted", "greedy")} == {State.STOPPED})
+
+
+def test_the_standby_takes_over_a_waiting_pod_and_outlasts_the_api_server(scene: Scene) -> None:
+    publish(scene.cluster, "handed:1", 4 * LINK_BYTES_PER_S, warm=0)
+    scene.kube.create(pod("p", "handed:1"))
+    scene.shows("p", "Fetching")
+    leader: subprocess.Popen[bytes] = eventually(scene.gates.leader)
+    leader.send_signal(signal.SIGKILL)
+    leader.wait()
+    scene.bound("p")
+    assert len([start for start in scene.client.starts(version="handed:1")]) == 1
+
+    scene.gates.add()
+    scene.plane.restart("kube-apiserver")
+    eventually(lambda: scene.plane.answers("get", "--raw", "/readyz"))
+    scene.kube = scene.plane.client()
+    scene.kube.create(pod("after", "small:1"))
+    scene.bound("after")
+
+
+def test_a_gate_is_lifted_with_a_reason_once_the_catalog_has_been_away_too_long(scene: Scene) -> None:
+    scene.gates.configure(liftAfterSeconds=8, allowedVersions={"default": ["small:1"]})
+    eventually(lambda: KubernetesCalls(scene.client).read().allowed == {"default": ("small:1",)})
+    scene.cluster.fault("pause", "c0", "c1", "c2")
+    try:
+        scene.kube.create(pod("p", "small:1"))
+        assert "after 8 s" in scene.shows("p", "CatalogUnavailable").message
+        scene.bound("p")
+        assert scene.get("p").spec.affinity is None
+    finally:
+        scene.cluster.fault("resume", "c0", "c1", "c2")
+    scene.cluster.up()
+
+
+def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scene) -> None:
+    taints = [{"key": key, "effect": "NoSchedule"} for key in ("other", NOT_READY_TAINT)]
+    scene.patch_node("m0", {"metadata": {"labels": {MACHINE_LABEL: None}}, "spec": {"taints": taints}})
+    scene.patch_node("m1", {"spec": {"taints": taints}})
+    eventually(lambda: [taint.key for taint in scene.kube.get(Node, "m1").spec.taints] == ["other"])
+    assert len(scene.kube.get(Node, "m0").spec.taints) == 2
+    scene.patch_node("m0", {"metadata": {"labels": {MACHINE_LABEL: "m0"}}})
+    eventually(lambda: len(scene.kube.get(Node, "m0").spec.taints) == 1)
+
+
+def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene: Scene) -> None:
+    """Last, since it uses machines up."""
+    scene.cluster.fault("kill", "m1", "m2", "m3")
+    eventually(lambda: len(KubernetesCalls(scene.client).read().silent) == 3)
+    for name in ("m0", "m1", "m2"):
+        scene.kube.delete(Node, name)
+    scene.kube.create(node("m2"))
+    # One still answers, and the other's Node is still there.
+    eventually(lambda: set(scene.described()) == {"m0", "m3"})
+    assert scene.described()["m0"].groups == ()
+    scene.kube.create(node("m0"))
+    eventually(lambda: scene.described()["m0"].uid == scene.kube.get(Node, "m0").metadata.uid)
