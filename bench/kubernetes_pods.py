@@ -3,15 +3,15 @@
     unshare -m python -m bench.kubernetes_pods standard-burst
     unshare -m python -m bench.kubernetes_pods mixed-lab --no-gate
 
-The API server, scheduler and controller manager are real and have their default limits, as are the agents, the
-gate controllers and each node's CSI driver. One process stands in for the kubelets. Replicas that start together
-are a Deployment, scaled with kubectl, and others are single Pods. It prints one line of JSON.
+The API server, scheduler and controller manager are real and have their default limits. The agents, the
+gate controllers and each node's CSI driver are real too. One process stands in for the kubelets. A large
+start is a Deployment, scaled with kubectl, and a small one is single Pods. It prints one line of JSON.
+The drivers really mount, so run it as root in a mount namespace of its own, as above.
 """
 
 import argparse
 import asyncio
 import json
-import os
 import sys
 import time
 from collections import Counter
@@ -59,7 +59,9 @@ def digest_of(folder: Path) -> str:
 class Player:
     """Sends events on schedule, checks the bytes under each mount, and deletes Pods after their time."""
 
-    def __init__(self, workload: Workload, client: Client, plane: ControlPlane, folder: Path, gated: bool) -> None:
+    def __init__(
+        self, workload: Workload, client: Client, plane: ControlPlane, folder: Path, gated: bool
+    ) -> None:
         self.waits: list[float] = []
         self.steering: Counter[str] = Counter()
         self.wrong = self.missing = 0
@@ -146,7 +148,9 @@ class Player:
             template = {"metadata": {"labels": {"app": name}}, "spec": pod_spec(event.version, **wishes)}
             spec = {"replicas": 0, "selector": {"matchLabels": {"app": name}}, "template": template}
             await self._kube.create(Deployment.from_dict({"metadata": {"name": name}, "spec": spec}))
-            await asyncio.to_thread(self._plane.kubectl, "scale", f"deployment/{name}", f"--replicas={event.replicas}")
+            await asyncio.to_thread(
+                self._plane.kubectl, "scale", f"deployment/{name}", f"--replicas={event.replicas}"
+            )
         else:
             for index in range(event.replicas):
                 async with self._calls:
@@ -171,7 +175,9 @@ class Player:
         wait_s = time.monotonic() - self._kubelets.seen_at[mounted.metadata.uid]
         self._mounted[mounted.metadata.name.partition("-")[0]].put_nowait((mounted, folder, wait_s))
 
-    async def _serve(self, event: StartEvent, mounted: Pod, folder: Path, wait_s: float, delete: bool) -> None:
+    async def _serve(
+        self, event: StartEvent, mounted: Pod, folder: Path, wait_s: float, delete: bool
+    ) -> None:
         ends_at = time.monotonic() + event.hold_s
         if event.at_s >= self._workload.measure_from_s:
             self.waits.append(wait_s)
@@ -181,7 +187,8 @@ class Player:
         if delete:
             # Outside the task group: the run ends when the last Pod has mounted, not when it has served.
             asyncio.get_running_loop().call_later(
-                ends_at - time.monotonic(), lambda: self._ending.add(asyncio.create_task(self._delete(mounted)))
+                ends_at - time.monotonic(),
+                lambda: self._ending.add(asyncio.create_task(self._delete(mounted))),
             )
 
     async def _delete(self, ended: Pod) -> None:
@@ -190,7 +197,9 @@ class Player:
                 await self._kube.delete(Pod, ended.metadata.name)
 
 
-async def measure(workload: Workload, cluster: LocalCluster, plane: ControlPlane, gated: bool) -> dict[str, object]:
+async def measure(
+    workload: Workload, cluster: LocalCluster, plane: ControlPlane, gated: bool
+) -> dict[str, object]:
     nodes = join_kubernetes(cluster, plane)
     say(f"{len(nodes)} agents serve Pods")
     cluster_file = cluster.layout.cluster_file
@@ -230,15 +239,15 @@ def _sample(client: Client) -> list:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("workload", help="a name that `weightline workload` knows")
     parser.add_argument("--machines", type=int)
     parser.add_argument("--days", type=float)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--no-gate", action="store_true")
     options = parser.parse_args()
-    if os.readlink("/proc/self/ns/mnt") == os.readlink("/proc/1/ns/mnt"):
-        parser.error("the drivers really mount, so run this under `unshare -m`")
     workload = generate(options.workload, options.seed, options.machines, options.days)
     with scratch_folder(roomy_folder(workload.fleet.machines * workload.fleet.disk_bytes, say)) as folder:
         cluster = LocalCluster(folder)

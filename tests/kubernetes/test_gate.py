@@ -122,7 +122,10 @@ def test_the_affinity_steers_even_if_the_nomination_is_dropped(scene: Scene) -> 
 
     assert scene.bound("p") == "m2"
     added = scene.get("p").spec.affinity.nodeAffinity
-    keys = [term.preference.matchExpressions[0].key for term in added.preferredDuringSchedulingIgnoredDuringExecution]
+    keys = [
+        term.preference.matchExpressions[0].key
+        for term in added.preferredDuringSchedulingIgnoredDuringExecution
+    ]
     assert keys == ["zone", MACHINE_LABEL, MACHINE_LABEL]
     assert added.requiredDuringSchedulingIgnoredDuringExecution is None
 
@@ -130,7 +133,9 @@ def test_the_affinity_steers_even_if_the_nomination_is_dropped(scene: Scene) -> 
 def test_strict_steering_narrows_each_of_the_users_required_terms(scene: Scene) -> None:
     scene.gates.configure(strict=True, allowedVersions={"default": ["small:*"]})
     eventually(lambda: KubernetesCalls(scene.client).read().allowed == {"default": ("small:*",)})
-    terms = [{"matchFields": [{"key": "metadata.name", "operator": "In", "values": [m]}]} for m in ("m1", "m3")]
+    terms = [
+        {"matchFields": [{"key": "metadata.name", "operator": "In", "values": [m]}]} for m in ("m1", "m3")
+    ]
     scene.kube.create(pod("p", "small:1", affinity=affinity(required={"nodeSelectorTerms": terms})))
     assert scene.bound("p") == scene.start_of("p").machine
     required = scene.get("p").spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution
@@ -183,7 +188,9 @@ def test_other_gates_go_first_and_a_pod_with_no_volume_is_let_through(scene: Sce
     scene.bound("bare")
     assert "queue/admit" in scene.shows("queued", "OtherGates").message
     assert not list(scene.client.starts(state="live"))
-    scene.kube.patch(Pod, "queued", {"spec": {"schedulingGates": [{"$patch": "delete", "name": "queue/admit"}]}})
+    scene.kube.patch(
+        Pod, "queued", {"spec": {"schedulingGates": [{"$patch": "delete", "name": "queue/admit"}]}}
+    )
     assert scene.bound("queued") == scene.start_of("queued").machine
 
 
@@ -206,7 +213,7 @@ def test_the_standby_takes_over_a_waiting_pod_and_outlasts_the_api_server(scene:
     leader.send_signal(signal.SIGKILL)
     leader.wait()
     scene.bound("p")
-    assert len([start for start in scene.client.starts(version="handed:1")]) == 1
+    assert len(list(scene.client.starts(version="handed:1"))) == 1
 
     scene.gates.add()
     scene.plane.restart("kube-apiserver")

@@ -1,4 +1,4 @@
-"""A local cluster whose machines are the Nodes of a real Kubernetes control plane, and its gate controllers."""
+"""A local cluster whose machines are the Nodes of a real control plane, and its gate controllers."""
 
 import json
 import os
@@ -49,7 +49,9 @@ class Gates:
 
     def configure(self, **settings: object) -> None:
         """Takes the chart's names. By default, the namespace `default` may mount everything."""
-        write_secret(self._settings_file, json.dumps({"allowedVersions": {"default": ["*"]}} | settings).encode())
+        write_secret(
+            self._settings_file, json.dumps({"allowedVersions": {"default": ["*"]}} | settings).encode()
+        )
 
     def add(self) -> None:
         command = ["gate", "--cluster", str(self._cluster_file), "--settings", str(self._settings_file)]

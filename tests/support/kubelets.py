@@ -74,7 +74,9 @@ class Kubelets:
                 assert self.drivers[node].poll() is None, (folder / "driver.log").read_text()
                 await asyncio.sleep(0.05)
         channel = self._channels.setdefault(node, grpc.aio.insecure_channel(f"unix:{socket_path(folder)}"))
-        await protocol.stub(channel, "NotifyRegistrationStatus")({"plugin_registered": True}, wait_for_ready=True)
+        await protocol.stub(channel, "NotifyRegistrationStatus")(
+            {"plugin_registered": True}, wait_for_ready=True
+        )
 
     async def follow_pods(self, listed: asyncio.Event) -> None:
         await follow(self._kube, Pod, self._see, self._forget, listed, namespace=ALL_NS)
@@ -108,7 +110,11 @@ class Kubelets:
 
     async def _mount(self, pod: Pod, volumes: dict[Path, dict[str, str]]) -> None:
         about = pod.metadata
-        named = {protocol.POD_NAME: about.name, protocol.POD_NAMESPACE: about.namespace, protocol.POD_UID: about.uid}
+        named = {
+            protocol.POD_NAME: about.name,
+            protocol.POD_NAMESPACE: about.namespace,
+            protocol.POD_UID: about.uid,
+        }
         for target in volumes:
             target.parent.mkdir(parents=True, exist_ok=True)
         await asyncio.gather(

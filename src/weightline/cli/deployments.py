@@ -12,6 +12,7 @@ from weightline.cli.options import (
     JsonOption,
     LabelOption,
     ParamOption,
+    WithOption,
     parse_pairs,
     split_commas,
 )
@@ -34,6 +35,7 @@ def scale(
     runtime: str | None = None,
     param: ParamOption = None,
     label: LabelOption = None,
+    with_: WithOption = None,
     max_surge: int | None = None,
     max_unavailable: int | None = None,
     drain_seconds: float | None = None,
@@ -44,8 +46,8 @@ def scale(
 ) -> None:
     """Keep a number of replicas running, or roll them to another version.
 
-    What is not given stays as it is, other params and labels included. `--param NAME-` and `--label NAME-`
-    remove one.
+    What is not given stays as it is, other params, labels and further versions included. `--param NAME-`,
+    `--label NAME-` and `--with NAME-` remove one.
 
     Args:
         name: The deployment. A new one needs --version and --replicas.
@@ -80,14 +82,17 @@ def scale(
         changes["params"] = _edits("--param", param)
     if label:
         changes["labels"] = _edits("--label", split_commas(label))
+    if with_:
+        changes["with_versions"] = _edits("--with", split_commas(with_))
     try:
         deployment = client.update_deployment(name, create=True, **changes)
     except WeightlineError as error:
         upgrading = error.reason.cause == "upgrade_unfinished" or error.reason.code is Code.METHOD_NOT_ALLOWED
         if not upgrading:
             raise
-        if wait:
-            raise WeightlineError(Code.CONFLICT, "--wait needs every controller to be upgraded") from None
+        if wait or with_:
+            message = f"{'--wait' if wait else '--with'} needs every controller to be upgraded"
+            raise WeightlineError(Code.CONFLICT, message) from None
         deployment = _replace_whole(client, name, DeploymentChanges(**changes))
     if wait:
         deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())

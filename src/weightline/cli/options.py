@@ -19,6 +19,10 @@ ParamOption = Annotated[
 LabelOption = Annotated[
     list[str] | None, Parameter(name="--label", help="NAME=VALUE that a machine must carry. Repeats.")
 ]
+WithOption = Annotated[
+    list[str] | None,
+    Parameter(name="--with", help="NAME=VERSION: a further version to pin, such as an adapter. Repeats."),
+]
 Flag = Annotated[bool, Parameter(negative=())]
 
 _FEWEST_BYTES = 100_000

@@ -16,6 +16,7 @@ from weightline.cli.options import (
     JsonOption,
     LabelOption,
     ParamOption,
+    WithOption,
     parse_pairs,
     split_commas,
 )
@@ -38,6 +39,8 @@ def start(
     runtime: str | None = None,
     param: ParamOption = None,
     label: LabelOption = None,
+    with_: WithOption = None,
+    machine: str | None = None,
     key: str | None = None,
     no_wait: Flag = False,
     cluster: ClusterOption = None,
@@ -50,12 +53,23 @@ def start(
         replicas: How many.
         gpus: GPUs for each replica. Default: the version's.
         runtime: A runtime from the agents' configuration. Default: each machine's.
+        machine: Only this machine.
         key: For a day, the same key returns the same starts.
         no_wait: Return as soon as the starts are queued.
     """
     client = Client.from_file(cluster)
     params, labels = parse_pairs("--param", param), parse_pairs("--label", split_commas(label))
-    made = client.start(version, replicas, gpus=gpus, runtime=runtime, params=params, labels=labels, key=key)
+    made = client.start(
+        version,
+        replicas,
+        gpus=gpus,
+        runtime=runtime,
+        params=params,
+        labels=labels,
+        key=key,
+        with_versions=parse_pairs("--with", split_commas(with_)),
+        machine=machine,
+    )
     try:
         if not no_wait and sys.stderr.isatty() and not json:
             from weightline.cli.progress import wait_with_progress
@@ -198,7 +212,7 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
 
 
 def _detail(it: StartView) -> str:
-    parts = []
+    parts = [f"Pod {it.owner.namespace}/{it.owner.name}"] if it.owner else []
     if progress := it.progress:
         text = str(progress.phase)
         if 0 < progress.done_bytes < progress.total_bytes:

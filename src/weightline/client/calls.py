@@ -86,10 +86,25 @@ class Client:
         params: Params | None = None,
         labels: Mapping[str, str] | None = None,
         key: str | None = None,
+        with_versions: Mapping[str, str] | None = None,
+        machine: str | None = None,
     ) -> list[StartView]:
-        """Returns once every replica is committed, as queued or refused."""
+        """Returns once every replica is committed, as queued or refused.
+
+        `with_versions` names further versions to pin for each server, and `machine` the only one to use.
+        """
         key = _new_key() if key is None else key
-        body = views.StartsBody(version, replicas, gpus, runtime, dict(params or {}), dict(labels or {}), key)
+        body = views.StartsBody(
+            version,
+            replicas,
+            gpus,
+            runtime,
+            dict(params or {}),
+            dict(labels or {}),
+            key,
+            dict(with_versions or {}) or None,
+            machine,
+        )
         try:
             return self.call("POST", "/v1/starts", Page[StartView], body).items
         except WeightlineError as error:
@@ -251,6 +266,7 @@ class Client:
         max_unavailable: int = 0,
         drain_s: float = 5.0,
         if_match: str | None = None,
+        with_versions: Mapping[str, str] | None = None,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
@@ -263,6 +279,7 @@ class Client:
             max_surge=max_surge,
             max_unavailable=max_unavailable,
             drain_s=drain_s,
+            with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"
         return self.call("PUT", path, views.DeploymentView, body, if_match=if_match)
@@ -272,6 +289,8 @@ class Client:
     ) -> views.DeploymentView:
         """Changes only the given arguments of `scale`. None gives the default, or removes a param."""
         path = f"/v1/deployments/{_segment(name)}" + ("?create=true" if create else "")
+        if "with_versions" in changes:
+            changes["with"] = changes.pop("with_versions")
         return self.call("PATCH", path, views.DeploymentView, changes, if_match=if_match)
 
     def wait_for_deployment(

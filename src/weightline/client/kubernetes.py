@@ -9,7 +9,7 @@ from weightline.records.pods import KubernetesView, PodRequest, PodStarts
 
 
 class KubernetesCalls:
-    """One method for each call under `/v1/kubernetes`. Those that change something need the admin token."""
+    """One method for each call under `/v1/kubernetes`. All but `read` need the admin token."""
 
     def __init__(self, client: Client) -> None:
         self._client = client

@@ -11,7 +11,7 @@ from weightline.records.views import DeploymentView
 
 POLL_S = 0.25
 
-_release = attrgetter("version", "gpus", "runtime", "params", "labels")
+_release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions")
 
 
 def wait_until_settled(

@@ -87,6 +87,7 @@ class DeploymentChanges(Data):
     max_surge: int | UnsetType | None = UNSET
     max_unavailable: int | UnsetType | None = UNSET
     drain_s: float | UnsetType | None = UNSET
+    with_versions: dict[str, str | None] | UnsetType | None = UNSET
 
     def as_new(self, name: str) -> tuple[StartSpec, int, RollLimits]:
         if self.version is UNSET or self.replicas is UNSET:
@@ -111,6 +112,7 @@ class DeploymentChanges(Data):
             runtime=runtime,
             params=_edited(params, self.params),
             labels=_edited(old.labels, self.labels),
+            with_versions=_edited(old.with_versions, self.with_versions),
         )
         limits = RollLimits(
             _changed(limits.max_surge, self.max_surge, defaults.max_surge),

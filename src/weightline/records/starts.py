@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
+from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 
 
@@ -25,6 +26,7 @@ class State(OpenEnum):
 PIN_RUNTIME = "pin"
 """The built-in runtime that only holds a copy, for a server that something else runs."""
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
+_WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
 _START_ID = re.compile("s-[0-9a-f]{19}")
 
 
@@ -67,6 +69,12 @@ class StartSpec(Data):
         if any("\0" in value for value in self.params.values()):
             message = "`params` become a server's arguments, so cannot hold a NUL"
             raise WeightlineError(Code.BAD_REQUEST, message)
+        for name in self.with_versions:
+            if not _WITH_NAME.fullmatch(name):
+                message = (
+                    f"{shown(name)} cannot name a version under `with`: use letters, digits, '_' and '-'"
+                )
+                raise WeightlineError(Code.BAD_REQUEST, message)
 
 
 class Owner(Data):

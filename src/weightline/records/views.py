@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 from weightline.records.base import OpenEnum
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
 from weightline.records.reasons import Reason
-from weightline.records.starts import CopySource, Delay, State
+from weightline.records.starts import CopySource, Delay, Owner, State
 
 Item = TypeVar("Item")
 
@@ -69,6 +69,8 @@ class StartView(View):
     running_at: float | None
     ended_at: float | None
     cache_dir: str | None = None
+    with_versions: dict[str, str] = field(name="with", default_factory=dict)
+    owner: Owner | None = None
     source: CopySource | None = None
 
 
@@ -82,6 +84,8 @@ class StartsBody(Body):
     params: dict[str, str | int | float] | None = None
     labels: dict[str, str] | None = None
     key: Name | None = None
+    with_versions: dict[str, Name] | None = field(name="with", default=None)
+    machine: Name | None = None
 
 
 class StopBody(Body):
@@ -230,10 +234,11 @@ class DeploymentBody(Body):
     max_surge: Count | None = None
     max_unavailable: Count = 0
     drain_s: Annotated[float, Meta(ge=0, le=3600)] = 5.0
+    with_versions: dict[str, Name] | None = field(name="with", default=None)
 
 
 class DeploymentPatch(Body):
-    """What is left out stays, and null gives the default. `params` and `labels` are changed by name."""
+    """What is left out stays, and null gives the default. `params`, `labels` and `with` change by name."""
 
     version: Name | UnsetType = UNSET
     replicas: Annotated[int, Meta(ge=0, le=MAX_REPLICAS)] | UnsetType = UNSET
@@ -245,6 +250,7 @@ class DeploymentPatch(Body):
     max_surge: Count | UnsetType | None = UNSET
     max_unavailable: Count | UnsetType | None = UNSET
     drain_s: Annotated[float, Meta(ge=0, le=3600)] | UnsetType | None = UNSET
+    with_versions: dict[str, Name | None] | UnsetType | None = field(name="with", default=UNSET)
 
 
 class DeploymentView(View):
@@ -272,6 +278,7 @@ class DeploymentView(View):
     serving: int = 0
     settled: bool = False
     etag: str = ""
+    with_versions: dict[str, str] = field(name="with", default_factory=dict)
 
 
 class ScrapeTarget(View):

@@ -58,7 +58,9 @@ async def set_deployment(
     check_name("deployment", name)
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
     limits.check()
-    command = SetDeployment(name, spec_of(body), body.replicas, limits, await _if_match(api, request))
+    command = SetDeployment(
+        name, await spec_of(api, body), body.replicas, limits, await _if_match(api, request)
+    )
     await api.core.submit(command, body.key or key)
     return api.render.deployment(_find(api, name))
 

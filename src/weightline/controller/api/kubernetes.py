@@ -61,7 +61,7 @@ async def steer_pods(api: Api, body: pods.SteerBody, key: str | None) -> pods.Po
     return _answer(api, (await _submit(api, SteerPods(body.pods, body.released), key)).starts)
 
 
-@routes("POST /v1/kubernetes/lookups", "read", Lane.LIST)
+@routes("POST /v1/kubernetes/lookups", "admin", Lane.LIST)
 async def look_up_pods(api: Api, body: pods.PodLookupBody) -> pods.PodStarts:
     """Read Pods' starts by id, and live ones by the Pod's UID. Unknown ones are left out."""
     await api.catch_up()

@@ -28,8 +28,9 @@ class Renderer:
     def start(self, start: Start) -> views.StartView:
         progress, reason = None, start.reason
         if start.state in _UNDER_WAY:
-            version = self._state.versions.get(start.spec.version)
-            total_bytes = self._size(version) if version else 0
+            total_bytes = sum(
+                map(self._size, filter(None, map(self._state.versions.get, start.spec.versions)))
+            )
             seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
             if seen:
                 progress = views.ProgressView(
@@ -58,6 +59,8 @@ class Renderer:
             start.running_at,
             start.ended_at,
             start.cache_dir,
+            start.spec.with_versions,
+            start.owner,
             start.source,
         )
 
@@ -84,12 +87,17 @@ class Renderer:
             # An earlier process may have had a larger disk.
             report = None
         inventory = self._state.inventories.get(machine.name)
+        gpus, free_gpus = machine.spec.gpus, machine.spec.gpus
+        if machine.spec.kubernetes:
+            free_gpus = machine.node.gpus if machine.node else 0
+            gpus = max(gpus, free_gpus)
+        taken = sum(start.spec.gpus or 0 if start.owner else len(start.gpus) for start in starts.values())
         return views.MachineView(
             name=machine.name,
             rack=machine.spec.rack,
             state=self.machine_state(machine),
-            gpus=machine.spec.gpus,
-            free_gpus=max(0, machine.spec.gpus - sum(len(start.gpus) for start in starts.values())),
+            gpus=gpus,
+            free_gpus=max(0, free_gpus - taken),
             disk_bytes=machine.spec.disk_cap_bytes,
             used_bytes=report.used_bytes if report else 0,
             fetched_bytes=report.fetched_bytes if report else 0,
@@ -120,8 +128,8 @@ class Renderer:
             return
         pins: dict[str, tuple[str, ...]] = {}
         for start in self._state.starts_on.get(machine, {}).values():
-            if start.placed_at is not None:
-                pins[start.spec.version] = (*pins.get(start.spec.version, ()), start.name)
+            for version in start.spec.versions if start.placed_at is not None else ():
+                pins[version] = (*pins.get(version, ()), start.name)
         for version in (
             sorted(inventory.versions) if only is None else {only}.intersection(inventory.versions)
         ):
@@ -161,6 +169,7 @@ class Renderer:
             serving=len(serving),
             settled=len(as_specified) == pending == deployment.replicas and not deployment.needs_operator,
             etag=deployment.etag,
+            with_versions=spec.with_versions,
         )
 
     def _is_outdated(self, start: Start) -> bool:

@@ -1,13 +1,20 @@
 """Checks what a start or a deployment asks for."""
 
+from weightline.controller.api.context import Api, check_could_exist
 from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
 
 
-def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
+async def spec_of(api: Api, body: StartsBody | DeploymentBody) -> StartSpec:
     # Sorted, so that the same request in another order is the same request under its key.
     params = {name: str(value) for name, value in sorted((body.params or {}).items())}
     labels = dict(sorted((body.labels or {}).items()))
-    spec = StartSpec(body.version, body.gpus, body.runtime, params, labels)
+    further = dict(sorted((body.with_versions or {}).items()))
+    machine = body.machine if isinstance(body, StartsBody) else None
+    spec = StartSpec(body.version, body.gpus, body.runtime, params, labels, further, machine)
     spec.check()
+    for version in further.values():
+        check_could_exist(version)
+    if spec.level > 1:
+        await api.require_upgrade("`with` and `machine`")
     return spec

@@ -14,7 +14,7 @@ STRIKES = 3
 SET_ASIDE_S = 600.0
 MAX_RELEASES = 10_000
 
-Release = tuple[str, str | None, int | None, tuple[tuple[str, str], ...]]
+Release = tuple[tuple[str, ...], str | None, int | None, tuple[tuple[str, str], ...]]
 
 
 @dataclass
@@ -91,4 +91,4 @@ class FaultyMachines:
 
 
 def _release(spec: StartSpec) -> Release:
-    return spec.version, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))
+    return spec.versions, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))

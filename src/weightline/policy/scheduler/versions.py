@@ -84,10 +84,9 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
     if not version.retired:
         raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
-    if live := sum(version.name in start.spec.versions for start in cache.state.starts.values()):
-        raise WeightlineError(
-            Code.CONFLICT, f"version {version.name} has {live} live starts; stop them first"
-        )
+    if live := [start.name for start in cache.state.starts.values() if version.name in start.spec.versions]:
+        message = f"version {version.name} has {len(live)} live starts, such as {live[0]}; stop them first"
+        raise WeightlineError(Code.CONFLICT, message)
     cache.write(replace(version, purged=True, origin_broken=False, damage=()))
     _archive(cache, cache.version(version.name))
 

@@ -91,7 +91,8 @@ class Deployments:
         deployment = rollout.advance(deployment)
         if deployment != known:
             self._cache.write(deployment)
-        self._warm(name, rollout.target.version, rollout.to_warm)
+        for version in rollout.target.versions:
+            self._warm(name, version, rollout.to_warm)
         if len(replicas) > before or not rollout.waits_for_room:
             self._waiting.pop(name, None)
         if rollout.waits_for_room:
@@ -145,7 +146,8 @@ class Deployments:
     def _drop(self, name: str) -> None:
         self._waiting.pop(name, None)
         if rollout := self._rollouts.pop(name, None):
-            self._warm(name, rollout.target.version, [])
+            for version in rollout.target.versions:
+                self._warm(name, version, [])
             self._context.starts.reserve(name, ())
             self._context.planner.hold_back(name, None)
 

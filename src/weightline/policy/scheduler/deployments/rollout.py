@@ -166,8 +166,11 @@ class Rollout:
         )
 
     def _is_warm(self, start: Start) -> bool:
-        """Whether its machine has the target version, or is not going to get it while this replica stays."""
-        cache, version = self._cache, self.target.version
+        """Whether its machine has each version of the target, or will not get it while it stays."""
+        return all(self._is_warm_for(start, version) for version in self.target.versions)
+
+    def _is_warm_for(self, start: Start, version: str) -> bool:
+        cache = self._cache
         if start.machine in cache.state.holders[version]:
             return True
         fetching = work_on(cache.reports.get(start.machine or ""), version)
