@@ -53,7 +53,7 @@ def mount_namespace(home: Path) -> None:
         os.closerange(3, 1024)
         os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
     copy = f"{home}/store/copy"
-    confinement.confine(f"{home}/store", [], [(copy, copy, False)], 10**6)
+    confinement.confine(f"{home}/store", [], [((copy,), copy, False)], 10**6)
 
 
 def run(guard, script: str) -> tuple[bool, float]:

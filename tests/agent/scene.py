@@ -18,7 +18,9 @@ SPEC = MachineSpec("r0", 8, 0, 0, "", {})
 
 
 class Scene:
-    def __init__(self, cap_bytes: int = 1000 * MB, scrub_period_s: float = 0.0) -> None:
+    def __init__(
+        self, cap_bytes: int = 1000 * MB, scrub_period_s: float = 0.0, memory_bytes: int = 0
+    ) -> None:
         self.now = 1000.0
         self.starts: dict[str, Start] = {}
         self.manifests: dict[str, Manifest] = {}
@@ -27,7 +29,7 @@ class Scene:
         self.inventory: tuple[str, ...] = ()
         self.report = Report("m0", 0, 0, 0, 0)
         self.incarnation = self._revision = self._count = 0
-        self.agent = FakeAgent("m0", cap_bytes, lambda: self.now, self._hear, scrub_period_s)
+        self.agent = FakeAgent("m0", cap_bytes, lambda: self.now, self._hear, scrub_period_s, memory_bytes)
         self.welcome()
         self.settle()
 
@@ -54,11 +56,19 @@ class Scene:
         self.agent.tell(events.ManifestsArrived(fetch))
         self.agent.tell(Guidance(1, self._revision, self.wants, {}))
 
-    def queue(self, manifest: Manifest, gpus: tuple[int, ...] = (), also: Sequence[Manifest] = ()) -> str:
+    def queue(
+        self,
+        manifest: Manifest,
+        gpus: tuple[int, ...] = (),
+        also: Sequence[Manifest] = (),
+        runtime: str | None = None,
+    ) -> str:
         self._count += 1
         name = f"s{self._count}"
         self.manifests |= {each.version: each for each in (manifest, *also)}
-        spec = StartSpec(manifest.version, with_versions={f"w{i}": m.version for i, m in enumerate(also)})
+        spec = StartSpec(
+            manifest.version, runtime=runtime, with_versions={f"w{i}": m.version for i, m in enumerate(also)}
+        )
         self.starts[name] = Start(name, spec, State.QUEUED, self.now, "m0", 1, gpus)
         self.send_orders()
         return name
@@ -118,4 +128,5 @@ class Scene:
             return
         self.report = message
         for holding in message.holdings:
-            assert holding.phase is not Phase.PINNED or {*holding.spec.versions} <= {*self.inventory}
+            if holding.phase is Phase.PINNED and (unlisted := {*holding.spec.versions} - {*self.inventory}):
+                assert self.agent.disk_is_slow and unlisted == {holding.spec.version}

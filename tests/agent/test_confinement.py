@@ -13,7 +13,7 @@ NOBODY = 65534
 # A fresh process, as a keeper is: one with threads, which gRPC starts even in a fork, gets no user namespace.
 ENTER = """
 import os, sys
-from weightline.agent import confinement
+from weightline.agent.launcher import confinement
 home, user, script = sys.argv[1:]
 if user:
     os.setgid(int(user))
@@ -22,8 +22,9 @@ if user:
 confinement.begin_pid_namespace()
 if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+copy = f"{home}/store/copy"
 hidden = [f"{home}/credentials", f"{home}/token"]
-binds = [(f"{home}/store/copy", place, False) for place in (f"{home}/store/copy", "/dev/shm/weightline/copy")]
+binds = [((copy,), place, False) for place in (copy, "/dev/shm/weightline/copy")]
 confinement.confine(f"{home}/store", hidden, binds, 1_000_000)
 os.environ.update(SCRATCH=confinement.SCRATCH, SHARED=f"/dev/shm/{os.path.basename(home)}")
 os.chdir(home)

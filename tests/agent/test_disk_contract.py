@@ -99,9 +99,9 @@ def test_a_job_stops_at_a_step_that_fails(disk, step):
 )
 def test_a_folder_with_more_or_less_than_its_manifest_is_at_fault(disk, damage):
     do(disk, *COPY)
-    assert disk.folder_fault(MANIFEST) is None
+    assert disk.folder_fault(MANIFEST, layout.copy_path(MANIFEST.version)) is None
     do(disk, damage)
-    assert disk.folder_fault(MANIFEST)
+    assert disk.folder_fault(MANIFEST, layout.copy_path(MANIFEST.version))
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -1,10 +1,12 @@
 """Flushes of real files."""
 
+import ctypes
 import errno
 import os
 
 import pytest
 
+from weightline.agent import kernel
 from weightline.agent.store import flushing
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
@@ -37,6 +39,6 @@ def test_a_large_file_is_counted_as_it_goes_and_every_path_is_synced(flush, monk
 
 
 def test_a_write_that_failed_on_its_way_to_the_disk_fails_the_flush(flush, monkeypatch):
-    monkeypatch.setattr(flushing, "_sync_file_range", lambda *_: flushing.ctypes.set_errno(errno.EIO) * 0 - 1)
+    monkeypatch.setattr(kernel.libc, "sync_file_range", lambda *_: ctypes.set_errno(errno.EIO) * 0 - 1)
     with pytest.raises(OSError, match="Input/output"):
         flush.run()

@@ -69,22 +69,40 @@ def disturb(scene: Scene, models: list, rng: Random) -> None:
             agent.tell(events.StoreReplaced())
 
 
+def disturb_memory(scene: Scene, models: list, rng: Random) -> None:
+    agent = scene.agent
+    match rng.randrange(8):
+        case 0:
+            agent.rot_beneath(rng.choice(list(SIZES)))
+        case 1:
+            agent.squeeze(tell=rng.random() < 0.5)
+        case 2 if len(scene.starts) < 4:
+            scene.queue(rng.choice(models), (rng.randrange(16),), runtime=rng.choice(["pin", "direct"]))
+        case _:
+            follow_reports(scene)
+
+
+@pytest.mark.parametrize("memory_bytes", [0, 600 * MB])
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_safe_throughout_and_well_again_afterwards(seed):
+def test_safe_throughout_and_well_again_afterwards(seed, memory_bytes):
     rng = Random(seed)
     picks = [rng.sample(list(SIZES), rng.randint(1, 3)) for _ in range(7)]
     models = [manifest_of(f"m:{i}", **{name: SIZES[name] for name in names}) for i, names in enumerate(picks)]
-    scene = Scene(scrub_period_s=300)
+    scene = Scene(scrub_period_s=300, memory_bytes=memory_bytes)
     agent = scene.agent
+    agent.disk_is_slow = bool(memory_bytes and seed % 4)
     agent.disk_fails = lambda: rng.random() < 0.003
     agent.disk_is_full = lambda: len(agent.fetched) % 2 == 0
     for _ in range(1500):
         if agent.chores() and rng.random() < 0.8:
             rng.choice(agent.chores())()
+        elif memory_bytes and rng.random() < 0.3:
+            disturb_memory(scene, models, rng)
         else:
             disturb(scene, models, rng)
 
     agent.disk_fails, agent.fetch_error, agent.file_system = lambda: False, None, None
+    agent.squeeze()
     for _ in range(3):
         scene.wait(70)
         scene.settle()

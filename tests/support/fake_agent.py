@@ -21,6 +21,7 @@ from weightline.records.starts import Start
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
 ROT_MAY_PASS_S = 60.0
+LOADINGS = {None: events.Loading.EARLY, "pin": events.Loading.CACHED, "direct": events.Loading.DIRECT}
 
 Chore = Callable[[], object]
 
@@ -47,6 +48,7 @@ class FakeAgent:
     clock: Callable[[], float]
     send: Callable[[Inventory | Report], None]
     scrub_period_s: float = 0.0
+    memory_bytes: int = 0
     disk: FakeDisk = field(default_factory=FakeDisk)
     servers: dict[str, Server] = field(default_factory=dict)
     pins: dict[str, Start] = field(default_factory=dict)
@@ -61,6 +63,9 @@ class FakeAgent:
     """Every file that was downloaded, in order."""
     hashed: list[str] = field(default_factory=list)
     answers: list[actions.AnswerVerify] = field(default_factory=list)
+    rotten: set[File] = field(default_factory=set)
+    """Files that are wrong on the disk, beneath pages that are right."""
+    disk_is_slow: bool = False
     fetch_error: Reason | None = None
     disk_fails: Callable[[], bool] = lambda: False
     disk_is_full: Callable[[], bool] = lambda: False
@@ -73,7 +78,13 @@ class FakeAgent:
 
     def restart(self) -> None:
         """A new agent process. Servers and unsynced writes are still there."""
-        self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", self.scrub_period_s))
+        limits = self.scrub_period_s, self.memory_bytes, self.memory_bytes
+        self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", *limits))
+        self.mapped: dict[int, File] = {}
+        self._unmapped: set[int] = set()
+        self._proven: set[File] = set()
+        """Mapped files that have been neither written nor dropped from memory since they were hashed."""
+        self._disk_hashed_at: dict[File, float] = {}
         self.offered: dict[str, tuple[str, ...]] = {}
         self.fetches: dict[int, Iterator[None]] = {}
         self.flushes: dict[int, Iterator[None]] = {}
@@ -86,6 +97,7 @@ class FakeAgent:
         self._intruded: set[File] = set()
         """Files whose lease is broken."""
         self._scans: list[int] = []
+        self.tell(events.RuntimesLoaded(LOADINGS))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted()))
         alive = self.servers.values()
         adopted = tuple(events.Adoption(server.start, None, READY_TIMEOUT_S) for server in alive)
@@ -97,6 +109,7 @@ class FakeAgent:
         self.servers.clear()
         self.pins.clear()
         self.mounts.clear()
+        self.squeeze()
         self.disk.lose_power(rng, survival)
         self.restart()
 
@@ -186,10 +199,31 @@ class FakeAgent:
         for path, file in self.disk.files().items():
             if path.endswith(f"/w/{digest}"):
                 file.content = file.synced = Weights(len(file.content), None)
+                self._lose_proof(file)
                 if not silently:
                     self.disk.write(path, file.content)
                     self._hashed_at.pop(file, None)
                     self._intruded.add(file)
+
+    def rot_beneath(self, digest: str) -> None:
+        self.rotten |= {file for path, file in self.disk.files().items() if path.endswith(f"/w/{digest}")}
+
+    def squeeze(self, tell: bool = False) -> None:
+        """The kernel takes all the memory back."""
+        for file in list(self._proven):
+            self._lose_proof(file)
+        while self.rotten:
+            file = self.rotten.pop()
+            file.content = file.synced = Weights(len(file.content), None)
+        if tell:
+            self.tell(events.MemoryLost(tuple(self.mapped)))
+
+    def _lose_proof(self, file: File) -> None:
+        """What the agent counts as resident gets none of the grace of a recent hash."""
+        self._proven.discard(file)
+        held = self.state.store.ledger.mapped
+        if any(mapped is file and n in held and held[n].resident for n, mapped in self.mapped.items()):
+            self._hashed_at.pop(file, None)
 
     def free(self) -> Room | None:
         files = set(self.disk.files().values())
@@ -213,6 +247,12 @@ class FakeAgent:
         assert {*files.values()} <= self._hashed_at.keys(), "launched on bytes that were not checked"
         oldest = min(self._hashed_at[file] for file in files.values())
         assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on bytes that were checked too long ago"
+        if start.spec.runtime == "direct":
+            oldest = min(self._disk_hashed_at[file] for file in files.values())
+            assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on a disk that was not checked"
+        for version in start.spec.versions:
+            early = version == start.spec.version and start.spec.runtime is None
+            assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)
         return events.ServerLaunched(start.name, None, READY_TIMEOUT_S)
@@ -228,13 +268,19 @@ class FakeAgent:
         self._check()
 
     def _files_of(self, start: Start) -> dict[str, File]:
-        folders = map(layout.copy_path, start.spec.versions)
-        return {
-            f"{folder}/{path}": file for folder in folders for path, file in self.disk.files(folder).items()
-        }
+        """By the paths that they have once committed. A server's view follows that rename."""
+        found = {}
+        for version in start.spec.versions:
+            files = self.disk.files(layout.copy_path(version)) or self.disk.files(layout.staged_path(version))
+            found |= {f"{layout.copy_path(version)}/{path}": file for path, file in files.items()}
+        return found
 
     def _check(self) -> None:
         assert self.disk.used_bytes() <= self.cap_bytes, "over the cap"
+        assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
+            "deleted but mapped"
+        )
+        assert sum(f.entry.bytes for f in self.state.store.ledger.mapped.values()) <= self.memory_bytes
         for server in self.servers.values():
             assert self._files_of(server.start) == server.files, "pin broken"
         for version, files in self.mounts.values():
@@ -251,6 +297,9 @@ class FakeAgent:
             case actions.EndJob():
                 for jobs in (self.fetches, self.flushes, self._targets):
                     jobs.pop(action.job, None)
+            case actions.Unmap():
+                self._unmapped.update(action.numbers)
+                self._proven -= {self.mapped.pop(number, None) for number in action.numbers}
             case _ if self._skipping:
                 pass
             case actions.Offer():
@@ -260,6 +309,7 @@ class FakeAgent:
                 assert all(targets.isdisjoint(others) for others in self._targets.values()), "two writers"
                 offered = {self.disk.find(path) for paths in self.offered.values() for path in paths}
                 assert targets.isdisjoint(offered), "writing to an offered file"
+                assert targets.isdisjoint(self.mapped.values()), "writing to a mapped file"
                 self._targets[action.job] = targets
                 self._intruded -= targets
                 self.fetches[action.job] = self._fetch(action)
@@ -299,7 +349,8 @@ class FakeAgent:
             file, right = self.disk.find(path), Weights(entry.bytes, entry.digest)
             if file is None:
                 return self.tell(self._failure(order.job, order.folder))
-            if file.content != right:
+            if file.content != right or file in self.rotten:
+                self.rotten.discard(file)
                 assert not any(file in s.files.values() for s in self.servers.values()), (
                     "pinned file rewritten"
                 )
@@ -319,7 +370,7 @@ class FakeAgent:
                 self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
         untouched = [path for path in paths if self.disk.find(path) not in self._intruded]
         self._hashed_at |= {self.disk.find(path): self.clock() for path in untouched}
-        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched)))
+        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched), self.disk_is_slow))
 
     def _flush(self, order: actions.BeginFlush) -> Iterator[None]:
         for path in (*order.records, *(f"{order.folder}/{file.path}" for file in order.files)):
@@ -330,20 +381,40 @@ class FakeAgent:
         return self.tell(events.Flushed(order.job))
 
     def _inspect(self, order: actions.Inspect) -> Iterator[None]:
-        sound, right, wrong = {}, [], []
-        for path, stamp in self.disk.stamps(order.files).items():
-            file, entry = self.disk.find(path), order.files[path]
-            self.hashed.append(entry.digest)
-            if file and file.content == Weights(entry.bytes, entry.digest):
-                sound[path] = stamp
-                right.append(file)
-                self._hashed_at[file] = self.clock()
-            else:
-                wrong.append(file)
+        before, verdicts = self.disk.stamps(order.files), {}
+        for path in before:
+            verdicts[path] = self._hash(order, path)
             yield
-        for file in wrong:
-            self._hashed_at.pop(file, None)
-        self._hashed_at |= {file: self.clock() for file in right if file in self._hashed_at}
-        paths = (f"{layout.copy_path(m.version)}/{file.path}" for m in order.manifests for file in m.files)
-        faults = {m.version: fault for m in order.manifests if (fault := self.disk.folder_fault(m))}
+        if not order.from_disk:
+            # The last look, which reads again what has been written or dropped meanwhile.
+            for path in order.mappings.keys() & verdicts.keys():
+                if verdicts[path][1] and verdicts[path][0] not in self._proven:
+                    verdicts[path] = self._hash(order, path)
+        for file, right in verdicts.values():
+            if not right:
+                self._hashed_at.pop(file, None)
+            elif file in self._hashed_at:
+                self._hashed_at[file] = self.clock()
+                if order.from_disk:
+                    self._disk_hashed_at[file] = self.clock()
+        sound = {path: before[path] for path, (_, right) in verdicts.items() if right}
+        paths = (f"{folder}/{file.path}" for folder, m in order.copies.items() for file in m.files)
+        faults = {
+            m.version: fault for f, m in order.copies.items() if (fault := self.disk.folder_fault(m, f))
+        }
         self.tell(events.Inspected(order.job, sound, self.disk.stamps(paths), faults, self.free()))
+
+    def _hash(self, order: actions.Inspect, path: str) -> tuple[File | None, bool]:
+        file, entry, number = self.disk.find(path), order.files[path], order.mappings.get(path)
+        mapped = file and number and number not in self._unmapped and not order.from_disk
+        if not (mapped and file in self._proven):
+            self.hashed.append(entry.digest)
+            if not file or file.content != Weights(entry.bytes, entry.digest):
+                return file, False
+            if order.from_disk and file in self.rotten:
+                return file, False
+        if mapped:
+            self.mapped[number] = file
+            self._proven.add(file)
+        self._hashed_at[file] = self.clock()
+        return file, True

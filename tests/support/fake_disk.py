@@ -75,8 +75,7 @@ class FakeDisk:
         folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
         return DiskScanned(job, self.stamps(self.files()), folders, tuple(filter(None, manifests)))
 
-    def folder_fault(self, manifest: Manifest) -> str | None:
-        root = layout.copy_path(manifest.version)
+    def folder_fault(self, manifest: Manifest, root: str) -> str | None:
         folders = {path for path, node in self.walk(root) if isinstance(node, Folder)}
         right = self.find(root) and folders == {*subfolders(manifest)}
         return None if right and self.files(root).keys() <= {f.path for f in manifest.files} else "it differs"

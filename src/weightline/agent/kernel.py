@@ -7,11 +7,27 @@ import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 _MFD_CLOEXEC = 1
-_F_SETFL = 4
+_F_SETFL, _F_SETOWN, _F_SETSIG, _F_SETLEASE, _F_GETLEASE = 4, 8, 10, 1024, 1025
+READ_LEASE, WRITE_LEASE, _NO_LEASE = 0, 1, 2
+LEASE_SIGNAL = 23
+"""SIGURG. It is ignored by default, unlike the usual SIGIO, which would end the process."""
 _MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
+_PR_SET_NAME = 15
+_PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
+_PAGEMAP_BYTES = 1 << 20
+_IS_ABSENT = bytes([1] * 128 + [0] * 128)
+"""By the top byte of a page's entry in /proc/self/pagemap."""
+START_WRITING, WRITE_AND_WAIT = 2, 7
+_WAIT_FOR_WRITES = 1
+"""Flags of sync_file_range."""
+_MLOCK_ONFAULT = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
-libc.mmap.restype = ctypes.c_void_p
+libc.mmap.restype = ctypes.c_ssize_t
+libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
+libc.munmap.argtypes = libc.mlock.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+libc.madvise.argtypes = libc.mprotect.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+libc.sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
 def memfd_create(name: str) -> int:
@@ -31,11 +47,119 @@ def cache_huge_page(descriptor: int, offset: int) -> None:
 
     The mmap module would hold the interpreter lock while the disk reads.
     """
-    size, place = ctypes.c_size_t(mmap.PAGESIZE), ctypes.c_long(offset)
-    address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, place))
+    size = mmap.PAGESIZE
+    address = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, offset)
     if libc.madvise(address, size, _MADV_HUGEPAGE) == 0:
         libc.madvise(address, size, _MADV_POPULATE_READ)
     libc.munmap(address, size)
+
+
+def map_file(descriptor: int, size: int, readable: bool) -> int:
+    """Returns the address of a shared mapping, whose pages are read in huge pieces where that is possible."""
+    address = check("mmap", libc.mmap(None, size, mmap.PROT_READ * readable, mmap.MAP_SHARED, descriptor, 0))
+    libc.madvise(address, size, _MADV_HUGEPAGE)
+    return address
+
+
+def unmap(address: int, size: int) -> None:
+    libc.munmap(address, size)
+
+
+def fill_mapping(address: int, size: int) -> None:
+    """Maps the pages of one part of a mapping that allows no access, and leaves it so. Needs Linux 5.14.
+
+    A fault also maps the pages around it, but never any beyond the part that is readable.
+    """
+    check("mprotect", libc.mprotect(address, size, mmap.PROT_READ))
+    try:
+        # A page that cannot be read stays a hole.
+        if libc.madvise(address, size, _MADV_POPULATE_READ) and ctypes.get_errno() == errno.EINVAL:
+            check("madvise", -1)
+    finally:
+        check("mprotect", libc.mprotect(address, size, 0))
+
+
+def holes_in_mapping(address: int, size: int) -> list[tuple[int, int]]:
+    """The starts and stops, from its beginning, of the parts that have no page mapped. It touches none."""
+    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        try:
+            return _scan_for_holes(pagemap.fileno(), address, size)
+        except OSError:  # Before Linux 6.7.
+            return _read_holes(pagemap.fileno(), address, size)
+
+
+def _scan_for_holes(pagemap: int, address: int, size: int) -> list[tuple[int, int]]:
+    end, found = address + size + -size % mmap.PAGESIZE, (ctypes.c_uint64 * (3 * 1024))()
+    holes, present_to, scanned_to = [], address, address
+    while scanned_to < end:
+        where = scanned_to, end, 0, ctypes.addressof(found), len(found) // 3
+        query = (ctypes.c_uint64 * 12)(96, 0, *where, 0, 0, _PAGE_IS_PRESENT, 0, _PAGE_IS_PRESENT)
+        for region in range(check("ioctl", libc.ioctl(pagemap, ctypes.c_ulong(_PAGEMAP_SCAN), query))):
+            if found[3 * region] > present_to:
+                holes.append((present_to - address, found[3 * region] - address))
+            present_to = max(present_to, found[3 * region + 1])
+        scanned_to = query[4]
+    return [*holes, (present_to - address, size)] if present_to < end else holes
+
+
+def _read_holes(pagemap: int, address: int, size: int) -> list[tuple[int, int]]:
+    page, holes = mmap.PAGESIZE, []
+    pages = -(-size // page)
+    for first in range(0, pages, _PAGEMAP_BYTES // 8):
+        count = min(_PAGEMAP_BYTES // 8, pages - first)
+        entries = os.pread(pagemap, count * 8, (address // page + first) * 8)
+        absent, stop = entries[7::8].ljust(count, b"\0").translate(_IS_ABSENT) + b"\0", 0
+        while (start := absent.find(1, stop)) >= 0:
+            stop = absent.find(0, start)
+            holes.append(((first + start) * page, min(size, (first + stop) * page)))
+    return holes
+
+
+def lock_pages(address: int, size: int) -> None:
+    check("mlock", libc.mlock(address, size))
+
+
+def may_lock(size: int) -> bool:
+    """Whether this process is allowed to lock so much memory. It locks none."""
+    address = libc.mmap(None, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    allowed = libc.mlock2(ctypes.c_void_p(address), ctypes.c_size_t(size), _MLOCK_ONFAULT) == 0
+    libc.munmap(address, size)
+    return bool(allowed)
+
+
+def write_back(descriptor: int, offset: int, size: int, flags: int) -> None:
+    """With WRITE_AND_WAIT it raises as `check_write_back` does."""
+    if libc.sync_file_range(descriptor, offset, size, flags):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def check_write_back(descriptor: int) -> None:
+    """Raises OSError if any part of the file has failed to reach the disk. It waits for no write.
+
+    Each open file is told of a failure once. One that is opened after another has been told never is.
+    """
+    write_back(descriptor, 1 << 62, 1, _WAIT_FOR_WRITES)
+
+
+def take_lease(descriptor: int, kind: int) -> None:
+    """This process gets LEASE_SIGNAL when somebody wants it broken. Raises OSError."""
+    # Otherwise the signal would go to this thread, which may have ended by then.
+    check("fcntl", libc.fcntl(descriptor, _F_SETOWN, os.getpid()))
+    check("fcntl", libc.fcntl(descriptor, _F_SETSIG, LEASE_SIGNAL))
+    check("lease", libc.fcntl(descriptor, _F_SETLEASE, kind))
+
+
+def has_lease(descriptor: int, kind: int) -> bool:
+    """False from the moment when somebody wants it broken."""
+    return bool(libc.fcntl(descriptor, _F_GETLEASE) == kind)
+
+
+def drop_lease(descriptor: int) -> None:
+    libc.fcntl(descriptor, _F_SETLEASE, _NO_LEASE)
+
+
+def name_process(name: str) -> None:
+    libc.prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
 
 
 def bypass_cache(descriptor: int) -> bool:

@@ -22,6 +22,8 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     yield "disk_used_bytes", "Held or reserved by the store", state.store.ledger.used_bytes
     yield "disk_slow", "Whether small disk operations have lately been slow", state.store.health.slow
     yield "copies", "Whole, verified copies", len(state.store.listed_copies())
+    yield "memory_cap_bytes", "The most of the page cache that is counted on", state.memory.capacity_bytes
+    yield "memory_used_bytes", "Verified files that are kept in the page cache", state.memory.used_bytes
     yield "starts", "Starts on this machine", {phase: phases[phase] for phase in Phase}
     yield (
         "copy_work",
@@ -29,6 +31,7 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
         {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)},
     )
     yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
+    yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictions
     yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
     yield "reread_bytes_total", "Hashed again after the fetch", state.verifier.read_bytes

@@ -14,7 +14,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.agent import kernel, metrics
-from weightline.agent.host import host_id
+from weightline.agent.host import default_memory_bytes, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
@@ -104,8 +104,10 @@ class Agent:
         self._saving = asyncio.Lock()
         self._unsaved = False
         copies_dir = str(root / layout.COPIES)
+        memory = default_memory_bytes() if config.memory_bytes is None else config.memory_bytes
+        lockable = memory if kernel.may_lock(memory) else 0
         self._state = AgentState(
-            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s)
+            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory, lockable)
         )
         gate = PartitionSwitch(config.gate_file)
         self._transfers = Transfers(config, gate, FloatCodec())
@@ -139,7 +141,9 @@ class Agent:
         await self._servers.boot()
         if config.pods_socket:
             cleanup.callback((await self._pods.listen(config.pods_socket)).close)
+        self._announce_runtimes()
         self._tasks.create_task(self._storage.run())
+        self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
 
@@ -177,7 +181,9 @@ class Agent:
             case actions.DiscardServer():
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
-                self._servers.launch(start, self._state.store.ledger.copies[start.spec.version].manifest)
+                copy = self._state.store.ledger.copies[start.spec.version]
+                lender = self._storage.flush_of(copy.job).lend if copy.staged else None
+                self._servers.launch(start, copy.manifest, lender)
             case actions.StopServer():
                 self._servers.stop(action.start_id)
             case actions.ClaimStart():
@@ -212,6 +218,8 @@ class Agent:
                 self._emit(events.ClaimRefused(message.uid, message.reason))
             case messages.Question(ask=messages.VerifyCopies(version=version)):
                 self._emit(events.VerifyAsked(message.id, version))
+            case messages.Question(ask=messages.ReadMetrics()):
+                self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):
                 self._tasks.create_task(self._send_logs(message.id, ask))
 
@@ -253,8 +261,18 @@ class Agent:
 
     def _tick(self) -> None:
         if self._watcher.refresh():
+            self._announce_runtimes()
             self._link.set_spec(self._spec())
         self._emit(self._storage.tick())
+
+    def _announce_runtimes(self) -> None:
+        runtimes = self._watcher.runtimes
+        names = {None: self._config.default_runtime or ""} | {name: name for name in runtimes}
+        self._emit(
+            events.RuntimesLoaded(
+                {k: runtimes[name].loading for k, name in names.items() if name in runtimes}
+            )
+        )
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))
@@ -273,6 +291,7 @@ class Agent:
             default_runtime=config.default_runtime,
             labels=config.labels,
             level=LEVEL,
+            memory_bytes=self._state.memory.capacity_bytes,
             kubernetes=config.pods_socket is not None,
             host_id=host_id(self._root),
         )

@@ -9,7 +9,7 @@ from cyclopts import Parameter
 
 from weightline.cli.options import Flag, JsonOption
 from weightline.cli.output import print_json, print_table, printable
-from weightline.lab.blueprint import Policy, load_fleet, options_of_fleet
+from weightline.lab.blueprint import Kind, Policy, load_fleet, options_of_fleet
 from weightline.lab.cluster import Action, LocalCluster
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_setting
@@ -30,6 +30,7 @@ def up(
     racks: int | None = None,
     gpus: int | None = None,
     disk: str | None = None,
+    memory: str | None = None,
     link: str | None = None,
     origin_rate: str | None = None,
     far_origin: bool | None = None,
@@ -53,6 +54,8 @@ def up(
         On each machine. Default: 8.
     disk
         Each machine's disk cap. Default: 4GB.
+    memory
+        The page cache that each machine counts on for verified copies. Default: a share of half the memory.
     link
         Each machine's rate, each way, like 125MB/s. Default: no limit.
     origin_rate
@@ -71,6 +74,7 @@ def up(
     if runtimes is not None and not runtimes.expanduser().is_file():
         raise WeightlineError(Code.BAD_CONFIG, f"--runtimes {runtimes} is not a file")
     quantities = {"disk_bytes": disk, "link_bytes_per_s": link, "origin_bytes_per_s": origin_rate}
+    quantities["memory_bytes"] = memory
     given = {
         "machines": machines,
         "controllers": controllers,
@@ -90,6 +94,7 @@ def up(
         print_json({"cluster": str(path), "machines": shape.machines, "controllers": shape.controllers})
     else:
         print(f"# {shape.machines} machines, {shape.controllers} controllers and the origin are ready.")
+        print(f"# The console is at {cluster.nodes(Kind.CONTROLLER)[0].url}/console/")
         print(f"export WEIGHTLINE_CLUSTER={shlex.quote(str(path))}")
 
 

@@ -118,6 +118,8 @@ class AgentConfig(Config, kw_only=True):
     cache_dir: FilePath | None = None
     """Where servers' `{cache_dir}` folders go. Default: `caches`, beside the credentials folder."""
     cache_bytes: Size = 10 * 10**9
+    memory_bytes: Annotated[int, Meta(ge=0, extra={"kind": "size"})] | None = None
+    """The most of the page cache that is counted on for verified copies. Default: half the memory."""
     hide: tuple[FilePath, ...] = ()
     """More files and folders that no server may read."""
     runtimes_file: FilePath | None = None
@@ -126,6 +128,8 @@ class AgentConfig(Config, kw_only=True):
     disk_bytes_per_s: Size | None = None
     """Throttles re-reads, so that a local cluster can imitate a real disk."""
     encrypt_transfers: bool = True
+    transfer_cores: Annotated[float, Meta(ge=0.1, le=4096)] | None = None
+    """The processor time that transfers may use. Default: a quarter of the cores, or four if that is more."""
     rack_link_file: FilePath | None = None
     """A token bucket that a local cluster's rack shares, filled at `rack_bytes_per_s`."""
     rack_bytes_per_s: Size | None = None

@@ -21,6 +21,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     racks: Count = 2
     gpus: Index = 8
     disk_bytes: Count = 4_000_000_000
+    memory_bytes: Index | None = None
+    """For each machine. By default they share what one agent would count on."""
     link_bytes_per_s: Count | None = None
     origin_bytes_per_s: Count | None = None
     far_origin: bool = False

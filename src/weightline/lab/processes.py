@@ -17,6 +17,7 @@ from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
+from weightline.agent.store import mapper
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
 from weightline.records.reasons import Code, WeightlineError
 
@@ -35,6 +36,10 @@ class Process(NamedTuple):
     def of(cls, pid: int) -> "Process | None":
         status = _status(pid)
         return cls(pid, status.started) if status else None
+
+    @property
+    def name(self) -> str:
+        return os.fsdecode(_read_proc(self.pid, "comm")).strip()
 
     @property
     def alive(self) -> bool:
@@ -118,7 +123,8 @@ class NodeProcesses:
         self._signal_all(names, signal.SIGKILL, lambda process: process.alive)
 
     def pause(self, names: Collection[str]) -> None:
-        self._signal_all(names, signal.SIGSTOP, lambda process: process.active)
+        """An agent's mapper runs on, or its leases would hold up a write to the paused machine's disk."""
+        self._signal_all(names, signal.SIGSTOP, lambda process: process.active, spared=mapper.PROCESS_NAME)
 
     def resume(self, names: Collection[str]) -> None:
         for process in self.find(names):
@@ -139,7 +145,11 @@ class NodeProcesses:
         return [process for name in names if (process := self.own(name))]
 
     def _signal_all(
-        self, names: Collection[str], number: signal.Signals, unaffected: Callable[[Process], bool]
+        self,
+        names: Collection[str],
+        number: signal.Signals,
+        unaffected: Callable[[Process], bool],
+        spared: str | None = None,
     ) -> None:
         # The nodes themselves need no search, so they are all hit at the same moment.
         batch = self._own_all(names)
@@ -148,7 +158,7 @@ class NodeProcesses:
             _signal(batch, number, unaffected)
             done.update(batch)
             # Look again, for children that were born meanwhile.
-            if not (batch := [process for process in self.find(names) if process not in done]):
+            if not (batch := [p for p in self.find(names) if p not in done and p.name != spared]):
                 return
 
 

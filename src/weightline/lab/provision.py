@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from weightline.agent.host import default_memory_bytes
 from weightline.common import config
 from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import write_secret
@@ -68,10 +69,12 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
             "origin_bytes_per_s": options.origin_bytes_per_s,
             "local": True,
         }
+    memory_share = default_memory_bytes() // options.machines
     return common | {
         "rack": node.rack,
         "gpus": options.gpus,
         "disk_bytes": options.disk_bytes,
+        "memory_bytes": memory_share if options.memory_bytes is None else options.memory_bytes,
         "peer_address": addresses["peer"],
         "metrics_address": addresses["http"],
         "host": LOCALHOST,

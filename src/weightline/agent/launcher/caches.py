@@ -7,7 +7,7 @@ import shutil
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from weightline.common.threads import in_thread
 from weightline.records.machines import copy_folder
@@ -42,6 +42,16 @@ class Caches:
         async with self._turn:
             with suppress(OSError):
                 await in_thread("cache", self._trim, set(self._users))
+
+    def filled(self) -> tuple[tuple[str, str], ...]:
+        """The runtime and version of each folder that has something in it. It blocks."""
+        found = []
+        with suppress(OSError):
+            for folder in sorted(self.root.glob("cache-of-*/*")):
+                if not folder.name.startswith(_DELETED) and any(folder.iterdir()):
+                    runtime = unquote(folder.parent.name.removeprefix("cache-of-"))
+                    found.append((runtime, folder.name.replace("+", "/").replace("@", ":")))
+        return tuple(found)
 
     def _prepare(self, folder: Path, contents: Path | None) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -1,11 +1,13 @@
 """The built-in `checksum` server: it reads every file, checks it against the manifest, and says "ready".
 
-Hundreds start at once, so it imports next to nothing. Its standard input has the manifest.
+Hundreds start at once, so it imports next to nothing. Its standard input has the manifest. Its argument,
+if any, is where the copy lies until it is committed.
 """
 
 import marshal
 import mmap
 import os
+import sys
 import time
 
 from blake3 import blake3
@@ -18,7 +20,10 @@ Entry = tuple[str, int, int, str]
 
 def main() -> None:
     files: list[Entry] = marshal.loads(open(0, "rb").read())  # noqa: SIM115
-    os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
+    try:
+        os.chdir(sys.argv[1])
+    except (IndexError, FileNotFoundError):
+        os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
     total = sum(entry[1] for entry in files)
     if (threads := min(len(files), len(os.sched_getaffinity(0)), total // _BYTES_PER_THREAD)) > 1:
         from concurrent.futures import ThreadPoolExecutor

@@ -15,8 +15,11 @@ SERVER_HOME = f"{SHARED_MEMORY}/weightline"
 """Where a server finds its folders on every machine. No other place is private and needs no set-up."""
 SCRATCH = f"{SERVER_HOME}/scratch"
 
-Bind = tuple[str, str, bool]
-"""A folder of the machine, where the server sees it, and whether the server may write to it."""
+Bind = tuple[tuple[str, ...], str, bool]
+"""A folder of the machine, where the server sees it, and whether the server may write to it.
+
+The folder is at the first of the paths that exists, since a staged copy may be committed at any moment.
+"""
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x20000, 0x8000000, 0x10000000, 0x20000000
 _MS_RDONLY, _MS_NOSUID, _MS_NODEV, _MS_NOEXEC, _MS_REMOUNT = 1, 2, 4, 8, 32
@@ -85,11 +88,13 @@ def confine(store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int
     _drop_capabilities()
 
 
-def _open_folder(path: str) -> int:
+def _open_folder(paths: tuple[str, ...]) -> int:
     try:
-        return os.open(path, os.O_PATH | os.O_DIRECTORY)
+        return os.open(paths[0], os.O_PATH | os.O_DIRECTORY)
     except OSError as error:
-        raise OSError(error.errno, f"{path}: {error.strerror}") from None
+        if paths[1:]:
+            return _open_folder(paths[1:])
+        raise OSError(error.errno, f"{paths[0]}: {error.strerror}") from None
 
 
 def _layer_shared_memory() -> None:

@@ -29,6 +29,11 @@ def describe_exit(status: int) -> str:
     )
 
 
+def write_back_failed(error: str | None) -> Reason:
+    message = f"its copy could not be written to this machine's disk: {error}"
+    return Reason(Code.DISK_ERROR, message, "write_back_failed")
+
+
 def exit_reason(status: int, output: str) -> Reason:
     quoted = " ... ".join(line[:_LINE_CHARACTERS] for line in _telling_lines(output))
     printable = "".join(character if character.isprintable() else " " for character in quoted)

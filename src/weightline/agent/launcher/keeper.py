@@ -1,8 +1,9 @@
 """The keeper: it holds one start's pin, and runs its server. It needs no agent, and outlives any.
 
 At the launch it becomes two processes. The child is the server's parent, and the first process of its PID
-namespace, so it ends only when every descendant has. It never touches a disk. The original process writes
-the log, so a slow disk holds up no signal and no news. Both import little: each server has its own.
+namespace, so it ends only when every descendant has. Its main thread never waits for a disk while the server
+runs. The original process writes the log, so a slow disk holds up no signal and no news. Both import little:
+each server has its own.
 
 Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte after each new note; argv[1] is
 the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
@@ -24,6 +25,7 @@ from weightline.agent.launcher.keeper_record import (
     add_notes,
     read_record,
 )
+from weightline.agent.launcher.unsynced import UnsyncedFiles
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -114,6 +116,12 @@ class _Parent:
         self._kill_at: float | None = None
 
     def run(self) -> None:
+        unsynced = UnsyncedFiles(self._launch_spec.unsynced)
+        try:
+            unsynced.secure()
+        except OSError as error:
+            _tell(self._record, write_error=error.strerror, status=CANNOT_LAUNCH)
+            return
         (self._stdout, stdout), (stderr_end, stderr), (self._outcome, failed) = (os.pipe() for _ in range(3))
         self._signals, wakeup = os.pipe()
         os.set_blocking(wakeup, False)
@@ -121,6 +129,7 @@ class _Parent:
         for number in (signal.SIGTERM, signal.SIGCHLD):
             signal.signal(number, lambda *_: None)
         self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed)
+        unsynced.sync_behind(self._lose_copy)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
@@ -167,6 +176,11 @@ class _Parent:
         except ChildProcessError:
             return False
         return True
+
+    def _lose_copy(self, error: OSError) -> None:
+        _tell(self._record, write_error=error.strerror)
+        self._kill_at = time.monotonic()
+        self._signal_all(signal.SIGKILL)
 
     def _stop(self) -> None:
         if self._kill_at is None:
@@ -252,7 +266,8 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
         finally:
             os._exit(0)
     _tell(record, parent=parent)
-    os.close(feed)
+    for descriptor in (feed, *launch_spec.unsynced):
+        os.close(descriptor)
     _delete(launch_spec.stale_files)
     while data := os.read(output, _PIECE_BYTES):
         log.write(data)

@@ -39,6 +39,8 @@ class LaunchSpec(SimpleNamespace):
     """Old logs that must be deleted before this one has room."""
     needs_clean_up: bool
     """The keeper stays after the server has gone, until an agent has cleaned up after it."""
+    unsynced: "tuple[int, ...]" = ()
+    """The keeper's descriptors of the copy's files, if their write-back has not ended."""
 
 
 class Notes(SimpleNamespace):
@@ -58,6 +60,8 @@ class Notes(SimpleNamespace):
     """The end of its output, once it has ended."""
     killed: bool = False
     """One of the keeper's own processes was killed."""
+    write_error: str | None = None
+    """The copy failed to reach the disk, so the server was killed or never started."""
 
 
 def add_notes(descriptor: int, **notes: object) -> None:

@@ -85,6 +85,10 @@ class Allotment(NamedTuple):
     log_files: str
     log_bytes: int
     stale_files: list[str]
+    staged: str | None = None
+    """Where the main version lies until it is committed, if its write-back has not ended."""
+    unsynced: tuple[int, ...] = ()
+    """Descriptors of its files."""
 
 
 class LaunchSpecBuilder:
@@ -121,7 +125,8 @@ class LaunchSpecBuilder:
         binds: list[Bind] = []
         seen_at = {}
         for key, (path, private) in folders.items():
-            binds += [(path, target, key == "cache_dir") for target in (path, f"{SERVER_HOME}/{private}")]
+            source = (given.staged, path) if given.staged and key == start.spec.version else (path,)
+            binds += [(source, target, key == "cache_dir") for target in (path, f"{SERVER_HOME}/{private}")]
             # A daemon is outside the server's namespace, and knows only the machine's own paths.
             seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
         values = self._values(start, name, runtime, given, seen_at)
@@ -167,9 +172,10 @@ class LaunchSpecBuilder:
             log_bytes=given.log_bytes,
             stale_files=given.stale_files,
             needs_clean_up=daemon is not None,
+            unsynced=given.unsynced,
         )
         if name == CHECKSUM:
-            launch_spec.command = self._checksum
+            launch_spec.command = [*self._checksum, *filter(None, [given.staged])]
             launch_spec.stdin = marshal.dumps(
                 [(f.path, f.bytes, f.chunk_bytes, f.digest) for f in manifest.files]
             )

@@ -119,7 +119,8 @@ class Keeper:
 class NewKeeper(Keeper):
     """A keeper that this agent starts. It runs nothing until it is given a launch spec."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, unsynced: tuple[int, ...] = ()) -> None:
+        """It inherits the descriptors in `unsynced`."""
         ours: list[int] = []
         theirs: list[int] = []
         try:
@@ -137,7 +138,7 @@ class NewKeeper(Keeper):
                 stdout=wake,
                 # Not the agent's: whoever reads that must see it end when the agent does.
                 stderr=subprocess.DEVNULL,
-                pass_fds=[record],
+                pass_fds=[record, *unsynced],
                 cwd="/",
                 env={DIR_VARIABLE: str(root), _CHARTER_VARIABLE: str(record), **_interpreter_needs()},
                 start_new_session=True,

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from weightline.common.config import Config, FilePath, Size, load
 from weightline.common.threads import in_thread
+from weightline.policy.agent.events import Loading
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_seconds
 
@@ -83,6 +84,7 @@ class Runtime(Config, kw_only=True):
     scratch_bytes: Size = 8 * 1024**3
     hide: tuple[FilePath, ...] = ()
     daemon: Daemon | None = None
+    direct_io: bool = False
 
     def __post_init__(self) -> None:
         if isinstance(self.command, str):
@@ -130,6 +132,13 @@ class Runtime(Config, kw_only=True):
                     names.update(_PLACEHOLDER.findall(word))
                     interpreted = False
         return names & self.params.keys()
+
+    @property
+    def loading(self) -> Loading:
+        """What reads a copy outside the keeper's namespace needs its final path, and so the write-back."""
+        if self.direct_io:
+            return Loading.DIRECT
+        return Loading.CACHED if self.daemon or self is BUILT_IN[PIN_ONLY] else Loading.EARLY
 
     @property
     def uses_port(self) -> bool:

@@ -3,14 +3,16 @@
 import asyncio
 import logging
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import BinaryIO
 
 from msgspec import json
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
+from weightline.agent.launcher.exit_reasons import write_back_failed
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
@@ -19,6 +21,7 @@ from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
 from weightline.common.config import AgentConfig
+from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -32,6 +35,9 @@ MAX_SPARE_KEEPERS = 8
 CACHE = "cache"
 """The further version of this name fills `{cache_dir}`."""
 _STRAYS_WAIT_S = 3.0
+
+Lender = Callable[[], list[BinaryIO]]
+"""Opens the files of a copy that is being flushed. It blocks, and raises OSError if the flush has failed."""
 
 
 class Servers:
@@ -76,7 +82,7 @@ class Servers:
         """Tells the state machine of the servers that earlier agents left."""
         self._tasks.create_task(self._host.track())
         self._tasks.create_task(self._watcher.watch())
-        self._tasks.create_task(self._caches.trim())
+        self._tasks.create_task(self._review_caches(trim=True))
         if strays := self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}:
             killing = [self._tasks.create_task(self._kill_strays(start_id)) for start_id in strays]
             await asyncio.wait(killing, timeout=_STRAYS_WAIT_S)
@@ -113,11 +119,9 @@ class Servers:
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
-    def launch(self, start: Start, manifest: Manifest, folders: Mapping[str, str] | None = None) -> None:
-        """`folders` gives each version's place under the agent's directory, if that is not its usual one."""
-        places = {version: layout.copy_path(version) for version in start.spec.versions} | dict(folders or {})
-        copies = {version: f"{self._root}/{place}" for version, place in places.items()}
-        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, copies))
+    def launch(self, start: Start, manifest: Manifest, lender: Lender | None = None) -> None:
+        """`lender` is given if the main version is still staged."""
+        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, lender))
 
     def stop(self, start_id: str) -> None:
         if launching := self._launching.pop(start_id, None):
@@ -168,10 +172,11 @@ class Servers:
         keeper.release(None)
         self._tasks.create_task(keeper.close())
 
-    async def _launch(self, start: Start, manifest: Manifest, copies: dict[str, str]) -> None:
+    async def _launch(self, start: Start, manifest: Manifest, lender: Lender | None) -> None:
         name = start.spec.runtime or self._config.default_runtime or ""
+        copies = {version: f"{self._root}/{layout.copy_path(version)}" for version in start.spec.versions}
         try:
-            with ExitStack() as held:
+            with ExitStack() as held, ExitStack() as lent:
                 if (runtime := self._watcher.runtimes.get(name)) is None:
                     raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
                 listen = (await self._host.addresses()).listen if "host" in runtime.placeholders else ""
@@ -180,15 +185,23 @@ class Servers:
                     self._hold_cache(cache := self._caches.folder(name, start.spec.version), held)
                     contents = copies.get(start.spec.with_versions.get(CACHE, ""))
                     await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
+                staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if lender else None
+                if staged and runtime.loading is not events.Loading.EARLY:
+                    raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
+                unsynced = await self._borrow(lender, lent) if lender else ()
                 busy = {device for devices in self._devices.values() for device in devices}
                 self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
                 if port := runtime.uses_port and ports.Port.choose():
                     held.callback(port.release)
                 log_bytes = self.logs.admit(start.name)
                 logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
-                given = Allotment(copies, devices, listen, port.number if port else None, cache, *logs)
+                number = port.number if port else None
+                given = Allotment(copies, devices, listen, number, cache, *logs, staged, unsynced)
                 launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-                keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+                if unsynced:
+                    self.discard(start.name)  # Only a new keeper can inherit the descriptors.
+                keeper = self._take_spare(start.name) or NewKeeper(self._root, unsynced)
+                self._spares[start.name] = keeper
                 self._void_earlier_pin(start.name)
                 keeper.release(launch_spec)
                 del self._spares[start.name], self._launching[start.name]
@@ -200,6 +213,13 @@ class Servers:
         else:
             log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
             self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
+
+    @staticmethod
+    async def _borrow(lender: Lender, lent: ExitStack) -> tuple[int, ...]:
+        try:
+            return tuple(lent.enter_context(file).fileno() for file in await in_thread("disk", lender))
+        except OSError as error:
+            raise WeightlineError.of(write_back_failed(error.strerror)) from None
 
     async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
         if self._caches.root.is_relative_to(self._root):
@@ -218,6 +238,11 @@ class Servers:
             timer.cancel()
         self._emit(events.ServerTrouble(start_id, None))
 
+    async def _review_caches(self, trim: bool) -> None:
+        if trim:
+            await self._caches.trim()
+        self._emit(events.CachesFound(await in_thread("cache", self._caches.filled)))
+
     def _fail(self, start_id: str, reason: Reason) -> None:
         self.discard(start_id)
         if self.logs.knows(start_id):
@@ -234,7 +259,13 @@ class Servers:
 
     def _supervise(self, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
         start_id = launched.start.name
-        supervisor = Supervisor(keeper, launched, self._root, self._host, self.logs, self._emit)
+
+        def emit(event: events.Event) -> None:
+            self._emit(event)
+            if launched.cache_dir and isinstance(event, events.ServerReady):
+                self._tasks.create_task(self._review_caches(trim=False))
+
+        supervisor = Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
         self._supervisors[start_id] = supervisor
 
         async def until_it_ends() -> None:
@@ -246,7 +277,7 @@ class Servers:
             await keeper.close()
             await self.logs.retire(start_id)
             if launched.cache_dir:
-                await self._caches.trim()
+                await self._review_caches(trim=True)
 
         self._tasks.create_task(until_it_ends())
 

@@ -9,7 +9,12 @@ from contextlib import suppress
 from pathlib import Path
 
 from weightline.agent.launcher import processes
-from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, describe_exit, exit_reason
+from weightline.agent.launcher.exit_reasons import (
+    KEEPER_KILLED,
+    describe_exit,
+    exit_reason,
+    write_back_failed,
+)
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
@@ -188,6 +193,8 @@ class Supervisor:
     async def _exit_reason(self) -> Reason:
         notes = self._keeper.notes
         if self._launched.keeps_notes:
+            if notes.write_error:
+                return write_back_failed(notes.write_error)
             if notes.killed or notes.status is None:
                 return KEEPER_KILLED
             if notes.stopped:

@@ -86,9 +86,9 @@ class Disk:
                     found[path] = files.stamp_of(status)
         return found
 
-    def folder_fault(self, manifest: Manifest) -> str | None:
+    def folder_fault(self, manifest: Manifest, folder: str) -> str | None:
         """Names a stray entry or a missing folder in the copy, if any. It also mends folders' modes."""
-        root = self.path(layout.copy_path(manifest.version))
+        root = self.path(folder)
         paths, folders = {file.path for file in manifest.files}, {"", *subfolders(manifest)}
         try:
             for path, status in (("", os.lstat(root)), *files.walk(root)):

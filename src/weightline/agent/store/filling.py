@@ -23,6 +23,12 @@ from weightline.transfer.service import Fetch, Transfers
 
 log = logging.getLogger(__name__)
 
+EARLY_PIN_BACKLOG = (64 * 1024 * 1024, 0.5)
+"""A pin comes before the write-back only if the disk has at least so many bytes and seconds of work left.
+
+Otherwise there is little to gain, and a start that runs finds its copy listed.
+"""
+
 T = TypeVar("T")
 
 
@@ -69,14 +75,17 @@ class Filling:
         log.info("fetching %d of the files of %s", len(self._paths), self.order.manifest.version)
         await self._in_thread(self._prepare)
         self.admit_intruders()
-        chunk_lists = await self._transfer()
+        fetch = self._begin_transfer()
+        chunk_lists = await fetch.wait()
+        unwritten_bytes, disk_bytes_per_s = fetch.backlog()
+        behind = unwritten_bytes >= max(EARLY_PIN_BACKLOG[0], EARLY_PIN_BACKLOG[1] * disk_bytes_per_s)
         stamps = await self._in_thread(partial(self._finish, chunk_lists))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
         log.info("fetched %s", self.order.manifest.version)
-        return Fetched(self.order.job, stamps)
+        return Fetched(self.order.job, stamps, behind)
 
     def cancel(self) -> None:
         self._cancelled = True
@@ -92,12 +101,12 @@ class Filling:
         if leases:
             await in_thread("disk", _let_go, list(leases.values()))
 
-    async def _transfer(self) -> dict[str, bytes]:
+    def _begin_transfer(self) -> Fetch:
         targets = {digest: Path(self._disk.path(path)) for digest, path in self._paths.items()}
         handles = {digest: self._leases[path] for digest, path in self._paths.items() if path in self._leases}
         plan, urgent = self._steering.plan, self._steering.urgent
         self._fetch = self._transfers.fetch(self.order.manifest, targets, plan, urgent, handles)
-        return await self._fetch.wait()
+        return self._fetch
 
     async def _in_thread(self, work: Callable[[], T]) -> T:
         patiently = self._disk.delays.patiently

@@ -1,65 +1,140 @@
 """Makes a staged copy survive a loss of power, in steps small enough to show as progress."""
 
-import ctypes
+import errno
 import os
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from functools import partial
+from typing import BinaryIO
 
+from weightline.agent import kernel
+from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.rereading import Pass
+from weightline.common.rate_limiter import RateLimiter
 from weightline.common.threads import WorkerPool
 from weightline.policy.agent.actions import BeginFlush
 
-STEP_BYTES = 4 * 1024 * 1024
-STEPS_AHEAD = 8
-"""How many steps the disk is given before the first is waited for."""
+STEP_BYTES = 8 * 1024 * 1024
+STEPS_AHEAD = 16
+"""How many steps the disk is given, over all files, before the first is waited for."""
 THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
 _SYNCERS = WorkerPool("sync", THREADS - 1)
-_START_WRITING, _WRITE_AND_WAIT = 2, 7
-_sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
-_sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
 class Flush:
-    """One BeginFlush. `run` blocks and raises OSError; the attributes are for other threads."""
+    """One BeginFlush. Its methods block and raise OSError; the attributes are for other threads."""
 
     def __init__(self, disk: Disk, order: BeginFlush) -> None:
-        self.done_bytes = 0
-        self.cancelled = False
         self._disk = disk
         self._order = order
+        # Small files come last, each as one step, so that the count moves until the end.
+        self._sizes = {
+            f"{order.folder}/{f.path}": f.bytes for f in sorted(order.files, key=lambda f: -f.bytes)
+        }
+        large = sum(size > STEP_BYTES for size in self._sizes.values())
+        self._steps_ahead = max(1, STEPS_AHEAD // max(1, large))
+        self._written_bytes = 0
+        self._reading = Pass(RateLimiter(None), from_disk=True)
+        self._lock = threading.Lock()
+        self._witnesses: list[BinaryIO] = []
+        """With a pin before the sync: each file, open since before anybody could be told of a failure."""
+        self._succeeded: bool | None = None
+
+    @property
+    def done_bytes(self) -> int:
+        both = self._written_bytes + self._reading.done_bytes
+        return both // 2 if self._order.read_back else both
+
+    @property
+    def cancelled(self) -> bool:
+        return self._reading.cancelled
+
+    def cancel(self) -> None:
+        self._reading.cancel()
 
     def run(self) -> None:
-        order = self._order
-        # Small files come last, each as one step, so that the count moves until the end.
-        sizes = {f"{order.folder}/{f.path}": f.bytes for f in sorted(order.files, key=lambda f: -f.bytes)}
-        _SYNCERS.share(self._drain, [*dict.fromkeys(order.records, 0).items(), *sizes.items()], THREADS)
+        try:
+            with self._lock:
+                self._disk.delays.patiently(self._check_witnesses, lambda: self.cancelled)
+            paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
+            # With every small file on its way, one commit of the journal serves all their syncs.
+            self._share(_begin_writing, [(path, size) for path, size in paths if size <= STEP_BYTES], 1)
+            self._share(self._sync, paths, THREADS)
+            if self._order.read_back:
+                self._read_back()
+            with self._lock:
+                self._check_witnesses()
+                self._succeeded = not self.cancelled
+        finally:
+            self.close()
 
-    def _drain(self, queue: Iterator[tuple[str, int]]) -> None:
-        for path, size in queue:
-            if not self.cancelled:
-                opening = partial(os.open, self._disk.path(path), os.O_RDONLY | os.O_NOFOLLOW)
-                descriptor = self._disk.delays.patiently(opening, lambda: self.cancelled)
-                try:
-                    self._sync(descriptor, size)
-                finally:
-                    os.close(descriptor)
+    def close(self) -> None:
+        with self._lock:
+            self._succeeded = bool(self._succeeded)
+            while self._witnesses:
+                self._witnesses.pop().close()
+
+    def lend(self) -> list[BinaryIO]:
+        """For a keeper: the files opened anew, if none has failed so far. Nothing once they are synced."""
+        with self._lock, ExitStack() as opened:
+            if self._succeeded:
+                return []
+            self._check_witnesses()
+            paths = [f"/proc/self/fd/{file.fileno()}" for file in self._witnesses]
+            lent: list[BinaryIO] = [opened.enter_context(open(path, "rb", buffering=0)) for path in paths]
+            self._check_witnesses()
+            opened.pop_all()
+            return lent
+
+    def _check_witnesses(self) -> None:
+        """The caller holds the lock."""
+        if self._succeeded is False:
+            raise OSError(errno.EIO, "the copy could not be written to the disk")
+        if self._order.early:
+            for path in list(self._sizes)[len(self._witnesses) :]:
+                self._witnesses.append(files.open_file(self._disk.path(path)))
+        try:
+            for file in self._witnesses:
+                kernel.check_write_back(file.fileno())
+        except OSError:
+            self._succeeded = False
+            raise
+
+    def _share(self, work: Callable[[int, int], None], paths: list[tuple[str, int]], threads: int) -> None:
+        def drain(queue: Iterator[tuple[str, int]]) -> None:
+            for path, size in queue:
+                if not self.cancelled:
+                    opening = partial(os.open, self._disk.path(path), os.O_RDONLY | os.O_NOFOLLOW)
+                    descriptor = self._disk.delays.patiently(opening, lambda: self.cancelled)
+                    try:
+                        with self._disk.delays.timing() if size <= STEP_BYTES else ExitStack():
+                            work(descriptor, size)
+                    finally:
+                        os.close(descriptor)
+
+        _SYNCERS.share(drain, paths, threads)
 
     def _sync(self, descriptor: int, size: int) -> None:
         steps = range(0, max(0, size - STEP_BYTES), STEP_BYTES)
         for offset in steps:
             if self.cancelled:
                 return
-            _write_back(descriptor, offset + STEPS_AHEAD * STEP_BYTES, _START_WRITING)
+            kernel.write_back(descriptor, offset, (1 + self._steps_ahead) * STEP_BYTES, kernel.START_WRITING)
             with self._disk.delays.timing():
-                _write_back(descriptor, offset, _WRITE_AND_WAIT)
-            self.done_bytes += STEP_BYTES
+                kernel.write_back(descriptor, offset, STEP_BYTES, kernel.WRITE_AND_WAIT)
+            self._written_bytes += STEP_BYTES
         with self._disk.delays.timing():
             os.fsync(descriptor)
-        self.done_bytes += size - len(steps) * STEP_BYTES
+        self._written_bytes += size - len(steps) * STEP_BYTES
+
+    def _read_back(self) -> None:
+        entries = [(self._disk.path(f"{self._order.folder}/{f.path}"), f) for f in self._order.files]
+        if len(self._reading.chunk_lists(entries)) < len(entries) and not self.cancelled:
+            raise OSError(errno.EIO, "it did not read back as it was written")
 
 
-def _write_back(descriptor: int, offset: int, flags: int) -> None:
-    # A failed write is reported only once, so the fsync that follows would not see it.
-    if _sync_file_range(descriptor, offset, STEP_BYTES, flags):
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+def _begin_writing(descriptor: int, size: int) -> None:
+    kernel.write_back(descriptor, 0, 0, kernel.START_WRITING)

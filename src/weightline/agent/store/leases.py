@@ -5,18 +5,15 @@ anyone else opens or truncates the file, and holds them back until it is release
 or could not be had, is simply read again.
 """
 
-import fcntl
 import os
 import resource
-import signal
 from collections.abc import Mapping
 from contextlib import suppress
 
+from weightline.agent import kernel
 from weightline.agent.store.files import stamp_of
 from weightline.policy.agent.events import Stamps
 
-BREAK_SIGNAL = signal.SIGURG
-"""Ignored by default, unlike the usual SIGIO, which would end the process."""
 MAX_LEASES = 256
 """For one job. They go to the largest files, since the others are cheap to read again."""
 SHARE_OF_DESCRIPTORS = 8
@@ -34,10 +31,9 @@ class Lease:
         flags = os.O_RDWR if writing else os.O_RDONLY
         self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
         _held.add(self._descriptor)
-        self._kind = fcntl.F_WRLCK if writing else fcntl.F_RDLCK
+        self._kind = kernel.WRITE_LEASE if writing else kernel.READ_LEASE
         with suppress(OSError):
-            fcntl.fcntl(self, fcntl.F_SETSIG, BREAK_SIGNAL)
-            fcntl.fcntl(self, fcntl.F_SETLEASE, self._kind)
+            kernel.take_lease(self._descriptor, self._kind)
 
     def __del__(self) -> None:
         if self._descriptor >= 0:
@@ -49,14 +45,13 @@ class Lease:
 
     @property
     def intact(self) -> bool:
-        return fcntl.fcntl(self, fcntl.F_GETLEASE) == self._kind
+        return kernel.has_lease(self._descriptor, self._kind)
 
     def release(self) -> os.stat_result | None:
         """The file's status, if the lease held from its beginning to this moment."""
         status = os.fstat(self._descriptor)
         intact = self.intact
-        with suppress(OSError):
-            fcntl.fcntl(self, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        kernel.drop_lease(self._descriptor)
         return status if intact else None
 
     def abandon(self) -> None:

@@ -1,22 +1,25 @@
-"""Hashing files that are already on the disk, in parallel."""
+"""Hashing files that are already on the disk, in parallel, but for what is proven to be in memory."""
 
 import errno
 import marshal
 import os
 import subprocess
+import sys
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import chain, repeat
 from subprocess import PIPE
 from typing import IO, cast
 
+from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
-from weightline.common.chunks import MAX_CHUNK_BYTES, digest_of
+from weightline.agent.store.residency import BLOCK_BYTES, BlockHashes, MappedFile
+from weightline.common.chunks import digest_of
 from weightline.common.light_python import light_python
 from weightline.common.rate_limiter import RateLimiter
 from weightline.common.threads import WorkerPool, in_thread
@@ -34,6 +37,7 @@ BYTES_PER_WORKER = 128 * _MIB
 SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 """The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
 SCRUB_BYTES_PER_S = 200e6
+LOCK_WAIT_S = 1.0
 _FAULTS_OF_THE_FILE = (
     errno.ENOENT,
     errno.ENOTDIR,
@@ -51,12 +55,48 @@ _WORKER_SLOTS = threading.Semaphore(WORKERS)
 _Hasher = Callable[[Span], bytes | int]
 
 
+class _Reading:
+    """One file in one pass. With a mapping, the blocks that are proven count as hashed."""
+
+    def __init__(self, entry: FileEntry, mapped: MappedFile | None) -> None:
+        self.mapped = mapped
+        self.hashes = mapped.proven if mapped else BlockHashes(entry)
+        self.fresh = BlockHashes(entry)
+        """What this pass has hashed, or tried to."""
+
+    def lacking(self, step: int) -> Iterator[tuple[int, int]]:
+        """The starts and stops of what is still to be hashed, none longer than `step`."""
+        blocks, stop = len(self.fresh.known), 0
+        done = (int.from_bytes(self.hashes.known) | int.from_bytes(self.fresh.known)).to_bytes(blocks) + b"\1"
+        while (start := done.find(0, stop)) >= 0:
+            stop = min(done.find(1, start), start + step // BLOCK_BYTES)
+            yield start * BLOCK_BYTES, min(stop * BLOCK_BYTES, self.fresh.entry.bytes)
+
+    def learn(self, start: int, stop: int, hashes: bytes | None) -> None:
+        """None if they could not be read. That fails the file in this pass, and proves nothing."""
+        self.fresh.learn(start, stop, hashes or b"")
+        self.hashes.learn(start, stop, hashes or b"")
+        if hashes is None:
+            self.hashes.forget(start, stop)
+
+    def look_again(self) -> None:
+        """A long pass gives pages time to leave, and a writer time to come."""
+        if self.mapped and not self.mapped.refresh():
+            self.mapped, self.hashes = None, BlockHashes(self.fresh.entry)
+            self.fresh.forget()
+
+
 class Pass:
     """One reading of some files."""
 
     def __init__(self, limiter: RateLimiter, from_disk: bool = False, gently: bool = False) -> None:
         self.done_bytes = 0
-        self._limiters = [limiter, RateLimiter(SCRUB_BYTES_PER_S)] if gently else [limiter]
+        self.hashed: set[str] = set()
+        """The files of which anything was read."""
+        self._limiters = [limiter]
+        if gently:
+            # Through the cache, it reads what a fetch has just put there.
+            self._limiters = [limiter, RateLimiter(SCRUB_BYTES_PER_S)] if from_disk else [RateLimiter(None)]
         self._from_disk = from_disk
         self._gently = gently
         self._cancelled = threading.Event()
@@ -68,33 +108,45 @@ class Pass:
     def cancel(self) -> None:
         self._cancelled.set()
 
-    def chunk_lists(self, entries: Sequence[tuple[str, FileEntry]]) -> dict[str, bytes]:
-        """By path, for those of these files that match their digests. Blocks, and raises OSError."""
-        total = sum(file.bytes for _, file in entries)
-        spans = {path: self._spans(path, file, total) for path, file in entries}
-        work = [span for of_file in spans.values() for span in of_file]
-        workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
-        threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(entries) // 64)
-        # This thread hashes too, so that the disk is busy while the workers start.
-        hashers = chain([_in_thread], repeat(_in_worker if workers > threads else _in_thread))
-        results: dict[Span, bytes] = {}
-        _READERS.share(lambda queue: self._drain(queue, next(hashers), results), work, max(workers, threads))
-        lists = {path: b"".join(results.get(span, b"") for span in spans[path]) for path in spans}
-        return {path: lists[path] for path, file in entries if digest_of(lists[path]) == file.digest}
+    def chunk_lists(
+        self, entries: Sequence[tuple[str, FileEntry]], mapped: Mapping[str, MappedFile] = {}
+    ) -> dict[str, bytes]:
+        """By path, for those of these files that match their digests. Blocks, and raises OSError.
 
-    def _spans(self, path: str, file: FileEntry, total_bytes: int) -> list[Span]:
-        step = min(max(total_bytes // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
-        step -= step % MAX_CHUNK_BYTES  # Whole chunks, and whole huge pages.
-        return [
-            (path, start, min(start + step, file.bytes), file.chunk_bytes, self._from_disk)
-            for start in range(0, file.bytes, step)
+        The caller has locked and opened the files in `mapped`.
+        """
+        readings = {path: _Reading(entry, mapped.get(path)) for path, entry in entries}
+        while not self.cancelled and self._hash_lacking(readings):
+            for reading in readings.values():
+                reading.look_again()
+        lists = {path: bytes(reading.hashes.chunk_list) for path, reading in readings.items()}
+        right = {path: lists[path] for path, file in entries if digest_of(lists[path]) == file.digest}
+        return {} if self.cancelled else right
+
+    def _hash_lacking(self, readings: dict[str, _Reading]) -> bool:
+        """Returns False if nothing was."""
+        total = sum(stop - start for each in readings.values() for start, stop in each.lacking(sys.maxsize))
+        step = min(max(total // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
+        work = [
+            (path, start, stop, reading.fresh.entry.chunk_bytes, self._from_disk)
+            for path, reading in readings.items()
+            for start, stop in reading.lacking(step)
         ]
+        if work:
+            workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
+            threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(work) // 64)
+            # This thread hashes too, so that the disk is busy while the workers start.
+            hashers = chain([_in_thread], repeat(_in_worker if workers > threads else _in_thread))
+            _READERS.share(
+                lambda queue: self._drain(queue, next(hashers), readings), work, max(workers, threads)
+            )
+        return bool(work)
 
     def _drain(
         self,
         queue: Iterator[Span],
         hasher: Callable[[], AbstractContextManager[_Hasher]],
-        results: dict[Span, bytes],
+        readings: dict[str, _Reading],
     ) -> None:
         with hasher() as hash_one:
             for span in queue:
@@ -102,11 +154,13 @@ class Pass:
                 due = max(limiter.reserve(stop - start) for limiter in self._limiters)
                 if self.cancelled or (due and self._cancelled.wait(due - time.monotonic())):
                     return
+                if mapped := readings[path].mapped:
+                    mapped.fill(start, stop)
                 result = hash_one(span)
-                if isinstance(result, bytes):
-                    results[span] = result
-                elif result not in _FAULTS_OF_THE_FILE:
+                if isinstance(result, int) and result not in _FAULTS_OF_THE_FILE:
                     raise OSError(result, os.strerror(result), path)
+                readings[path].learn(start, stop, result if isinstance(result, bytes) else None)
+                self.hashed.add(path)
                 self.done_bytes += stop - start
 
 
@@ -141,16 +195,16 @@ def _in_worker() -> Iterator[_Hasher]:
         yield ask
 
 
-async def inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
-    """Raises OSError."""
+async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
+    """`mapped` is by path, as in the order. Raises OSError."""
     try:
-        work = partial(_inspect, disk, order, reading)
+        work = partial(_inspect, disk, order, reading, mapped)
         return await in_thread("inspect", disk.delays.patiently, work, lambda: reading.cancelled)
     finally:
         reading.cancel()
 
 
-def _inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
+def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
     reading.done_bytes = 0
     for path in order.files:
         # It comes before the stamp, which it would move. A file that cannot be opened fails its hash.
@@ -160,15 +214,46 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass) -> Inspected:
     sized = {
         path: order.files[path] for path, stamp in before.items() if stamp.bytes == order.files[path].bytes
     }
-    lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()])
+    with ExitStack() as locks:
+        usable = _lock({path: file for path, file in mapped.items() if path in sized}, locks)
+        if order.from_disk:
+            _uncover(disk, usable)
+            usable = {}
+        opened = {disk.path(path): file for path, file in usable.items() if file.open(disk.path(path))}
+        lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()], opened)
+        for path, stamp in (dict.fromkeys(usable) | disk.stamps(usable)).items():
+            # Files are hashed by their paths, so a proof holds only if the path led to one file throughout.
+            if stamp != before[path] and disk.path(path) in reading.hashed:
+                usable[path].proven.forget()
     sound = {path: before[path] for path in sized if disk.path(path) in lists}
     for path in sound:
-        if stored_list_bytes(sized[path]) and not reading.cancelled:
+        if stored_list_bytes(sized[path]) and disk.path(path) in reading.hashed:
             # The stored list is only for peers, and can rot like anything else.
             with suppress(OSError):
                 files.save_chunk_list(
                     disk.path(layout.chunk_list_path(sized[path].digest)), lists[disk.path(path)]
                 )
-    stamps = disk.stamps(f"{layout.copy_path(m.version)}/{f.path}" for m in order.manifests for f in m.files)
-    faults = {m.version: fault for m in order.manifests if (fault := disk.folder_fault(m))}
-    return Inspected(order.job, sound, stamps, faults, disk.free())
+    stamps = disk.stamps(f"{folder}/{f.path}" for folder, m in order.copies.items() for f in m.files)
+    faults = {
+        m.version: fault for folder, m in order.copies.items() if (fault := disk.folder_fault(m, folder))
+    }
+    unmappable = tuple(path for path, file in usable.items() if file.unmappable)
+    return Inspected(order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable)
+
+
+def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, MappedFile]:
+    """A file that another pass keeps for long is left out, and so is simply hashed."""
+    locked, deadline = {}, time.monotonic() + LOCK_WAIT_S
+    for path, file in sorted(mapped.items(), key=lambda item: id(item[1])):
+        if file.lock.acquire(timeout=max(0, deadline - time.monotonic())):
+            locks.callback(file.lock.release)
+            locked[path] = file
+    return locked
+
+
+def _uncover(disk: Disk, mapped: Mapping[str, MappedFile]) -> None:
+    """Without direct reads the disk is reached by dropping the cache, which spares pages that are mapped."""
+    for path, mapping in mapped.items():
+        with suppress(OSError), files.open_file(disk.path(path)) as file:
+            if not kernel.bypass_cache(file.fileno()):
+                mapping.drop()

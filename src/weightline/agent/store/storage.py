@@ -8,12 +8,13 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.filling import Filling
 from weightline.agent.store.flushing import Flush
-from weightline.agent.store.leases import BREAK_SIGNAL
 from weightline.agent.store.rereading import Pass, inspect
+from weightline.agent.store.residency import MappedFile, Residency
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
@@ -25,6 +26,8 @@ from weightline.records.reasons import WeightlineError
 from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
+
+LOOK_AT_MEMORY_EVERY_S = 3.0
 
 
 class Storage:
@@ -52,6 +55,7 @@ class Storage:
         self._flushes: dict[int, Flush] = {}
         self._running: dict[int, asyncio.Task[None]] = {}
         self._inspections: dict[int, Pass] = {}
+        self._residency = Residency()
 
     def tick(self) -> events.Tick:
         counting: dict[int, Pass | Flush] = {**self._inspections, **self._flushes}
@@ -61,11 +65,14 @@ class Storage:
             self._transfers.fetched_bytes,
             self._disk.delays.take_longest_s(),
             self._disk.delays.shortage,
+            self._transfers.context.inbound.wire_bytes,
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:
         if isinstance(action, actions.BeginFetch):
             self._fillings[action.job] = Filling(self._disk, self._transfers, self._import_dirs, action)
+        elif isinstance(action, actions.BeginFlush):
+            self._flushes[action.job] = Flush(self._disk, action)
         elif isinstance(action, actions.ScanDisk):
             self._surveyed = False
         self._queue.put_nowait(action)
@@ -75,7 +82,8 @@ class Storage:
 
     def inspect(self, order: actions.Inspect) -> None:
         self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently)
-        self._tasks.create_task(self._inspect(order))
+        mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}
+        self._tasks.create_task(self._inspect(order, mapped))
 
     def cancel_inspection(self, job: int) -> None:
         if reading := self._inspections.get(job):
@@ -93,12 +101,22 @@ class Storage:
             log.warning("%s was emptied, or another disk was mounted on it; taking stock", self._disk.root)
             self._emit(events.StoreReplaced())
 
+    async def watch_memory(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(LOOK_AT_MEMORY_EVERY_S)
+            if self._residency.may_have_lost() and (lost := await in_thread("memory", self._residency.lost)):
+                self._emit(events.MemoryLost(lost))
+
+    def flush_of(self, job: int) -> Flush:
+        return self._flushes[job]
+
     async def run(self) -> NoReturn:
-        asyncio.get_running_loop().add_signal_handler(BREAK_SIGNAL, self._admit_intruders)
+        asyncio.get_running_loop().add_signal_handler(kernel.LEASE_SIGNAL, self._admit_intruders)
         try:
             while True:
                 await self._perform(await self._queue.get())
         finally:
+            self._residency.close()
             for filling in self._fillings.values():
                 filling.cancel()
 
@@ -116,6 +134,9 @@ class Storage:
                     self._transfers.withdraw(digest)
             case actions.EndJob():
                 await self._end(action.job)
+            case actions.Unmap():
+                if mapped := [file for n in action.numbers if (file := self._residency.files.pop(n, None))]:
+                    await in_thread("memory", _close_all, mapped, action.uncache)
             case _ if self._skipping:
                 pass
             case actions.DiskJob():
@@ -129,7 +150,6 @@ class Storage:
             case actions.BeginFetch():
                 self._begin(action, self._fillings[action.job].run)
             case actions.BeginFlush():
-                self._flushes[action.job] = Flush(disk, action)
                 self._begin(action, partial(self._flush, action.job))
             case actions.Offer():
                 for source in action.sources:
@@ -156,9 +176,9 @@ class Storage:
             if task:
                 task.cancel()
             await filling.close()
-        elif task:
-            self._flushes[job].cancelled = True
-            await task
+        elif flush := self._flushes.get(job):
+            flush.cancel()
+            await (task or in_thread("flush", flush.close))
             del self._flushes[job]
 
     async def _outcome(self, job: int, folder: str | None, work: Awaitable[events.Event]) -> events.Event:
@@ -180,12 +200,17 @@ class Storage:
         for filling in self._fillings.values():
             filling.admit_intruders()
 
-    async def _inspect(self, order: actions.Inspect) -> None:
+    async def _inspect(self, order: actions.Inspect, mapped: dict[str, MappedFile]) -> None:
         outcome: events.Event
         try:
-            outcome = await inspect(self._disk, order, self._inspections[order.job])
+            outcome = await inspect(self._disk, order, self._inspections[order.job], mapped)
         except OSError as error:
             message = f"cannot read {error.filename or self._disk.root}: {error.strerror}"
             outcome = events.InspectionFailed(order.job, message)
         del self._inspections[order.job]
         self._emit(outcome)
+
+
+def _close_all(mapped: list[MappedFile], uncache: bool) -> None:
+    for file in mapped:
+        file.close(uncache)

@@ -116,6 +116,10 @@ class BeginFlush(Data):
     files: tuple[FileEntry, ...]
     records: tuple[str, ...]
     """The other files and the folders that belong to it."""
+    early: bool = False
+    """A server may be launched on it before the answer."""
+    read_back: bool = False
+    """Another process may have been told of a failed write, so the disk's bytes are hashed afterwards."""
 
 
 class EndJob(Data):
@@ -134,7 +138,15 @@ class Withdraw(Data):
     digests: tuple[str, ...]
 
 
-StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw
+class Unmap(Data):
+    """Lets go of files that were kept in memory. It comes before they are deleted or repaired."""
+
+    numbers: tuple[int, ...]
+    uncache: bool = False
+    """Also drop their pages from the page cache."""
+
+
+StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap
 
 
 class SteerFetch(Data):
@@ -149,13 +161,16 @@ class Inspect(Data):
     """Hashes `files`, then stamps every file of the copies. Answered by Inspected or InspectionFailed."""
 
     job: int
-    manifests: tuple[Manifest, ...]
+    copies: dict[str, Manifest]
+    """By folder."""
     files: dict[str, FileEntry]
     """By path."""
+    mappings: dict[str, int] = {}
+    """The numbers of those to keep in memory. What has provably stayed there since its hash is not read."""
     from_disk: bool = False
     """Do not trust the page cache."""
     gently: bool = False
-    """Nobody waits for it: leave the disk and the page cache to others."""
+    """Nobody waits for it: leave the disk and the cores to others."""
 
 
 class CancelInspection(Data):

@@ -16,6 +16,9 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork
 
+MIN_MAPPED_BYTES = 1024 * 1024
+"""A smaller file is hashed about as fast as its mapping would be looked at."""
+
 
 @dataclass(slots=True, eq=False)
 class HeldFile:
@@ -31,15 +34,32 @@ class HeldFile:
     read_at: float = -inf
     stamp: Stamp | None = None
     """What it looked like at `read_at`."""
+    disk_read_at: float = -inf
+    """When it was last hashed from the disk itself."""
+    mapping: int = 0
+    """Its number among the files that are kept in memory, if it is one."""
+    resident: bool = False
+    """It has been hashed under that mapping. From then on every check looks at the mapping."""
 
     @property
     def room(self) -> Room:
         return file_room(self.entry)
 
+    @property
+    def mappable(self) -> bool:
+        return self.entry.bytes >= MIN_MAPPED_BYTES
+
+    @property
+    def saved(self) -> bool:
+        """Whether a copy that has it has been flushed."""
+        return any(copy.committed and not copy.staged for copy in self.holders)
+
     def mark_read(self, at: float, stamp: Stamp | None) -> None:
+        if at == -inf or stamp != self.stamp:
+            self.disk_read_at = -inf
         self.read_at, self.stamp = at, stamp
         for copy in self.holders:
-            copy.oldest_read = None
+            copy.oldest_read = copy.all_resident = None
 
     def location(self) -> tuple["Copy", str]:
         """A copy that has it, a listed one if there is any, and its path under the agent's directory."""
@@ -92,6 +112,15 @@ class Copy:
     """Its bytes are right but its folders or links are not. It is rebuilt when a start finds it unpinned."""
     checked_at: float = -inf
     oldest_read: float | None = None
+    all_resident: bool | None = None
+    load_at: float = inf
+    """When to prove that the pages which its fetch left are in memory."""
+    disk_is_behind: bool = False
+    """Its last fetch left the disk much to write."""
+    early: bool = False
+    """It may be pinned while it is flushed."""
+    exposed: bool = False
+    """A server may have been started on its staged folder, which is therefore treated like a listed one."""
 
     def __post_init__(self) -> None:
         self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
@@ -105,11 +134,22 @@ class Copy:
         return self.stage is Stage.LISTED or self.stage is Stage.WITHDRAWN
 
     @property
+    def staged(self) -> bool:
+        return self.folder == layout.staged_path(self.version)
+
+    @property
     def read_at(self) -> float:
         """Since when all its files have been hashed. It is cached, because every report asks."""
         if self.oldest_read is None:
             self.oldest_read = min(file.read_at for file in self.files.values())
         return self.oldest_read
+
+    @property
+    def resident(self) -> bool:
+        """Whether all its large files are. It is cached like `read_at`."""
+        if self.all_resident is None:
+            self.all_resident = all(file.resident for file in self.files.values() if file.mappable)
+        return self.all_resident
 
     @property
     def room(self) -> Room:
@@ -131,6 +171,8 @@ class DiskUsage:
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
+        self.mapped: dict[int, HeldFile] = {}
+        """By their numbers."""
 
     def whole_file(self, digest: str) -> HeldFile | None:
         return next((file for file in self.by_digest.get(digest, ()) if file.whole), None)

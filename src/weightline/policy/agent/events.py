@@ -1,5 +1,6 @@
 """What can happen to an agent. The answer to a `job` that was since abandoned is ignored."""
 
+from enum import IntEnum, auto
 from typing import NamedTuple
 
 from weightline.policy.footprint import Room
@@ -24,6 +25,26 @@ class Stamp(NamedTuple):
 
 Stamps = dict[str, Stamp]
 """By path under the agent's directory. A missing file has no entry."""
+
+
+class Loading(IntEnum):
+    """How a server gets at its files, which decides what is checked first. Later ones ask for more."""
+
+    EARLY = auto()
+    """Through the page cache, under a keeper that can lock the pages and follow the folder's rename."""
+    CACHED = auto()
+    DIRECT = auto()
+    """From the disk itself, of which memory says nothing."""
+
+
+class RuntimesLoaded(Data):
+    loadings: dict[str | None, Loading]
+    """By the runtime's name. None stands for the default."""
+
+
+class CachesFound(Data):
+    caches: tuple[tuple[str, str], ...]
+    """The runtime and version of each `{cache_dir}` that has something in it."""
 
 
 class Adoption(Data):
@@ -74,6 +95,8 @@ class Tick(Data):
     """The longest that one small disk operation has taken since the last tick, finished or not."""
     shortage: str | None = None
     """What disk work is waiting for, if the system is short of something such as descriptors."""
+    wire_bytes: int = 0
+    """What `fetched_bytes` took on the link."""
 
 
 class DiskScanned(Data):
@@ -101,6 +124,8 @@ class Fetched(Data):
     job: int
     stamps: Stamps = {}
     """Only of files that nothing but the fetch wrote to. The others are read again before a pin."""
+    disk_is_behind: bool = False
+    """So much is still to be written back that a pin should not wait for it."""
 
 
 class Flushed(Data):
@@ -127,6 +152,15 @@ class Inspected(Data):
     """By version, for each folder that holds more or less than its manifest says."""
     free: Room | None = None
     """What the file system has free, if it says."""
+    read_bytes: int = 0
+    unmappable: tuple[str, ...] = ()
+    """The files that were to be kept in memory, if the kernel or the file system does not allow it."""
+
+
+class MemoryLost(Data):
+    """These mapped files, by their numbers, have been opened for writing or have largely left memory."""
+
+    numbers: tuple[int, ...]
 
 
 class InspectionFailed(Data):
@@ -235,6 +269,9 @@ Event = (
     | Failed
     | Inspected
     | InspectionFailed
+    | MemoryLost
+    | RuntimesLoaded
+    | CachesFound
     | CapRaised
     | DamageSuspected
     | ServerLaunched

@@ -53,6 +53,10 @@ class Holdings:
         """The versions whose copies must stay as they are."""
         return self.versions(PINNING) | self.pods.mounted
 
+    def recorded(self) -> dict[str, None]:
+        """The versions of earlier agents' pins, until the first orders say which of those still hold."""
+        return {version: None for pin in self._pins_before for version in pin.spec.versions}
+
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:

@@ -7,8 +7,10 @@ from msgspec import structs
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import Action, ActionQueue
+from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.policy.agent.verifier import Verifier
@@ -31,6 +33,9 @@ class AgentSettings(Data):
     copies_dir: str
     scrub_period_s: float = 0.0
     """0 turns the scrub off."""
+    memory_bytes: int = 0
+    lock_bytes: int = 0
+    """The most that keepers may lock for servers that start before the write-back has ended."""
 
 
 class AgentState:
@@ -39,8 +44,10 @@ class AgentState:
     def __init__(self, settings: AgentSettings) -> None:
         self.settings = settings
         self._actions_due = ActionQueue()
-        self.store = Store(DiskBudget.of_cap(settings.disk_cap_bytes).store_bytes, self._actions_due)
-        self.verifier = Verifier(self.store, self._actions_due, settings.scrub_period_s)
+        store_bytes = DiskBudget.of_cap(settings.disk_cap_bytes).store_bytes
+        self.store = Store(store_bytes, self._actions_due, settings.lock_bytes)
+        self.memory = Memory(self.store, self._actions_due, settings.memory_bytes)
+        self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         self.holdings = Holdings(self._actions_due)
         self.generation = 0
         self.incarnation = 0
@@ -50,7 +57,9 @@ class AgentState:
         self._guided_from = inf
         self._manifests: dict[str, tuple[Manifest, float]] = {}
         self._last_named: dict[type, set[str]] = {}
-        self._fetched_bytes = 0
+        self._loadings: dict[str | None, Loading] = {}
+        self._caches: tuple[tuple[str, str], ...] = ()
+        self._fetched_bytes = self.wire_bytes = 0
         self._sequence = 0
         self._versions: tuple[str, ...] = ()
         self._sent_versions: tuple[str, ...] | None = None
@@ -86,8 +95,11 @@ class AgentState:
             holdings=tuple(self.holdings.report(self.model_dir, work)),
             work=work,
             fresh=tuple(copy.version for copy in copies if self.verifier.is_fresh(copy, now)),
+            resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
+            caches=self._caches,
             used_bytes=self.store.ledger.used_bytes,
             fetched_bytes=self._fetched_bytes,
+            wire_bytes=self.wire_bytes,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
         )
@@ -105,7 +117,7 @@ class AgentState:
             case events.Tick():
                 self.store.progressed(event, now)
                 self.verifier.progressed(event.done_bytes, now)
-                self._fetched_bytes = event.fetched_bytes
+                self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
             case events.Booted():
                 self.holdings.boot(event, now)
                 self.store.survey()
@@ -129,7 +141,7 @@ class AgentState:
             case events.VerifyAsked():
                 self.verifier.verify(event)
             case events.DiskScanned():
-                self.store.surveyed(event, self.holdings.pinned(), now)
+                self.store.surveyed(event, self.holdings.pinned() | self.holdings.recorded(), now)
             case events.DiskDone():
                 self.store.disk_done(event)
             case events.StoreReplaced():
@@ -148,6 +160,12 @@ class AgentState:
                     self.holdings.checked(versions, self.incarnation)
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
+            case events.MemoryLost():
+                self.verifier.lost(event.numbers, now)
+            case events.RuntimesLoaded():
+                self._loadings = event.loadings
+            case events.CachesFound():
+                self._caches = event.caches
             case events.CapRaised():
                 self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
                 self.store.ledger.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
@@ -184,16 +202,28 @@ class AgentState:
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
             self._reject_hopeless()
-        self.verifier.advance(() if self.store.making_launch_room else self._due(), wants.reread, now)
+        self.memory.priorities = Priorities(wants.unload, pinned)
+        self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
         self.holdings.reject(self.store.failures, self.store.refusals)
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self) -> dict[tuple[str, ...], None]:
-        """The sets of versions that are to be verified, each in one pass."""
-        return {pin.versions: None for pin in self._with_manifests(self.holdings.unverified())}
+    def _due(self) -> dict[tuple[str, ...], Loading]:
+        """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
+        due: dict[tuple[str, ...], Loading] = {}
+        for pin in self._with_manifests(self.holdings.unverified()):
+            due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
+        return due
+
+    def _loading(self, pin: Pin) -> Loading:
+        if pin.owner:
+            return Loading.DIRECT if pin.direct_io else Loading.CACHED
+        spec = self.holdings.holds[pin.id].start.spec
+        loading = self._loadings.get(spec.runtime, Loading.CACHED)
+        # The agent itself reads a version that fills a cache folder.
+        return max(loading, Loading.CACHED) if spec.version in spec.with_versions.values() else loading
 
     def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
         return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]

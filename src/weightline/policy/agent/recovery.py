@@ -44,7 +44,9 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
             inside = tree[top][below[0]]
             if stamp:
                 inside["".join(below[1:])] = stamp
-    folders = tree[layout.COPIES]
+    # A pin that came before the write-back is on a staged folder, whose flush is taken up again.
+    early = ({*map(copy_folder, pinned)} & tree[layout.STAGING].keys()) - tree[layout.COPIES].keys()
+    folders = tree[layout.COPIES] | {name: tree[layout.STAGING].pop(name) for name in sorted(early)}
 
     found = {m.version: m for m in survey.manifests if copy_folder(m.version) in folders}
     whole = [m for v, m in sorted(found.items()) if _is_whole(m, folders[copy_folder(v)], survey.files)]
@@ -53,12 +55,14 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
     links = Counter(stamp.inode for name in names for stamp in folders.get(name, {}).values())
     inodes: dict[int, HeldFile] = {}
     for manifest in whole:
-        _list(
-            ledger, Copy(manifest, now, Stage.LISTED), folders[copy_folder(manifest.version)], links, inodes
-        )
+        name = copy_folder(manifest.version)
+        copy = Copy(manifest, now, Stage.RESERVED if name in early else Stage.LISTED, exposed=name in early)
+        _list(ledger, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
         copy = Copy(manifest, now, Stage.WITHDRAWN, fault="its folder is incomplete")
+        if copy_folder(version) in early:
+            copy.folder = layout.staged_path(version)
         _strand(ledger, copy, folders.get(copy_folder(version), {}), inodes)
 
     kept = {layout.MANIFESTS: {*names}, layout.CHUNK_LISTS: _listed_digests(whole)}

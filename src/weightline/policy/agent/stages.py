@@ -1,6 +1,7 @@
 """Takes each copy through its stages, from reserved to listed and back out, by ordering the disk work."""
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from math import inf
 
 from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import (
@@ -12,6 +13,7 @@ from weightline.policy.agent.actions import (
     Remove,
     SteerFetch,
     Step,
+    Unmap,
     Withdraw,
 )
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
@@ -24,6 +26,10 @@ from weightline.records.reports import CopyWork, Phase
 
 TAKE_OVER_RATIO = 2
 """A start takes shared files from another start's fetch that has over this many times as much left to do."""
+LOAD_AFTER_S = 3.0
+"""A fetched copy is made resident this long after its flush, when its first servers have had the cores."""
+MAX_EARLY_FILES = 256
+"""A pin before the write-back holds each file open."""
 
 
 class Stages:
@@ -84,12 +90,25 @@ class Stages:
         self.ledger.abandon(copy)
         self.offer(offered)
         self.end_job(copy)
+        self.unmap(file for file in copy.files.values() if not file.holders)
         name = copy_folder(copy.version)
-        steps = durable.uncommit(name) if copy.folder == layout.copy_path(copy.version) else []
+        steps = [] if copy.staged else durable.uncommit(name)
         listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
         steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.ledger.by_digest]
         if steps:
             self._remove(name, steps, copy.shared)
+
+    def unmap(self, files: Iterable[HeldFile], uncache: bool = False) -> None:
+        """What became of their pages since the last check is then unknown, so they must be read again."""
+        numbers = []
+        for file in files:
+            if self.ledger.mapped.pop(file.mapping, None):
+                numbers.append(file.mapping)
+                if file.resident or uncache:
+                    file.mark_read(-inf, file.stamp)
+                file.mapping, file.resident = 0, False
+        if numbers:
+            self._actions_due.add(Unmap(tuple(numbers), uncache))
 
     def offer(self, digests: Iterable[str]) -> None:
         """Points peers at a whole file with each digest, or withdraws the digest if there is none."""
@@ -99,13 +118,16 @@ class Stages:
         if sources := tuple(file.source() for file in found.values() if file):
             self._actions_due.add(Offer(sources))
 
-    def advance(self, awaited: Collection[str], plans: Mapping[str, FetchPlan], now: float) -> None:
+    def advance(
+        self, awaited: Collection[str], plans: Mapping[str, FetchPlan], lock_bytes: int, now: float
+    ) -> None:
+        """`lock_bytes` is the most that servers may lock, for all the copies that are being flushed."""
         coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (plans.get(copy.version, copy.steering[0]), copy.version in awaited)
             if copy.stage is Stage.RESERVED and not copy.job:
                 copy.steering = steering
-                self._fetch_or_flush(copy, coming, awaited, now)
+                self._fetch_or_flush(copy, coming, awaited, lock_bytes, now)
             elif copy.stage is Stage.FETCHING and steering != copy.steering:
                 copy.steering = steering
                 self._actions_due.add(SteerFetch(copy.job, *steering))
@@ -140,7 +162,7 @@ class Stages:
                 file.whole = True
                 file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
             self.offer(entry.digest for entry in copy.targets)
-            copy.checked_at = now
+            copy.checked_at, copy.disk_is_behind = now, event.disk_is_behind
             self.end_job(copy)
 
     def flushed(self, event: Flushed, now: float) -> None:
@@ -148,6 +170,7 @@ class Stages:
             self._actions_due.add(EndJob(event.job))
             self._order(copy, durable.commit(copy.version), {})
             copy.folder, copy.advanced_at = layout.copy_path(copy.version), now
+            copy.load_at = now + LOAD_AFTER_S
 
     def progressed(self, tick: Tick, now: float) -> None:
         for job, copy in self._copies.items():
@@ -160,7 +183,7 @@ class Stages:
                     copy.progress, copy.advanced_at = work, now
 
     def end_job(self, copy: Copy) -> None:
-        flushing = copy.stage is Stage.FLUSHING and copy.folder == layout.staged_path(copy.version)
+        flushing = copy.stage is Stage.FLUSHING and copy.staged
         if flushing or copy.stage is Stage.FETCHING:
             self._actions_due.add(EndJob(copy.job))
             self._copies.pop(copy.job, None)
@@ -190,12 +213,17 @@ class Stages:
             else:
                 yield CopyWork(copy.version, Phase.WAITING, done, total)
 
-    def _fetch_or_flush(self, copy: Copy, coming: list[Copy], awaited: Collection[str], now: float) -> None:
+    def _fetch_or_flush(
+        self, copy: Copy, coming: list[Copy], awaited: Collection[str], lock_bytes: int, now: float
+    ) -> None:
         missing = [entry for entry in copy.manifest.files if not copy.files[entry.path].whole]
         if not missing:
             copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._actions_due.new_job(), now
             self._copies[copy.job] = copy
-            self._actions_due.add(durable.flush(copy.job, copy.manifest))
+            inherited = copy.exposed
+            copy.early = not inherited and _may_pin_early(copy, coming, lock_bytes)
+            copy.exposed |= copy.early
+            self._actions_due.add(durable.flush(copy.job, copy.manifest, copy.early, read_back=inherited))
             return
         # A large file is downloaded by one fetch at a time. It goes to a start that would be done far sooner.
         taken: set[str] = set()
@@ -227,6 +255,17 @@ class Stages:
         job = self._actions_due.on_disk(steps, tuple(watched), folder, frees=folder is None)
         self._watched[job] = watched
         return job
+
+
+def _may_pin_early(copy: Copy, coming: Iterable[Copy], lock_bytes: int) -> bool:
+    """Only one job may have written back its files so far, since only that one is told of a failure."""
+    locked_bytes = sum(other.manifest.bytes for other in coming if other.exposed)
+    return (
+        copy.disk_is_behind
+        and len(copy.files) <= MAX_EARLY_FILES
+        and locked_bytes + copy.manifest.bytes <= lock_bytes
+        and all(len(file.holders) == 1 or file.saved for file in copy.shared)
+    )
 
 
 def _rivals(copy: Copy, others: Iterable[Copy]) -> list[Copy]:

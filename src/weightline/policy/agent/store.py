@@ -1,6 +1,6 @@
 """Which copies to get, repair and give up, and what to do when the disk fails them."""
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
@@ -76,7 +76,8 @@ class _Attempt:
 class Store:
     """Decides what the disk holds. `Stages` orders the work, and `DiskUsage` keeps the account."""
 
-    def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
+    def __init__(self, capacity_bytes: int, actions_due: ActionQueue, lock_bytes: int = 0) -> None:
+        """`lock_bytes` bounds the copies that may be pinned before they are on the disk."""
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
         self.failures: dict[str, Reason] = {}
@@ -86,6 +87,7 @@ class Store:
         self.evictions = 0
         self.damaged_files = 0
         self._actions_due = actions_due
+        self._lock_bytes = lock_bytes
         self._stages = Stages(DiskUsage(capacity_bytes), actions_due)
         self._attempts: dict[str, _Attempt] = {}
         self._repairs: dict[str, Manifest] = {}
@@ -113,8 +115,20 @@ class Store:
     def listed_copies(self) -> list[Copy]:
         return [copy for copy in map(self.listed, self.ledger.copies) if copy]
 
+    def pinnable(self, version: str) -> Copy | None:
+        """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
+        copy = self.ledger.copies.get(version)
+        early = copy and copy.early and copy.stage is Stage.FLUSHING and copy.staged
+        return copy if early else self.listed(version)
+
     def may_be_sound(self, version: str) -> bool:
+        copy = self.ledger.copies.get(version)
+        if copy and copy.exposed and not copy.committed:
+            return True
         return self.condition is Condition.SURVEYING or self.listed(version) is not None
+
+    def unmap(self, files: Iterable[HeldFile], uncache: bool = False) -> None:
+        self._stages.unmap(files, uncache)
 
     def work(self) -> Iterator[CopyWork]:
         yield from self._stages.work(self.health)
@@ -126,6 +140,7 @@ class Store:
             self._actions_due.add(Withdraw(tuple(self.ledger.by_digest)))
         for copy in self.ledger.copies.values():
             self._stages.end_job(copy)
+        self.unmap(list(self.ledger.mapped.values()))
         self._stages = Stages(DiskUsage(self.ledger.capacity_bytes), self._actions_due)
         self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._actions_due.new_job(), 0
         self._actions_due.add(ScanDisk(self._survey_job))
@@ -172,7 +187,7 @@ class Store:
                     self._count_disk_failure(copy.manifest, event.reason, now)
             self._cramped_until = now + RETRY_FETCH_S
             self.survey()
-        elif unlucky := self._stages.answered(event.job):
+        elif (unlucky := self._stages.answered(event.job)) and not unlucky.committed:
             self._copy_failed(unlucky, event, now)
 
     def offer(self, files: Collection[HeldFile]) -> None:
@@ -184,16 +199,31 @@ class Store:
         file.mark_read(-inf, None)
         self.damaged_files += 1
         self.offer([file])
+        self.unmap([file])
         for copy, path in list(file.holders.items()):
-            if copy.committed:
-                self.withdraw(copy, f"{path} does not match its checksum")
-            else:
-                self._stages.abandon(copy)
+            self.withdraw(copy, f"{path} does not match its checksum")
 
     def withdraw(self, copy: Copy, fault: str) -> None:
-        if copy.stage is Stage.LISTED:
-            copy.stage, copy.fault = Stage.WITHDRAWN, fault
-            self._actions_due.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
+        """A copy that a server may be reading stays as it is until it is unpinned. Any other is abandoned."""
+        if copy.stage is Stage.WITHDRAWN or self.ledger.copies.get(copy.version) is not copy:
+            return
+        if not (copy.committed or copy.exposed):
+            self._stages.abandon(copy)
+            return
+        unsaved = [file for file in copy.files.values() if not file.saved]
+        self._stages.end_job(copy)
+        copy.stage, copy.fault, copy.job = Stage.WITHDRAWN, fault, 0
+        self._actions_due.add(Note(f"withdrew the copy of {copy.version}: {fault}", alarming=True))
+        self._distrust(unsaved, fault)
+
+    def _distrust(self, unsaved: Collection[HeldFile], fault: str) -> None:
+        """After a flush that did not end, the cache may hold bytes that the disk lacks."""
+        for file in unsaved:
+            file.whole = file.shareable = False
+        self.offer(unsaved)
+        self.unmap(unsaved)
+        for holder in {holder: None for file in unsaved for holder in file.holders}:
+            self.withdraw(holder, fault)
 
     def has_launch_room(self, free: Room | None, now: float) -> bool:
         """If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead."""
@@ -214,7 +244,7 @@ class Store:
             self._review(needs)
             self._reserve_all(needs, now)
             self._shrink(needs, now)
-            self._stages.advance(needs.awaited, needs.plans, now)
+            self._stages.advance(needs.awaited, needs.plans, self._lock_bytes, now)
 
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
         """The next `advance` tries again from what is staged, unless the version has failed for good."""
@@ -222,13 +252,9 @@ class Store:
         others = [file for file in copy.shared if len(file.holders) > 1]
         needed = copy.room.minus(total_of(file.room for file in others))
         linking = copy.stage is Stage.RESERVED and bool(others)
-        # After a failed flush the cache may hold bytes that the disk lacks, so the files must be read back.
-        unsaved = [
-            f for f in others if copy.stage is Stage.FLUSHING and not any(c.committed for c in f.holders)
-        ]
-        self._stages.abandon(copy)
-        for holder in {holder: None for file in unsaved for holder in file.holders}:
-            self._stages.abandon(holder)
+        unsaved = [file for file in others if copy.stage is Stage.FLUSHING and not file.saved]
+        self.withdraw(copy, event.reason.message)
+        self._distrust(unsaved, event.reason.message)
         if event.reason.code is Code.NO_DISK_SPACE:
             lack = needed.minus(event.available or needed)
             if not lack.fits_in(Room()):
@@ -262,6 +288,8 @@ class Store:
                 copy.outdated |= (saved.files, saved.folders) != (copy.manifest.files, copy.manifest.folders)
             if foreign:
                 self.withdraw(copy, "it has other files than the saved version, as from another cluster")
+            if self.ledger.copies.get(version) is not copy:
+                continue
             if copy.stage is Stage.WITHDRAWN:
                 if version not in needs.pinned and (manifest := copy.compared or copy.manifest).files:
                     self._repairs[version] = manifest
@@ -269,7 +297,7 @@ class Store:
                     self._stages.abandon(copy)
             elif not copy.committed:
                 wanted = version in needs.awaited or version in needs.ahead or version in self._repairs
-                if foreign or not (wanted or copy.stage is Stage.FLUSHING):
+                if not (wanted or copy.exposed or copy.stage is Stage.FLUSHING):
                     self._stages.abandon(copy)
 
     def _reserve_all(self, needs: Needs, now: float) -> None:

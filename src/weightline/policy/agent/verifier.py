@@ -1,21 +1,24 @@
 """When copies are read again: before a pin, ahead of expected starts, on request, and as a scrub."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
 
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
-from weightline.policy.agent.events import Inspected, InspectionFailed, Stamp, VerifyAsked
+from weightline.policy.agent.events import Inspected, InspectionFailed, Loading, Stamp, VerifyAsked
+from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.store import Condition, Store
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
 FRESH_S = 60.0
-"""A pin needs every file to have been hashed this recently."""
+"""A pin needs every file that is not resident to have been hashed this recently."""
 RENEW_S = 45.0
 """A file this old is read along with those that must be."""
 RETRY_S = 5.0
+ALWAYS_READ = (256, 8 * 1024 * 1024)
+"""Up to so many files that are too small to be mapped, of so many bytes in all, are hashed at every check."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 
 Versions = tuple[str, ...]
@@ -31,8 +34,11 @@ class _Inspection:
     began_at: float
     advanced_at: float
     total_bytes: int
+    """Less the files that are resident, or that are read at every check."""
     done_bytes: int = 0
     bytes_per_s: float = 0.0
+    ahead: bool = False
+    """It began because the scheduler expected starts."""
 
 
 @dataclass(slots=True)
@@ -46,12 +52,13 @@ class _Verification:
 
 
 class Verifier:
-    """Orders inspections of listed copies, and tells the store of the damage that they find."""
+    """Orders inspections of whole copies, and tells the store of the damage that they find."""
 
-    def __init__(self, store: Store, actions_due: ActionQueue, scrub_period_s: float) -> None:
+    def __init__(self, store: Store, memory: Memory, actions_due: ActionQueue, scrub_period_s: float) -> None:
         self.read_bytes_per_s = 0.0
         self.read_bytes = 0
         self._store = store
+        self._memory = memory
         self._actions_due = actions_due
         self._scrub_period_s = scrub_period_s or inf
         self._scrubbed_at: float | None = None
@@ -61,14 +68,27 @@ class Verifier:
         self._outlasted: set[Versions] = set()
         """Those whose last inspection took so long that the files it skipped went stale."""
         self._rest_until = -inf
+        self._crowded_until = -inf
+        """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
+        self._awaited: Mapping[Versions, Loading] = {}
 
     def is_fresh(self, copy: Copy, now: float) -> bool:
         return now - copy.read_at <= FRESH_S
+
+    def is_resident(self, copy: Copy) -> bool:
+        return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
+
+    def lost(self, numbers: Collection[int], now: float) -> None:
+        mapped = self._store.ledger.mapped
+        if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
+            self._store.unmap(files)
+            self._crowded_until = now + RENEW_S
 
     def suspect(self, digest: str) -> None:
         """A peer got wrong bytes under this digest, from any of the files that have it."""
         for file in self._store.ledger.by_digest.get(digest, ()):
             if file.whole:
+                self._store.unmap([file])
                 file.mark_read(-inf, file.stamp)
                 self._suspects[file] = None
 
@@ -97,31 +117,35 @@ class Verifier:
         for file, (copy, path) in running.files.items():
             self._suspects.pop(file, None)
             if path in event.sound:
-                file.mark_read(now, event.sound[path])
+                self._accept(file, path, order, event, now)
             else:
                 self._condemn(file, copy, event.stamps.get(path))
         self._store.offer(running.files)
-        if not all(self.is_fresh(copy, now) for copy in copies):
+        skipped = (f for copy in copies for f in copy.files.values() if f not in running.files)
+        if any(now - (f.disk_read_at if order.from_disk else f.read_at) > FRESH_S for f in skipped):
             self._outlasted.add(versions)
         for copy in copies:
             self._compare_stamps(copy, running, event)
             if fault := event.folder_faults.get(copy.version):
                 self._store.withdraw(copy, fault)
-            if all(file in running.files for file in copy.files.values()):
+            wholly_from_disk = order.from_disk and all(file in running.files for file in copy.files.values())
+            if wholly_from_disk:
                 copy.checked_at = now
             for verification in self._verifications:
-                if order.from_disk and order.job > verification.first_job and copy.stage is Stage.LISTED:
+                if wholly_from_disk and order.job > verification.first_job and copy.stage is Stage.LISTED:
                     self._settle(verification, copy.version, damaged=False)
-        self.read_bytes += running.total_bytes
+        self.read_bytes += event.read_bytes
         if running.total_bytes >= _MIN_TIMED_BYTES and not order.gently and now > running.began_at:
             rate = running.total_bytes / (now - running.began_at)
             self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
         self.note_damage()
-        return versions if all(c.stage is Stage.LISTED and self.is_fresh(c, now) for c in copies) else ()
+        return versions if self._suffices(running, self._awaited.get(versions), now) else ()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job):
             reason = Reason(Code.DISK_ERROR, event.message)
+            for copy in running.copies:
+                copy.load_at = inf
             self._store.failures |= {copy.version: reason for copy in running.copies}
             self._rest_until = now + RETRY_S
             for verification in self._verifications:
@@ -131,7 +155,7 @@ class Verifier:
     def note_damage(self) -> None:
         """Must see a withdrawn copy before the store turns it into a repair."""
         for versions, running in list(self._running.items()):
-            if any(self._store.listed(copy.version) is not copy for copy in running.copies):
+            if any(self._store.pinnable(copy.version) is not copy for copy in running.copies):
                 self._cancel(versions)
         for verification in self._verifications:
             for version in list(verification.pending):
@@ -141,16 +165,22 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Collection[Versions], expected: Collection[str], now: float) -> None:
+    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
+        self._awaited = awaited
         self.note_damage()
-        for versions in awaited:
+        for versions, running in list(self._running.items()):
+            if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
+                self._cancel(versions)
+        for versions, loading in awaited.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
-            copies = [copy for copy in map(self._store.listed, versions) if copy]
+            copies = self._whole_copies(versions, loading)
             if len(copies) == len(versions) and versions not in self._running:
-                fresh = all(self.is_fresh(copy, now) for copy in copies)
-                self._inspect(copies, () if fresh else self._aging(copies, now), now)
+                if loading is Loading.DIRECT and not _disk_is_fresh(copies, now):
+                    self._inspect(copies, self._aging(copies, True, now), now, from_disk=True)
+                else:
+                    self._inspect(copies, self._due_files(copies, now), now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
@@ -163,17 +193,49 @@ class Verifier:
         shown: dict[str, CopyWork] = {}
         for versions, running in self._running.items():
             reason = self._store.health.reason("read the copy", running.advanced_at)
-            if (running.total_bytes or reason) and not running.order.gently:
-                progress = (running.done_bytes, running.total_bytes, running.bytes_per_s)
+            total = running.total_bytes
+            if running.done_bytes > total:  # Resident files have lost pages.
+                total = sum(entry.bytes for entry in running.order.files.values())
+            if (total or reason) and not running.order.gently:
+                progress = (min(running.done_bytes, total), total, running.bytes_per_s)
                 for version in versions:
                     shown.setdefault(version, CopyWork(version, Phase.VERIFYING, *progress, reason))
         return iter(shown.values())
+
+    def _accept(self, file: HeldFile, path: str, order: Inspect, event: Inspected, now: float) -> None:
+        if file.mapping == order.mappings.get(path) and not order.from_disk:
+            if path in event.unmappable:
+                self._store.unmap([file])
+            else:
+                file.resident = True
+        file.mark_read(now, event.sound[path])
+        if order.from_disk:
+            file.disk_read_at = now
+
+    def _suffices(self, done: _Inspection, loading: Loading | None, now: float) -> bool:
+        """Whether an inspection that has just ended allows a pin or a launch."""
+        versions = tuple(copy.version for copy in done.copies)
+        if loading is None or self._whole_copies(versions, loading) != list(done.copies):
+            return False
+        if not all(self.is_fresh(copy, now) for copy in done.copies):
+            return False
+        if loading is Loading.DIRECT and not _disk_is_fresh(done.copies, now):
+            return False
+        return all(
+            file in done.files for copy in done.copies for file in copy.files.values() if file.resident
+        )
+
+    def _whole_copies(self, versions: Versions, loading: Loading) -> list[Copy]:
+        """Only a pin's main version, the first, may be one that is still being flushed."""
+        main = (self._store.pinnable if loading is Loading.EARLY else self._store.listed)(versions[0])
+        return [copy for copy in (main, *map(self._store.listed, versions[1:])) if copy]
 
     def _condemn(self, file: HeldFile, copy: Copy, stamp: Stamp | None) -> None:
         """A path that no longer links to the shared file says nothing of that file's other holders."""
         unlinked = stamp is None or stamp.links == 1
         if unlinked and len(file.holders) > 1 and all(holder.committed for holder in file.holders):
             self._store.withdraw(copy, f"{file.holders[copy]} was replaced or deleted")
+            self._store.unmap([file])
         else:
             self._store.damaged(file)
 
@@ -198,10 +260,15 @@ class Verifier:
             del self._suspects[file]
             if file.whole and file in self._store.ledger.by_digest.get(file.entry.digest, ()):
                 self._store.damaged(file)
-        for copy in filter(None, map(listed, expected)):
-            if now - copy.read_at > RENEW_S:
-                return self._inspect([copy], self._aging([copy], now), now)
+        for copy in filter(None, map(listed, expected if now >= self._crowded_until else ())):
+            if now - copy.read_at > RENEW_S and not self.is_resident(copy):
+                self._inspect([copy], self._aging([copy], False, now), now, spared=expected)
+                self._running[(copy.version,)].ahead = True
+                return None
         copies = self._store.listed_copies()
+        for copy in copies if self._memory.capacity_bytes else ():
+            if copy.load_at <= now and all(running.order.from_disk for running in self._running.values()):
+                self._load_fetched(copy, expected, now)
         if self._scrubbed_at is None or not copies:
             self._scrubbed_at = now
         elif not self._running and now - self._scrubbed_at >= self._scrub_period_s / len(copies):
@@ -210,11 +277,36 @@ class Verifier:
             self._inspect([copy], copy.files.values(), now, from_disk=True, gently=True)
         return None
 
-    def _aging(self, copies: Sequence[Copy], now: float) -> list[HeldFile]:
+    def _load_fetched(self, copy: Copy, expected: Collection[str], now: float) -> None:
+        """A fetch hashes its buffers and not the page cache, so the cache is hashed once to be proven."""
+        files = [file for file in copy.files.values() if not file.resident and file.read_at > -inf]
+        self._memory.admit([copy], files, {*expected, *self._in_use()})
+        if files := [file for file in files if file.mapping]:
+            self._inspect([copy], files, now, gently=True)
+        else:
+            copy.load_at = inf
+
+    def _due_files(self, copies: Sequence[Copy], now: float) -> list[HeldFile]:
+        """What a check before a pin or a launch must cover."""
+        files = [file for copy in copies for file in copy.files.values()]
+        due = [file for file in files if file.resident]
+        small = [file for file in files if not file.mappable]
+        few = len(small) <= ALWAYS_READ[0] and sum(file.entry.bytes for file in small) <= ALWAYS_READ[1]
+        just_fetched = any(copy.staged or copy.load_at < inf for copy in copies)
+        if few and self._memory.capacity_bytes and not just_fetched:
+            due += small
+        if any(now - file.read_at > FRESH_S for file in {*files} - {*due}):
+            due += self._aging(copies, False, now)
+        return due
+
+    def _aging(self, copies: Sequence[Copy], direct: bool, now: float) -> list[HeldFile]:
         files = [file for copy in copies for file in copy.files.values()]
         if tuple(copy.version for copy in copies) in self._outlasted:
             return files
-        return [file for file in files if now - file.read_at > RENEW_S]
+        return [file for file in files if now - (file.disk_read_at if direct else file.read_at) > RENEW_S]
+
+    def _in_use(self) -> set[str]:
+        return {version for versions in (*self._running, *self._awaited) for version in versions}
 
     def _inspect(
         self,
@@ -223,16 +315,21 @@ class Verifier:
         now: float,
         from_disk: bool = False,
         gently: bool = False,
+        spared: Collection[str] = (),
     ) -> None:
+        """The copies in `spared` do not give up their memory for it."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
         self._outlasted.discard(versions)
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
         entries = {path: file.entry for file, (_, path) in places.items()}
-        order = Inspect(
-            self._actions_due.new_job(), tuple(c.manifest for c in copies), entries, from_disk, gently
-        )
-        total = sum(entry.bytes for entry in entries.values())
+        if not from_disk:
+            self._memory.admit(copies, places, {*spared, *self._in_use()})
+        mappings = {path: file.mapping for file, (_, path) in places.items() if file.mapping}
+        folders = {copy.folder: copy.manifest for copy in copies}
+        order = Inspect(self._actions_due.new_job(), folders, entries, mappings, from_disk, gently)
+        read = (f for f in places if from_disk or (not f.resident and (f.mappable or f.read_at == -inf)))
+        total = sum(file.entry.bytes for file in read)
         self._running[versions] = _Inspection(copies, places, order, now, now, total)
         self._actions_due.add(order)
 
@@ -252,3 +349,7 @@ class Verifier:
             verification.checked.append(version)
             if damaged:
                 verification.damaged.append(version)
+
+
+def _disk_is_fresh(copies: Sequence[Copy], now: float) -> bool:
+    return all(now - file.disk_read_at <= FRESH_S for copy in copies for file in copy.files.values())

@@ -1,0 +1,134 @@
+"""The mapper: a child of the agent that holds a read lease on each resident file, and a mapping of its pages.
+
+`residency.py` says what these prove. It is a process of its own so that the mapped pages do not count as the
+agent's, and so that a busy agent keeps no writer waiting. It ends with the agent, and imports little.
+"""
+
+import _thread
+import marshal
+import os
+import resource
+import sys
+
+from weightline.agent import kernel
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    import signal
+    from collections.abc import Callable
+    from typing import Any
+else:
+    import _signal as signal
+
+PROCESS_NAME = "weightline-map"
+
+
+class _MappedFile:
+    """A leased file, mapped without any access, so that nothing but `fill` can bring a page into the mapping.
+
+    It is unmapped with its last reference, so no thread can be left with an address that was reused.
+    """
+
+    _descriptor, _address = -1, 0
+
+    def __init__(self, path: str) -> None:
+        self.closed = _thread.allocate_lock()
+        """Held until the file has been let go of."""
+        self.closed.acquire()
+        self.uncache = False
+        self._descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        kernel.take_lease(self._descriptor, kernel.READ_LEASE)
+        self.status = os.fstat(self._descriptor)
+        self._address = kernel.map_file(self._descriptor, self.status.st_size, readable=False)
+
+    def __del__(self) -> None:
+        if self._address:
+            kernel.unmap(self._address, self.status.st_size)
+        if self._descriptor >= 0:
+            if self.uncache:
+                os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            os.close(self._descriptor)
+        self.closed.release()
+
+    @property
+    def leased(self) -> bool:
+        return kernel.has_lease(self._descriptor, kernel.READ_LEASE)
+
+    def admit_writers(self) -> None:
+        kernel.drop_lease(self._descriptor)
+
+    def fill(self, start: int, stop: int) -> None:
+        kernel.fill_mapping(self._address + start, stop - start)
+
+    def holes(self) -> list[tuple[int, int]] | None:
+        holes = kernel.holes_in_mapping(self._address, self.status.st_size)
+        return holes if self.leased else None
+
+
+_files: dict[int, _MappedFile] = {}
+_replying = _thread.allocate_lock()
+
+
+def _map(number: int, path: str) -> tuple[int, int]:
+    file = _files[number] = _MappedFile(path)
+    identity = file.status.st_dev, file.status.st_ino
+    if not file.leased:  # A writer came before the file was in `_files`.
+        file.admit_writers()
+    return identity
+
+
+def _fill(number: int, start: int, stop: int) -> None:
+    if file := _files.get(number):
+        file.fill(start, stop)
+
+
+def _holes(number: int) -> list[tuple[int, int]] | None:
+    file = _files.get(number)
+    return file.holes() if file else None
+
+
+def _unmap(number: int, uncache: bool) -> None:
+    if file := _files.pop(number, None):
+        file.uncache, closed = uncache, file.closed
+        del file
+        closed.acquire()
+
+
+_CALLS: "dict[str, Callable[..., Any]]" = {"map": _map, "fill": _fill, "holes": _holes, "unmap": _unmap}
+
+
+def _answer(ticket: int, call: str, *arguments: "Any") -> None:
+    try:
+        reply = ticket, 0, _CALLS[call](*arguments)
+    except OSError as error:
+        reply = ticket, error.errno or -1, None
+    with _replying:
+        marshal.dump(reply, sys.stdout.buffer)
+        sys.stdout.buffer.flush()
+
+
+def _admit_writers() -> None:
+    """The kernel holds up whoever opens a leased file for writing, until the lease is dropped."""
+    while True:
+        signal.sigwait([kernel.LEASE_SIGNAL])
+        for number in _drop_broken_leases():
+            _thread.start_new_thread(_unmap, (number, False))
+
+
+def _drop_broken_leases() -> list[int]:
+    broken = {number: file for number, file in _files.copy().items() if not file.leased}
+    for file in broken.values():
+        file.admit_writers()
+    return list(broken)
+
+
+def main() -> None:
+    kernel.name_process(PROCESS_NAME)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [kernel.LEASE_SIGNAL])
+    try:
+        _thread.start_new_thread(_admit_writers, ())
+        while True:
+            _thread.start_new_thread(_answer, marshal.load(sys.stdin.buffer))
+    finally:
+        os._exit(0)

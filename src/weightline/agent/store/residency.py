@@ -1,0 +1,255 @@
+"""Proof that a file's hashed pages are still in memory and unwritten, so that a pin needs no re-read.
+
+A block of a file is *proven* if all of these hold:
+
+1. The mapper has had a read lease on the file since before the block was hashed. The kernel grants one only
+   while nobody has the file open or mapped for writing, and breaks it before anybody can. So the bytes in the
+   page cache have not been written.
+2. The mapper mapped the block's pages before the block was hashed, and has had no access to them since.
+3. The mapping of the block has no hole now. The kernel unmaps a page before it drops it, and by 2 nothing has
+   mapped one again. So these pages were in the cache when the block was hashed, and have been ever since.
+
+Every block that is not proven is mapped and hashed again. journal/memory-tier.md has the longer argument.
+"""
+
+import errno
+import logging
+import marshal
+import mmap
+import os
+import subprocess
+import threading
+from concurrent.futures import Future
+from contextlib import suppress
+from itertools import count
+from typing import IO, Any, cast
+
+from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES
+from weightline.common.light_python import light_python
+from weightline.common.threads import try_to_start
+from weightline.records.manifests import FileEntry
+
+log = logging.getLogger(__name__)
+
+BLOCK_BYTES = MAX_CHUNK_BYTES
+"""The unit of proof: whole chunks, and a whole huge page."""
+ANSWER_WAIT_S = 30.0
+"""A mapper that takes longer is killed, which costs only re-reads."""
+LOST_SHARE = 0.1
+"""A file no longer counts as resident once the kernel has taken this much of it."""
+_MAPPER = light_python("weightline.agent.store.mapper")
+
+
+class BlockHashes:
+    """A file's chunk list as far as it is known, block by block."""
+
+    def __init__(self, entry: FileEntry) -> None:
+        self.entry = entry
+        self.chunk_list = bytearray(-(-entry.bytes // entry.chunk_bytes) * HASH_BYTES)
+        self.known = bytearray(-(-entry.bytes // BLOCK_BYTES))
+
+    def learn(self, start: int, stop: int, hashes: bytes) -> None:
+        """`hashes` are those of the chunks from byte `start` to byte `stop`."""
+        first, end = (-(-offset // self.entry.chunk_bytes) * HASH_BYTES for offset in (start, stop))
+        self.chunk_list[first:end] = hashes.ljust(end - first)
+        self._mark(start, stop, b"\1")
+
+    def forget(self, start: int = 0, stop: int | None = None) -> None:
+        self._mark(start, self.entry.bytes if stop is None else stop, b"\0")
+
+    def _mark(self, start: int, stop: int, mark: bytes) -> None:
+        first, end = start // BLOCK_BYTES, -(-stop // BLOCK_BYTES)
+        self.known[first:end] = mark * (end - first)
+
+
+class _Mapper:
+    """One mapper process. Any thread may call it."""
+
+    def __init__(self) -> None:
+        self._process = subprocess.Popen(
+            _MAPPER, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, cwd="/"
+        )
+        self._waiting: dict[int, Future[tuple[int, Any]]] = {}
+        self._tickets = count()
+        self._lock = threading.Lock()
+        self.alive = True
+        if not try_to_start("mapper", self._listen):
+            self._process.kill()
+            self._listen()
+
+    def call(self, *request: Any) -> Any:
+        """Blocks, and raises OSError."""
+        reply: Future[tuple[int, Any]] = Future()
+        with self._lock:
+            if not self.alive:
+                raise OSError(errno.ECHILD, "the mapper has died")
+            self._waiting[ticket := next(self._tickets)] = reply
+            os.write(cast(IO[bytes], self._process.stdin).fileno(), marshal.dumps((ticket, *request)))
+        try:
+            error, result = reply.result(ANSWER_WAIT_S)
+        except TimeoutError:
+            self.kill()
+            error = errno.ETIMEDOUT
+        if error:
+            raise OSError(error, os.strerror(error))
+        return result
+
+    def mapped_bytes(self) -> int:
+        """It takes the kernel no work to say, unlike where the holes are."""
+        with suppress(OSError), open(f"/proc/{self._process.pid}/statm", "rb") as file:
+            return int(file.read().split()[2]) * mmap.PAGESIZE
+        return 0
+
+    def kill(self) -> None:
+        self._process.kill()
+
+    def _listen(self) -> None:
+        with self._process:
+            with suppress(EOFError):
+                while True:
+                    ticket, error, result = marshal.load(cast(IO[bytes], self._process.stdout))
+                    self._waiting.pop(ticket).set_result((error, result))
+            with self._lock:
+                self.alive = False
+            for reply in self._waiting.values():
+                reply.set_result((errno.ECHILD, None))
+
+
+class MappedFile:
+    """One file's proof. Its methods block and raise nothing. All but `close` need `lock`."""
+
+    def __init__(self, residency: "Residency", entry: FileEntry) -> None:
+        self.lock = threading.Lock()
+        self.proven = BlockHashes(entry)
+        """Only `refresh` brings it up to date."""
+        self.lost_bytes = 0
+        """What the last `refresh` found missing."""
+        self.unmappable = False
+        """The last `open` failed, and not because of a writer."""
+        self._residency = residency
+        self._held: tuple[_Mapper, int] | None = None
+        self._identity: tuple[int, ...] = ()
+        self._closed = False
+
+    def open(self, path: str) -> bool:
+        """Makes `proven` true of the file now at `path`. Returns False if that cannot be mapped."""
+        try:
+            status = os.lstat(path)
+            identity = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+            if identity == self._identity and self.refresh():
+                return True
+            self.drop()
+            self._identity, (mapper, number) = identity, self._residency.new_place()
+            self._held = mapper, number
+            if mapper.call("map", number, path) == identity[:2] and not self._closed:
+                self.unmappable = False
+                return True
+            self._unmap(mapper, number, False)
+        except OSError as error:
+            self.unmappable = error.errno != errno.EAGAIN
+            if self.unmappable:
+                self._residency.explain(path, error)
+        self.drop()
+        return False
+
+    def refresh(self) -> bool:
+        """Forgets the blocks that have a hole. Returns False, and forgets them all, if the lease has gone."""
+        holes = self._call("holes")
+        if holes is None:
+            self.drop()
+            return False
+        for start, stop in holes:
+            self.proven.forget(start, stop)
+        self.lost_bytes = sum(stop - start for start, stop in holes)
+        return True
+
+    def fill(self, start: int, stop: int) -> None:
+        """Maps whole blocks, from the disk if need be. They are proven once hashed after this."""
+        self.proven.forget(start, stop)
+        self._call("fill", start, stop)
+
+    def drop(self, uncache: bool = False) -> None:
+        """Ends the proof. A later `open` begins a new one."""
+        held, self._held, self._identity = self._held, None, ()
+        self.proven.forget()
+        if held:
+            self._unmap(*held, uncache)
+
+    def close(self, uncache: bool) -> None:
+        """Lets go of the file for good. A pass that is using it finds out at its next `refresh`."""
+        self._closed = True
+        if held := self._held:
+            self._unmap(*held, uncache)
+
+    def _call(self, call: str, *arguments: object) -> Any:
+        if held := self._held:
+            try:
+                return held[0].call(call, held[1], *arguments)
+            except OSError as error:
+                self.unmappable = True
+                self._residency.explain(self.proven.entry.path, error)
+                self.drop()
+        return None
+
+    @staticmethod
+    def _unmap(mapper: _Mapper, number: int, uncache: bool) -> None:
+        with suppress(OSError):
+            mapper.call("unmap", number, uncache)
+
+
+class Residency:
+    """The machine's mapped files, by the numbers that the state machine gives them, and their mapper."""
+
+    def __init__(self) -> None:
+        self.files: dict[int, MappedFile] = {}
+        """Only the event loop changes it."""
+        self._mapper: _Mapper | None = None
+        self._starting = threading.Lock()
+        self._places = count()
+        self._mapped_bytes = -1
+        self._explained: set[int | None] = set()
+
+    def file(self, number: int, entry: FileEntry) -> MappedFile:
+        if number not in self.files:
+            self.files[number] = MappedFile(self, entry)
+        return self.files[number]
+
+    def new_place(self) -> tuple[_Mapper, int]:
+        """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
+        with self._starting:
+            if not (self._mapper and self._mapper.alive):
+                self._mapper = _Mapper()
+            self._mapped_bytes = -1
+            return self._mapper, next(self._places)
+
+    def may_have_lost(self) -> bool:
+        """Whether `lost` is worth calling. It is cheap enough for an idle agent."""
+        now = self._mapper.mapped_bytes() if self._mapper and self.files else self._mapped_bytes
+        changed, self._mapped_bytes = now != self._mapped_bytes, now
+        return changed
+
+    def lost(self) -> tuple[int, ...]:
+        """The files that have been written, or much of which has left memory. It blocks.
+
+        This only keeps the scheduler informed. Each pin looks for itself.
+        """
+        lost = []
+        for number, file in self.files.copy().items():
+            if not file.lock.acquire(blocking=False):
+                self._mapped_bytes = -1
+                continue
+            try:
+                if not file.refresh() or file.lost_bytes > LOST_SHARE * file.proven.entry.bytes:
+                    lost.append(number)
+            finally:
+                file.lock.release()
+        return tuple(lost)
+
+    def explain(self, path: str, error: OSError) -> None:
+        if error.errno not in self._explained:
+            self._explained.add(error.errno)
+            log.warning("cannot count on memory for %s, so it will be re-read: %s", path, error.strerror)
+
+    def close(self) -> None:
+        if self._mapper:
+            self._mapper.kill()

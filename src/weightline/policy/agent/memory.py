@@ -1,0 +1,73 @@
+"""Which files are kept in memory, within `memory_bytes`."""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from weightline.policy.agent.actions import ActionQueue
+from weightline.policy.agent.disk_usage import Copy, HeldFile
+from weightline.policy.agent.store import Store
+
+MAX_MAPPED_FILES = 8192
+"""Each takes a descriptor and one of the 65,530 mappings that a process may have."""
+
+
+class Priorities(NamedTuple):
+    """What decides which copy gives up its memory."""
+
+    unload: Sequence[str] = ()
+    """The scheduler's order. The least recently used of the others go after these, and pinned ones last."""
+    pinned: Collection[str] = ()
+
+
+class Memory:
+    """Numbers the files that the shell is to keep mapped, and makes room for them."""
+
+    def __init__(self, store: Store, actions_due: ActionQueue, capacity_bytes: int) -> None:
+        self.capacity_bytes = capacity_bytes
+        self.priorities = Priorities()
+        self._store = store
+        self._actions_due = actions_due
+
+    @property
+    def used_bytes(self) -> int:
+        return _bytes(self._store.ledger.mapped.values())
+
+    def admit(self, copies: Sequence[Copy], files: Iterable[HeldFile], spared: Collection[str]) -> None:
+        """Maps these files of the copies, which are about to be hashed, if the copies can be kept whole."""
+        mapped = self._store.ledger.mapped
+        if not (newcomers := [file for file in dict.fromkeys(files) if file.mappable and not file.mapping]):
+            return
+        lacking = {f for copy in copies for f in copy.files.values() if f.mappable and not f.mapping}
+        over_bytes = self.used_bytes + _bytes(lacking) - self.capacity_bytes
+        over_files = len(mapped) + len(lacking) - MAX_MAPPED_FILES
+        victims, leaving = [], self._in_order_of_leaving({*spared, *(copy.version for copy in copies)})
+        while over_bytes > 0 or over_files > 0:
+            if (group := next(leaving, None)) is None:
+                return
+            victims += group
+            over_bytes, over_files = over_bytes - _bytes(group), over_files - len(group)
+        # Dropping their pages makes the kernel use those for the newcomers, and not a resident copy's.
+        in_use = [file for file in victims if any(c.version in self.priorities.pinned for c in file.holders)]
+        self._store.unmap(in_use)
+        self._store.unmap(victims, uncache=True)
+        for file in newcomers:
+            file.mapping = self._actions_due.new_job()
+            mapped[file.mapping] = file
+
+    def _in_order_of_leaving(self, spared: Collection[str]) -> Iterator[list[HeldFile]]:
+        """A copy's files at a time. A shared file leaves with the last copy that has it."""
+        unload, pinned = self.priorities
+        ranks = {version: rank for rank, version in enumerate(unload)}
+
+        def worth(copy: Copy) -> tuple[bool, int, float, str]:
+            return copy.version in pinned, ranks.get(copy.version, len(ranks)), copy.used_at, copy.version
+
+        groups: dict[Copy, list[HeldFile]] = {}
+        for file in self._store.ledger.mapped.values():
+            if not any(copy.version in spared for copy in file.holders):
+                groups.setdefault(max(file.holders, key=worth), []).append(file)
+        return (groups[copy] for copy in sorted(groups, key=worth))
+
+
+def _bytes(files: Iterable[HeldFile]) -> int:
+    return sum(file.entry.bytes for file in files)
