@@ -136,7 +136,12 @@ class Fleet:
 
 @contextmanager
 def light_fleet(
-    machines: int, versions: int, controllers: int, seed: int, keep_logs: Path | None
+    machines: int,
+    versions: int,
+    controllers: int,
+    seed: int,
+    keep_logs: Path | None,
+    kubernetes: bool = False,
 ) -> Iterator[Fleet]:
     rng = Random(seed)
     sizes = {f"model-{i // 10}:v{i % 10}": rng.randint(8, 140) * 10**9 for i in range(versions)}
@@ -156,7 +161,9 @@ def light_fleet(
                 fleet.gate_file(worker).write_bytes(b"\0")
                 copies = {index: fleet.initial_copies(index) for index in indexes}
                 gates = str(fleet.gate_file(worker)), str(fleet.gate_file(FIRST_RACK))
-                share = Share(copies, sizes, addresses, fleet.rack_size, cluster.layout.configs, *gates)
+                share = Share(
+                    copies, sizes, addresses, fleet.rack_size, cluster.layout.configs, *gates, kubernetes
+                )
                 workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
             together.wait()

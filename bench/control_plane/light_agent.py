@@ -11,6 +11,7 @@ from pathlib import Path
 from random import Random
 
 import uvloop
+from msgspec.structs import replace
 
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
@@ -18,6 +19,7 @@ from weightline.net.pki.identity import Role
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import HEARTBEAT_S, Manifests, ToAgent, Welcome
 from weightline.records.guidance import Guidance, Wants
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.plans import FetchDetail, FetchPlan, StripeState, stripe_count
@@ -39,6 +41,7 @@ class Share:
     configs: Path
     gate_file: str
     first_rack_gate_file: str
+    kubernetes: bool = False
 
 
 class LightAgent:
@@ -56,6 +59,8 @@ class LightAgent:
         self._beat_at = time.monotonic()
         rack = f"r{index // share.rack_size}"
         spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
+        if share.kubernetes:
+            spec = replace(spec, kubernetes=True, level=LEVEL)
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = ControllerConnection(
             share.controllers, context, gate, spec, self._hear, Random(), self._advance
