@@ -39,6 +39,7 @@ class Traffic:
         self._kube = plane.async_client()
         self._calls = asyncio.Semaphore(24)
         self._sent_at: dict[str, float] = {}
+        self._creations: dict[str, float] = {}
         self._answers: dict[str, tuple[float, str]] = {}
         self._nominated: dict[str, str] = {}
         self._bound: dict[str, str] = {}
@@ -72,6 +73,7 @@ class Traffic:
             "answers": dict(Counter(reason for _, reason in self._answers.values())),
             "bound": len(self._bound),
             "bound_as_nominated": sum(self._nominated.get(name) == on for name, on in self._bound.items()),
+            "creation_p99_ms": round(1000 * percentile(sorted(self._creations.values()), 0.99)),
             "answer_p50_ms": round(1000 * percentile(times, 0.5)),
             "answer_max_ms": round(1000 * times[-1]),
             "answer_p99_ms": round(1000 * percentile(times, 0.99)),
@@ -86,6 +88,7 @@ class Traffic:
 
     def _see(self, seen: Pod) -> None:
         name = seen.metadata.name
+        self._creations.setdefault(name, time.monotonic() - self._sent_at[name])
         if seen.status.nominatedNodeName:
             self._nominated[name] = seen.status.nominatedNodeName
         if seen.spec.nodeName:

@@ -287,6 +287,11 @@ class Agent:
             disk_cap_bytes=self._cap.bytes,
             peer_address=config.peer_address,
             runtimes={name: tuple(runtime.params) for name, runtime in self._watcher.runtimes.items()},
+            runtime_versions={
+                name: each.further_versions
+                for name, each in self._watcher.runtimes.items()
+                if each.further_versions
+            },
             runtime_digests={name: runtime.digest for name, runtime in self._watcher.runtimes.items()},
             default_runtime=config.default_runtime,
             labels=config.labels,

@@ -121,6 +121,11 @@ class Runtime(Config, kw_only=True):
         return {name for word in self._words() for name in _PLACEHOLDER.findall(word)} - self.params.keys()
 
     @property
+    def further_versions(self) -> tuple[str, ...]:
+        """The names that a start must give under `with`."""
+        return tuple(sorted(name.removeprefix(WITH) for name in self.placeholders if name.startswith(WITH)))
+
+    @property
     def params_in_scripts(self) -> set[str]:
         """The params that stand in the script of a command like `sh -c`, where their text would be code."""
         names = set()
