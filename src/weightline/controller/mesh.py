@@ -12,6 +12,7 @@ from weightline.controller.clock import Clock
 from weightline.controller.messages import BetweenControllers, PeerHeartbeat
 from weightline.etcd.supervisor.replica import Replica
 from weightline.net.channel import Channel, connect, frame
+from weightline.net.loss import Counts, LossWatch
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.identity import Credentials, Role
 
@@ -49,6 +50,7 @@ class Mesh:
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._heard_s: dict[str, float] = {}
         self._heard_by_s: dict[str, float] = {}
+        self._loss = LossWatch()
 
     def hears(self, name: str) -> bool:
         return name == self.name or (
@@ -126,6 +128,8 @@ class Mesh:
         for name, address in others.items():
             if name not in self._outbound and name not in self._diallers:
                 self._diallers[name] = asyncio.create_task(self._dial(name, address))
+        counts: dict[object, Counts] = {each: each.segment_counts() for each in self._outbound.values()}
+        self._replica.lossy = self._loss.is_lossy(counts, len(others), self._clock.monotonic())
         self.pulse()
 
     async def _dial(self, name: str, address: str) -> None:

@@ -8,7 +8,7 @@ from typing import Generic, TypeVar, cast
 
 from msgspec import msgpack
 
-from weightline.net import lookup
+from weightline.net import lookup, loss
 from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.identity import Identity, Role
 
@@ -66,6 +66,13 @@ class Channel(asyncio.Protocol, Generic[In]):
             self.closed = True
             self._release()
             self.on_close()
+
+    def segment_counts(self) -> loss.Counts:
+        """Only for a connection that this end dialled."""
+        try:
+            return loss.counts_of(self._transport.get_extra_info("socket"))
+        except (OSError, AttributeError):  # It has just closed.
+            return 0, 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -67,6 +67,8 @@ class Replica:
         """What to start from, while this controller restores."""
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
+        self.lossy = False
+        """Whether this host's link loses packets. The controller sets it."""
         self.disk = ReplicaDisk(Path(config.dir) / "catalog")
         self.rejoin = Rejoin(
             config.name,
@@ -266,7 +268,7 @@ class Replica:
         member = MemberSupervisor(etcd, self.rejoin, self.disk, copy)
         self.process, self.member = process, member
         upkeep = asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read))
-        watch = asyncio.create_task(LagWatch(etcd, process, self.rejoin).run())
+        watch = asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run())
         try:
             why = await self._supervise(process, member, action if isinstance(action, Bootstrap) else None)
             return why, (process.exit_status or 0) > 0

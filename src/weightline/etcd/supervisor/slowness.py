@@ -1,13 +1,14 @@
 """Noticing that commits through a replica are slow, and moving etcd's lead off a slow member.
 
 Each supervisor times empty writes through its own member, which covers its link, its disk and etcd itself.
-A slow follower is the only one that lags. A slow Raft leader makes every replica lag.
+A slow follower is the only one that lags. A slow Raft leader makes every replica lag. A lossy link stalls
+its connections too seldom for those writes to show it, so a replica on one counts as lagging too.
 """
 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from time import monotonic
 
@@ -47,7 +48,8 @@ def choose_heir(own_name: str, heard: Mapping[str, ReplicaNews], controllers: in
 class LagWatch:
     """Keeps `lag_s` in the replica's news up to date, for one run of etcd."""
 
-    def __init__(self, etcd: Etcd, process: EtcdProcess, rejoin: Rejoin) -> None:
+    def __init__(self, etcd: Etcd, process: EtcdProcess, rejoin: Rejoin, lossy: Callable[[], bool]) -> None:
+        self._lossy = lossy
         self._etcd = etcd
         self._process = process
         self._rejoin = rejoin
@@ -100,7 +102,8 @@ class LagWatch:
     def _report(self, waiting_s: float) -> None:
         waits = [took_s for ended, took_s in self._slow_writes if monotonic() - ended < WINDOW_S]
         waits += [waiting_s] * (waiting_s >= SLOW_WRITE_S)
-        self._rejoin.update(lag_s=round(max(waits), 1) if sum(waits) >= LAGGING_AFTER_S else 0.0)
+        lag_s = round(max(waits), 1) if sum(waits) >= LAGGING_AFTER_S else 0.0
+        self._rejoin.update(lag_s=lag_s or SLOW_WRITE_S * self._lossy())
 
     async def _leave_if_slow(self) -> None:
         rejoin, content_at = self._rejoin, monotonic()
