@@ -1,4 +1,4 @@
-# Example Prometheus rules. They expect controllers in the job "weightline" (see prometheus.yml).
+# Example Prometheus rules. They expect the two jobs of prometheus.yml.
 groups:
   - name: weightline
     rules:
@@ -19,11 +19,48 @@ groups:
           summary: A controller is not voting, so the catalog can bear one failure fewer.
 
       - alert: WeightlineMachinesSilent
-        expr: min(sum by (instance) (weightline_machines{state="silent"}) / sum by (instance) (weightline_machines)) > 0.05
+        expr: min(sum by (instance) (weightline_machines{state=~"silent|dead"}) / sum by (instance) (weightline_machines)) > 0.05
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the machines are not answering."
+          summary: "{{ $value | humanizePercentage }} of the machines are silent or dead."
+          action: Run `weightline machines`, and `weightline forget` those that are gone for good.
+
+      - alert: WeightlineStartsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(weightline_start_wait_seconds_bucket[15m]))) > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One start in a hundred waits {{ $value | humanizeDuration }} or more."
+          action: Run `weightline explain` on a slow one, or open it in the console.
+
+      - alert: WeightlineStartsFailing
+        expr: |
+          sum(increase(weightline_starts_unserved_total{state="failed"}[10m])) >= 5
+            and sum(increase(weightline_starts_unserved_total{state="failed"}[10m]))
+              > 0.05 * sum(increase(weightline_start_wait_seconds_count[10m]))
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} starts have failed in ten minutes.'
+          action: Run `weightline starts --state failed` for the reasons.
+
+      - alert: WeightlineDeploymentShort
+        expr: |
+          max by (deployment) (weightline_deployment_replicas{kind="serving"})
+            < max by (deployment) (weightline_deployment_replicas{kind="wanted"})
+        for: 20m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.deployment }} has had too few serving replicas for 20 minutes."
+          action: Run `weightline deployments` for the reason.
+
+      - alert: WeightlineCatalogFilling
+        expr: max(weightline_catalog_quota_used_ratio) > 0.6
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The catalog uses {{ $value | humanizePercentage }} of its quota. From 75% it refuses new work."
+          action: Retire and purge versions that are no longer needed.
 
       - alert: WeightlineStartsWaiting
         expr: min(min_over_time(weightline_starts{state="queued"}[15m])) > 0

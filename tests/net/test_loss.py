@@ -32,7 +32,8 @@ def test_loss_towards_a_minority_and_rare_loss_are_not(losses: list[float]) -> N
 def test_the_kernels_counts_are_read() -> None:
     with (
         socket.create_server(("127.0.0.1", 0)) as server,
-        socket.create_connection(server.getsockname()) as near,server.accept()[0] as far
+        socket.create_connection(server.getsockname()) as near,
+        server.accept()[0] as far,
     ):
         for _ in range(3):
             near.send(b"x")

@@ -30,13 +30,13 @@ def installed(name: str, script: str) -> Path:
     return home
 
 
-def _free_port() -> int:
+def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return probe.getsockname()[1]
 
 
 @contextmanager
-def _serving(command: list[object], port: int, folder: Path, **variables: str) -> Iterator[None]:
+def serving(command: list[object], port: int, folder: Path, **variables: str) -> Iterator[None]:
     def listens() -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
@@ -86,10 +86,10 @@ class Azurite:
 @contextmanager
 def azurite(folder: Path) -> Iterator[Azurite]:
     program = installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
-    port, key = _free_port(), base64.b64encode(os.urandom(48)).decode()
+    port, key = free_port(), base64.b64encode(os.urandom(48)).decode()
     flags = ["--inMemoryPersistence", "--disableTelemetry", "--skipApiVersionCheck", "--silent"]
     command = [program, "--blobHost", "127.0.0.1", "--blobPort", port, *flags]
-    with _serving(command, port, folder, AZURITE_ACCOUNTS=f"test:{key}"):
+    with serving(command, port, folder, AZURITE_ACCOUNTS=f"test:{key}"):
         yield Azurite(f"http://127.0.0.1:{port}/test", key)
 
 
@@ -97,10 +97,10 @@ def azurite(folder: Path) -> Iterator[Azurite]:
 def registry(folder: Path) -> Iterator[str]:
     """Gives its host and port."""
     program = installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
-    port = _free_port()
+    port = free_port()
     (folder / "config.yml").write_text(
         f"version: 0.1\nstorage: {{filesystem: {{rootdirectory: {folder}}}}}\n"
         f"http: {{addr: '127.0.0.1:{port}'}}\n"
     )
-    with _serving([program, "serve", "config.yml"], port, folder):
+    with serving([program, "serve", "config.yml"], port, folder):
         yield f"127.0.0.1:{port}"
