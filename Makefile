@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test lint lock
+.PHONY: setup demo demo-kubernetes test lint lock
 
 setup: .venv/installed
 
@@ -12,6 +12,10 @@ setup: .venv/installed
 
 demo: setup
 	$(BIN)/weightline demo
+
+# It needs root, to confine a real kubelet in a user namespace.
+demo-kubernetes: setup
+	$(BIN)/python -m tests.kubernetes.demo
 
 # A test cluster is a dozen processes, so one test worker gets four cores.
 test: setup

@@ -22,7 +22,6 @@ from tests.support.sandbox import sandbox
 from weightline.client import Client
 from weightline.etcd.supervisor.binary import find_etcd, install_once
 from weightline.kubernetes.pods import NOT_READY_TAINT
-from weightline.records.views import StartView
 
 CHART = Path(__file__).parents[2] / "deploy" / "helm" / "weightline"
 STORE = "/var/lib/weightline/store"
@@ -81,8 +80,9 @@ class Installation:
     def describe(self, name: str, namespace: str = "default") -> str:
         return self.plane.kubectl("describe", "pod", name, f"--namespace={namespace}")
 
-    def starts_of(self, name: str) -> list[StartView]:
-        return [start for start in self.client.starts() if start.owner and start.owner.name == name]
+    def delete(self, *names: str) -> None:
+        """Returns once their containers have gone."""
+        self.plane.kubectl("delete", "pod", *names)
 
     def pins(self, version: str) -> list[str]:
         return [pin for copy in self.client.copies(version=version) for pin in copy.pins]

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -23,8 +23,9 @@ log = logging.getLogger(__name__)
 VERSION, DIRECT_IO = "version", "directIO"
 RETRY_S = 0.2
 API_RETRY_S = 1.0
-AGENT_PATIENCE_S = 4.0
-"""An agent that is waiting for a copy says so twice a second."""
+PATIENCE_S = 4.0
+"""For the API server and for the agent, which speaks twice a second while it waits for a copy."""
+LOOK_AT_POD_EVERY_S = 3.0
 SWEEP_EVERY_S = 5.0
 
 
@@ -49,9 +50,8 @@ class Driver:
                 await self._try_to_call(volumes.Mounted(target))
                 return
             try:
-                call = await self._read_pod(target, version, owner)
-                while not await self._mount(call):
-                    await asyncio.sleep(RETRY_S)
+                call = _call_for(target, version, owner, await self._read_pod(owner))
+                await _first_of(self._mount(call), self._fail_once_deleted(owner))
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
                 raise
@@ -72,26 +72,36 @@ class Driver:
                     await self.unpublish(target)
             await asyncio.sleep(SWEEP_EVERY_S)
 
-    async def _read_pod(self, target: str, version: str, owner: Owner) -> volumes.Acquire:
-        """The kubelet names one volume in each call, and the pin must cover them all."""
-        pod: Pod | None = None
-        while pod is None:
-            try:
-                async with asyncio.timeout(AGENT_PATIENCE_S):
-                    pod = await self._client.get(Pod, owner.name, namespace=owner.namespace)
-            except Exception as error:  # The client's errors share no base class.
-                if isinstance(error, ApiError) and error.status.code == 404:
-                    break
-                self._explain(owner, f"cannot read the Pod: {str(error) or 'no answer'}", "api_server_away")
-                await asyncio.sleep(API_RETRY_S)
-        spec = spec_of(pod) if pod and owner_of(pod) == owner else None
-        if not (pod and pod.spec and spec):
-            raise WeightlineError(Code.NOT_FOUND, f"Pod {owner.namespace}/{owner.name} has been deleted")
-        sources = (volume.csi for volume in pod.spec.volumes or () if volume.csi)
-        ours = [source.volumeAttributes or {} for source in sources if source.driver == DRIVER]
-        return volumes.Acquire(target, version, owner, spec, any(a.get(DIRECT_IO) == "true" for a in ours))
+    async def _read_pod(self, owner: Owner) -> Pod:
+        while (pod := await self._try_to_read(owner)) is None:
+            self._explain(owner, "this node cannot read the Pod from the API server", "api_server_away")
+            await asyncio.sleep(API_RETRY_S)
+        return pod
 
-    async def _mount(self, call: volumes.Acquire) -> bool:
+    async def _fail_once_deleted(self, owner: Owner) -> None:
+        """The kubelet lets the call of a deleted Pod run on, which would evict and fetch for nobody."""
+        while True:
+            await asyncio.sleep(LOOK_AT_POD_EVERY_S)
+            await self._try_to_read(owner)
+
+    async def _try_to_read(self, owner: Owner) -> Pod | None:
+        """None if the API server does not answer. Raises WeightlineError if the Pod has been deleted."""
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                pod = await self._client.get(Pod, owner.name, namespace=owner.namespace)
+            if owner_of(pod) == owner and not (pod.metadata and pod.metadata.deletionTimestamp):
+                return pod
+        except Exception as error:  # The client's errors share no base class.
+            if not (isinstance(error, ApiError) and error.status.code == 404):
+                log.warning("cannot read Pod %s/%s: %r", owner.namespace, owner.name, error)
+                return None
+        raise WeightlineError(Code.NOT_FOUND, f"Pod {owner.namespace}/{owner.name} has been deleted")
+
+    async def _mount(self, call: volumes.Acquire) -> None:
+        while not await self._try_to_mount(call):
+            await asyncio.sleep(RETRY_S)
+
+    async def _try_to_mount(self, call: volumes.Acquire) -> bool:
         """Returns False if the agent went away, and leaves no mount in that case."""
         target, confirmed = Path(call.target), False
         try:
@@ -151,6 +161,27 @@ def _read_context(context: dict[str, str]) -> tuple[str, Owner]:
     return version, owner
 
 
+def _call_for(target: str, version: str, owner: Owner, pod: Pod) -> volumes.Acquire:
+    """The kubelet names one volume in each call, and the pin must cover them all."""
+    if not (pod.spec and (spec := spec_of(pod))):
+        raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
+    sources = (volume.csi for volume in pod.spec.volumes or () if volume.csi)
+    ours = [source.volumeAttributes or {} for source in sources if source.driver == DRIVER]
+    return volumes.Acquire(target, version, owner, spec, any(each.get(DIRECT_IO) == "true" for each in ours))
+
+
+async def _first_of(*work: Coroutine[None, None, None]) -> None:
+    """Ends as the first to end does, once the others have been cancelled."""
+    tasks = [asyncio.create_task(each) for each in work]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    next(task for task in tasks if task in done).result()
+
+
 def _bind(folder: str, target: Path) -> None:
     try:
         binding.bind(folder, target)
@@ -160,6 +191,6 @@ def _bind(folder: str, target: Path) -> None:
 
 async def _reply(reader: asyncio.StreamReader) -> volumes.Reply:
     """Raises OSError, of which TimeoutError is one."""
-    async with asyncio.timeout(AGENT_PATIENCE_S):
+    async with asyncio.timeout(PATIENCE_S):
         reply: volumes.Reply = await volumes.receive(reader, volumes.Reply)
     return reply

@@ -183,7 +183,9 @@ class Pods:
         claimed = self._claimed_by(pod)
         if any(hold.phase is Phase.WAITING or hold.due for hold in claimed):
             return None
-        return pod.setback or Reason(Code.CATALOG_UNAVAILABLE, "waiting for the catalog to record the pin")
+        if pod.setback and not any(hold.phase is Phase.PINNED for hold in claimed):
+            return pod.setback
+        return Reason(Code.CATALOG_UNAVAILABLE, "waiting for the catalog to record the pin")
 
     def _claim(self, pod: Pod, now: float) -> None:
         under_way = any(hold.phase in (Phase.WAITING, Phase.PINNED) for hold in self._claimed_by(pod))

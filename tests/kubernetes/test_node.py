@@ -1,0 +1,106 @@
+"""What a node works out for itself, and the agent's search for mounts."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from tests.support.installed_chart import CHART, helm_program
+from weightline.agent.pods import pin_files
+from weightline.agent.pods.mounts import mounted_versions
+from weightline.kubernetes import node
+from weightline.policy.agent.events import PodPin
+from weightline.records.names import check_name
+from weightline.records.reasons import WeightlineError
+from weightline.records.starts import Owner, Start, StartSpec, State
+
+GB = 10**9
+
+
+@contextmanager
+def mounted_elsewhere(source: Path, target: Path) -> Iterator[None]:
+    """In a mount namespace of its own, as a container's mounts are."""
+    target.mkdir()
+    shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec", 'mount --bind "$0" "$1"; echo; read line']
+    with subprocess.Popen([*shell, source, target], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        yield
+
+
+def test_mounts_are_found_in_other_namespaces_also_of_a_part_of_a_copy(tmp_path: Path) -> None:
+    copies = tmp_path / "a store\twith\\odd characters" / "copies"
+    for folder in ("meta+llama@v1/shards", "meta+llama@v10", "gone@v1", "../copies-old/other@v1"):
+        (copies / folder).mkdir(parents=True)
+    with (
+        mounted_elsewhere(copies / "meta+llama@v1/shards", tmp_path / "1"),
+        mounted_elsewhere(copies / "gone@v1", tmp_path / "2"),
+        mounted_elsewhere(copies / "../copies-old/other@v1", tmp_path / "3"),
+        mounted_elsewhere(copies, tmp_path / "4"),
+    ):
+        assert mounted_versions(copies) == {"meta/llama:v1", "gone:v1"}
+        (copies / "gone@v1").rmdir()
+        assert mounted_versions(copies) == {"meta/llama:v1"}
+    assert mounted_versions(copies) == set()
+
+
+def test_a_torn_pin_file_is_dropped_and_the_others_are_kept(tmp_path: Path) -> None:
+    pin = PodPin(Start("s", StartSpec("a:1"), State.PLACED, 0.0, owner=Owner("n", "p", "uid")), ("/t",))
+    pin_files.save(tmp_path, "uid", pin)
+    (tmp_path / "torn").write_bytes((tmp_path / "uid").read_bytes()[:20])
+    shutil.copy(tmp_path / "uid", tmp_path / ".uid.draft")
+    assert pin_files.load(tmp_path) == (pin,)
+    assert os.listdir(tmp_path) == ["uid"]
+
+
+@pytest.mark.parametrize(
+    ("kubelets_gb", "used_gb", "wanted_gb", "cap_gb"),
+    [
+        (100, 0, None, 950),
+        (100, 0, 400, 400),
+        (1000, 200, None, 550),
+        (1000, 200, 900, 550),
+        (1000, 800, 1, None),
+    ],
+)
+def test_the_store_stays_clear_of_the_kubelets_eviction(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    kubelets_gb: int,
+    used_gb: int,
+    wanted_gb: int,
+    cap_gb: int,
+) -> None:
+    usage, sizes = type(shutil.disk_usage(tmp_path)), {tmp_path: 1000, Path("/"): kubelets_gb}
+    monkeypatch.setattr(shutil, "disk_usage", lambda p: usage(sizes[p] * GB, 0, (sizes[p] - used_gb) * GB))
+    if cap_gb:
+        assert node.disk_cap(tmp_path, wanted_gb and wanted_gb * GB, (Path("/"),)) == cap_gb * GB
+    else:
+        with pytest.raises(WeightlineError, match="storePath"):
+            node.disk_cap(tmp_path, wanted_gb * GB, (Path("/"),))
+
+
+def test_long_node_names_stay_distinct_and_fit_a_label() -> None:
+    names = {node.machine_name(f"{'pool.' * 20}{number}") for number in range(3)}
+    assert [len(name) for name in names] == [63] * 3
+    for name in names:
+        check_name("machine", name)
+
+
+@pytest.mark.parametrize(("given", "missing"), [("image=x", "`controllers`"), ("controllers={c}", "`image`")])
+def test_the_chart_names_a_missing_value(tmp_path: Path, given: str, missing: str) -> None:
+    command = [helm_program(), "template", CHART, f"--set={given}"]
+    result = subprocess.run(command, env={"HOME": str(tmp_path)}, capture_output=True, text=True)
+    assert result.returncode and f"set {missing}" in result.stderr
+
+
+def test_without_the_extra_an_agent_loads_and_the_driver_says_what_to_install() -> None:
+    program = (
+        "import sys; sys.modules['lightkube'] = None; import weightline.agent.process, weightline.__main__"
+    )
+    words = [sys.executable, "-c", program, "csi", "--node=n", "--agent=a"]
+    assert "pip install '.[kubernetes]'" in subprocess.run(words, capture_output=True, text=True).stderr
