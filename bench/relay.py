@@ -2,10 +2,11 @@
 
     python bench/relay.py --gib 8 encrypted plain bare libtorrent
 
-The relay has 8 cores of its own. It checks every chunk and writes it into pages that it has touched before,
+The relay has --cores of its own. It checks every chunk and writes it into pages that it has touched before,
 since first touches would time the hypervisor. Each way takes its turn in every round.
 
     encrypted, plain   the agent's transfer service, with and without encryption
+    bf16               the same, encrypted, with synthetic BF16 weights, which travel packed
     bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
     ssl-processes      the bare loop on the `ssl` module, in eight processes
     libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
@@ -18,6 +19,7 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import random
 import resource
 import shutil
 import socket
@@ -25,10 +27,10 @@ import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache, partial
 from multiprocessing.connection import wait
 from pathlib import Path
-from random import SystemRandom
 from typing import BinaryIO
 
 import psutil
@@ -41,13 +43,15 @@ from weightline.common.chunks import HASH_BYTES, chunk_bytes_for, digest_of
 from weightline.common.config import AgentConfig, OriginAccess
 from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.scratch import scratch_folder
+from weightline.lab.weights import weights
 from weightline.net.channel import split_address
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import FetchPlan, Peer, Route, stripe_count
-from weightline.transfer.frames import RUN_BYTES, Kind
+from weightline.records.plans import FetchPlan, Peer, Route
+from weightline.transfer.codec import FloatCodec
+from weightline.transfer.frames import MAX_TABLE_BYTES, RUN_BYTES, Kind
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
 from weightline.transfer.stripes import cut, file_order
@@ -55,7 +59,7 @@ from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 MIB = 1 << 20
 FILES = 4
-CORES = 8
+LANES = 8
 TICK_S = 0.01
 LIMIT_S = 180
 forking = multiprocessing.get_context("fork")
@@ -77,7 +81,8 @@ def in_processes(work: Callable[[int], object], count: int) -> None:
 class Model:
     """The source's files, cut into chunks of one size."""
 
-    def __init__(self, folder: Path, file_bytes: int, chunk_bytes: int) -> None:
+    def __init__(self, options: argparse.Namespace, folder: Path, file_bytes: int, chunk_bytes: int) -> None:
+        self.cores, self.stripes = options.cores, options.stripes
         self.folder, self.chunk_bytes, self.chunks = folder, chunk_bytes, file_bytes // chunk_bytes
         self.credentials = Credentials(folder / "credentials")
         self.chunk_lists = self._hash("source")
@@ -114,11 +119,15 @@ def write_files(folder: Path, file_bytes: int, block: Callable[[], bytes]) -> No
     in_threads(write, FILES)
 
 
+def block_of(values: str) -> bytes:
+    return os.urandom(MIB) if values == "random" else weights(values, MIB, random.getrandbits(64))
+
+
 class Run:
     """One timing. A way implements the three machines; each calls `begin` when ready, `end` when done."""
 
     def __init__(self, model: Model) -> None:
-        rng = SystemRandom()
+        rng = random.SystemRandom()
         host = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}.1"
         self.model = model
         self.addresses = {"source": f"{host}:20000", "relay": f"{host}:20001", "sink": f"{host}:20002"}
@@ -128,7 +137,7 @@ class Run:
 
     def measure(self) -> dict[str, float]:
         cores = sorted(os.sched_getaffinity(0))
-        own, others = cores[:CORES], cores[CORES:] or cores
+        own, others = cores[: self.model.cores], cores[self.model.cores :] or cores
         machines = [
             forking.Process(target=self._act, args=(role, own if role == "relay" else others))
             for role in self.addresses
@@ -201,7 +210,7 @@ class AgentRun(Run):
             transfers, manifest = await self._start("relay"), self.model.manifest
             targets = {file.digest: self.model.path("relay", file.path) for file in manifest.files}
             handles = {digest: path.open("r+b", buffering=0) for digest, path in targets.items()}
-            no_source = FetchPlan((Route(origin_after_s=LIMIT_S),))
+            no_source = FetchPlan((Route(origin_after_s=LIMIT_S),), stripes=self.model.stripes)
             fetch = transfers.fetch(manifest, targets, no_source, True, handles)
             # It first hashes what the touched pages hold, in case that is of use.
             await asyncio.sleep(0.5)
@@ -209,7 +218,7 @@ class AgentRun(Run):
                 await asyncio.sleep(TICK_S)
             await asyncio.to_thread(self.begin)
             source = Peer("m", "r", self.addresses["source"])
-            fetch.update(FetchPlan((Route((source,), LIMIT_S),)), True)
+            fetch.update(FetchPlan((Route((source,), LIMIT_S),), stripes=self.model.stripes), True)
             ticking = asyncio.create_task(self._tick())
             await fetch.wait()
             await asyncio.to_thread(self.end, report=True)
@@ -222,17 +231,17 @@ class AgentRun(Run):
             Streams(self.model.credentials, PartitionSwitch(), self.encrypt),
             self.model.manifest,
         )
-        count = stripe_count(manifest.bytes)
+        count = self.model.stripes
 
         def drain(stripe: int) -> None:
             stream = streams.connect(Peer("m", "r", self.addresses["relay"]), 30)
-            stream.send([frame_of(Hello("r"))])
+            stream.send([frame_of(Hello("r", FloatCodec.name))])
             for digest in file_order(manifest, stripe, count):
                 first, end = cut(manifest, count)[digest][stripe : stripe + 2]
-                stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True))])
+                stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True, RUN_BYTES))])
                 while first < end:
-                    frames = stream.receive(self.model.chunk_bytes, 30, RUN_BYTES)
-                    first += sum(frame.kind == Kind.PIECE for frame in frames)
+                    frame = stream.receive_one(RUN_BYTES + MAX_TABLE_BYTES)
+                    first += 1 if frame.kind == Kind.PIECE else len(frame.sizes)
 
         self.begin()
         in_threads(drain, count)
@@ -251,8 +260,9 @@ class AgentRun(Run):
             host="127.0.0.1",
             origin=OriginAccess(url=f"http://{self.addresses['sink']}"),
             encrypt_transfers=self.encrypt,
+            transfer_cores=len(os.sched_getaffinity(0)),
         )
-        transfers = Transfers(config, PartitionSwitch())
+        transfers = Transfers(config, PartitionSwitch(), FloatCodec())
         await transfers.start()
         return transfers
 
@@ -265,7 +275,7 @@ class BareRun(Run):
         self.encrypt = encrypt
         self.listeners = {
             machine: [
-                socket.create_server((split_address(self.addresses[machine])[0], 0)) for _ in range(CORES)
+                socket.create_server((split_address(self.addresses[machine])[0], 0)) for _ in range(LANES)
             ]
             for machine in ("source", "relay")
         }
@@ -305,16 +315,18 @@ class BareRun(Run):
 
     def _in_lanes(self, work: Callable[[int], None], report: bool = False) -> None:
         self.begin()
-        (in_processes if self.encrypt else in_threads)(work, CORES)
+        (in_processes if self.encrypt else in_threads)(work, LANES)
         self.end(report)
 
     def _share(self, lane: int) -> tuple[str, range]:
         part, index = divmod(lane, FILES)
-        each = self.model.chunks * FILES // CORES
+        each = self.model.chunks * FILES // LANES
         return f"shard-{index}", range(part * each, (part + 1) * each)
 
     def _accept(self, machine: str, lane: int) -> socket.socket:
         connection = self.listeners[machine][lane].accept()[0]
+        with suppress(OSError):  # As the agent does.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
         return (
             self.model.credentials.server_context().wrap_socket(connection, True)
             if self.encrypt
@@ -409,7 +421,7 @@ class ReadRun(Run):
             ticking.cancel()
 
         self.begin()
-        uvloop.run(reread()) if self.hashing else in_processes(self._read, CORES)
+        uvloop.run(reread()) if self.hashing else in_processes(self._read, LANES)
         self.end(report=True)
 
     def check(self) -> None:
@@ -418,13 +430,14 @@ class ReadRun(Run):
     def _read(self, lane: int) -> None:
         part, index = divmod(lane, FILES)
         (path, file), buffer = self.files[index], mmap.mmap(-1, MIB, mmap.MAP_PRIVATE)
-        each, descriptor = file.bytes * FILES // CORES, os.open(path, os.O_RDONLY)
+        each, descriptor = file.bytes * FILES // LANES, os.open(path, os.O_RDONLY)
         for offset in range(part * each, (part + 1) * each, MIB):
             os.preadv(descriptor, [buffer], offset)
 
 
 WAYS = {
     "encrypted": AgentRun,
+    "bf16": AgentRun,
     "plain": partial(AgentRun, encrypt=False),
     "bare": BareRun,
     "ssl-processes": partial(BareRun, encrypt=True),
@@ -439,6 +452,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("ways", nargs="+", metavar="WAY[:MIB]", help="MIB overrides the chunk size")
     parser.add_argument("--gib", type=int, default=8, help="needs twice as much memory; libtorrent, thrice")
+    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--stripes", type=int, default=8)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
@@ -446,10 +461,15 @@ def main() -> None:
     with scratch_folder(options.dir) as folder:
         file_bytes = (options.gib << 30) // FILES
         Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
-        write_files(folder / "source/model", file_bytes, lambda: blake3(os.urandom(32)).digest(MIB))
-        cut_into = cache(partial(Model, folder, file_bytes))
+        blocks, written = {}, None
         for way in options.ways * options.rounds:
             name, _, mib = way.partition(":")
+            if (values := "bf16" if name == "bf16" else "random") != written:
+                if values not in blocks:
+                    blocks[values] = [block_of(values) for _ in range(256)]
+                write_files(folder / "source/model", file_bytes, partial(random.choice, blocks[values]))
+                cut_into, written = cache(partial(Model, options, folder, file_bytes)), values
+                (folder / "torrent").unlink(missing_ok=True)
             model = cut_into(int(mib) * MIB if mib else chunk_bytes_for(file_bytes))
             write_files(folder / "relay/model", file_bytes, lambda: bytes(MIB))
             runs[way].append(WAYS[name](model).measure())

@@ -104,9 +104,11 @@ def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
     assert (client.peer.name, server.peer.name) == ("server", "client")
     rng, got = Random(1), []
     sizes = [0, 1, 9, 4096, 16384, 16385, 278_528, 3_000_000]
-    frames = [
-        Frame(rng.randrange(4), rng.randbytes(rng.choice(sizes)), rng.randrange(9) / 4) for _ in range(90)
-    ]
+    frames = []
+    for kind in rng.choices(range(4), k=90):
+        table = tuple(rng.choices(sizes, k=rng.randint(1, 3) if kind == Kind.PIECES else 1))
+        body, starved_s = rng.randbytes(sum(table)), rng.randrange(9) / 4
+        frames.append(Frame(kind, body, starved_s, table if kind == Kind.PIECES else ()))
 
     def send(rng: Random) -> None:
         at = 0
@@ -116,8 +118,8 @@ def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
 
     def receive(rng: Random) -> None:
         while len(got) < len(frames):
-            run = server.receive(max(sizes), rng.choice([0, 0.001, 1]), rng.choice([0, 50, 300_000, 8 << 20]))
-            got.extend(frame._replace(body=bytes(frame.body)) for frame in run)
+            if frame := server.receive(rng.choice([10, 20]) << 20, rng.choice([0, 0.001, 1])):
+                got.append(frame)
 
     ends = [
         threading.Thread(target=send, args=(Random(2),)),
@@ -135,13 +137,30 @@ def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
     assert got == frames
 
 
-def test_frames_that_are_waiting_come_in_one_call_within_its_bound(site: Site) -> None:
+def test_a_frame_over_the_bound_is_refused(site: Site) -> None:
     client, server = site.pair()
-    client.send([Frame(Kind.PIECE, bytes([n]) * 1000) for n in range(5)])
-    assert [frame.body[0] for frame in server.receive(1000, PATIENCE_S, 3500)] == [0, 1, 2]
-    assert [frame.body[0] for frame in server.receive(1000, PATIENCE_S)] == [3]
+    client.send([Frame(Kind.PIECE, bytes(1000))] * 2)
+    assert len(server.receive_one(1000).body) == 1000
     with pytest.raises(ConnectionError, match="1000 bytes"):
-        server.receive(999, PATIENCE_S)
+        server.receive_one(999)
+
+
+@pytest.mark.parametrize("table", [b"", b"\0", b"\2\0\0\0\0", b"\1\0\0\0\2a", b"\1\0\0\0\0a", b"\xff" * 2000])
+def test_a_table_that_does_not_fit_its_frame_is_refused(site: Site, table: bytes) -> None:
+    client, server = site.pair(plain=True)
+    server._socket.sendall(HEADER.pack(Kind.PIECES, len(table), 0) + table)
+    with pytest.raises(ConnectionError, match="do not add up"):
+        read(client)
+
+
+def test_the_tag_covers_the_table(site: Site) -> None:
+    client, server = site.pair()
+    server.send([Frame(Kind.PIECES, b"abc", 0, (1, 2))])
+    frame = bytearray(tap(client, HEADER.size + 9 + 3 + TAG_BYTES))
+    frame[HEADER.size + 4], frame[HEADER.size + 8] = 2, 1
+    server._socket.sendall(frame)
+    with pytest.raises(ConnectionError, match="changed on its way"):
+        read(client)
 
 
 def test_a_frame_that_trickles_is_seen_to_advance(site: Site) -> None:
@@ -151,7 +170,7 @@ def test_a_frame_that_trickles_is_seen_to_advance(site: Site) -> None:
         server._socket.send(bytes([byte]))
         frames = []
         while client.received_bytes < count:
-            frames += client.receive(7, 0.01)
+            frames += filter(None, [client.receive(7, 0.01)])
     assert [bytes(frame.body) for frame in frames] == [b"weights"]
 
 

@@ -6,11 +6,13 @@ from weightline.common.config import AgentConfig
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
+from weightline.transfer.cores import CoreBudget
 from weightline.transfer.link import Direction, Inbound
 from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.packing import Codec
 from weightline.transfer.pool import FetchPool
 from weightline.transfer.probing import Prober
+from weightline.transfer.ring import Ring
 from weightline.transfer.served import ServedFiles
 from weightline.transfer.stream import Streams
 
@@ -34,4 +36,6 @@ class TransferContext:
         self.inbound = Inbound(config)
         self.outbound = Direction(config, inbound=False)
         self.served = ServedFiles()
+        self.ring = Ring()
+        self.cores = CoreBudget(config.transfer_cores)
         self.revoked: frozenset[str] = frozenset()

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from weightline.common.chunks import Buffer
@@ -37,8 +38,14 @@ class ArrivingCopy:
         def explain_chunk(file: ArrivingFile, chunk: int) -> Keepalive:
             return explain(self.stripes.stripe_of(file, chunk))
 
+        def stripe_of(file: ArrivingFile, chunk: int) -> tuple[str, int]:
+            return self.version, self.stripes.stripe_of(file, chunk)
+
+        self.version = manifest.version
         entries = manifest.distinct_files()
         self.files = {d: ArrivingFile(entries[d], path, explain_chunk) for d, path in targets.items()}
+        for file in self.files.values():
+            file.stripe_of = partial(stripe_of, file)
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
@@ -81,9 +88,8 @@ class ArrivingCopy:
     def learn(self, file: ArrivingFile, chunk_list: bytes) -> None:
         """Takes a chunk list that has passed its hash."""
         file.chunk_list = chunk_list
-        self._served.announce(file.entry.digest, CHUNK_LIST)
-        for chunk in file.good_leftovers(chunk_list):
-            self._hold(file, chunk)
+        self._served.announce(file.entry.digest, [CHUNK_LIST])
+        self._hold(file, file.good_leftovers(chunk_list))
         file.leftovers = None
         self.advanced_at = time.monotonic()
 
@@ -94,11 +100,12 @@ class ArrivingCopy:
             file.write(first, chunks)
         finally:
             self.writes.discard(thread)
-        for chunk in range(first, first + len(chunks)):
-            self._hold(file, chunk)
+        self._hold(file, range(first, first + len(chunks)))
         self.advanced_at = time.monotonic()
 
-    def _hold(self, file: ArrivingFile, chunk: int) -> None:
-        if self.stripes.hold(file, chunk):
-            self._write_back.pending.append((file, chunk * file.entry.chunk_bytes, file.piece_bytes(chunk)))
-        self._served.announce(file.entry.digest, chunk)
+    def _hold(self, file: ArrivingFile, chunks: Sequence[int]) -> None:
+        pending, step = self._write_back.pending, file.entry.chunk_bytes
+        for chunk in chunks:
+            if self.stripes.hold(file, chunk):
+                pending.append((file, chunk * step, file.piece_bytes(chunk)))
+        self._served.announce(file.entry.digest, chunks)

@@ -67,9 +67,9 @@ class Fetch:
         for digest, handle in handles.items():
             self._copy.files[digest].handle = handle
         self._others.add(self)
+        self._make_fetchers()
         for file in self._copy.files.values():
             self._context.served.add_arriving(file)
-        self._make_fetchers()
         self._working = asyncio.create_task(self._work())
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:

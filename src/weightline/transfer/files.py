@@ -3,7 +3,8 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable, Sequence
+import threading
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -13,6 +14,8 @@ from blake3 import blake3
 from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.records.manifests import FileEntry
 from weightline.transfer.descriptors import SPARE
+from weightline.transfer.pump import read_file
+from weightline.transfer.ring import KeptFrame
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 _START_WRITING = 2
@@ -39,11 +42,22 @@ class StoredFile:
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
         self.handle: Handle | None = None
         """While set, the path is never opened: that would break the store's lease on the file."""
+        self.in_ring: dict[int, KeptFrame] = {}
+        self.stripe_of: Callable[[int], Hashable] | None = None
+        """While it is arriving: the ring's name for the stripe that a chunk belongs to."""
         self._paths = paths
         self._load_chunk_list = load_chunk_list
 
     def holds(self, index: int) -> bool:
         return True
+
+    def kept(self, index: int, *, packed: bool) -> KeptFrame | None:
+        """The ring's frame with that chunk, unless it is packed and the peer cannot take that."""
+        kept = self.in_ring.get(index)
+        return kept if kept and (packed or not kept.is_packed) else None
+
+    def offers(self, index: int, *, packed: bool) -> bool:
+        return self.holds(index) or self.kept(index, packed=packed) is not None
 
     def explain(self, index: int) -> Keepalive:
         """What a piece that is not held is waiting for."""
@@ -61,8 +75,10 @@ class StoredFile:
             count = len(chunk_list)
             if count == len(into):
                 into[:] = chunk_list
+        elif handle := self.handle:
+            count = os.preadv(handle.fileno(), (into,), index * self.entry.chunk_bytes)
         else:
-            count = self._with_descriptor(os.O_RDONLY, os.preadv, (into,), index * self.entry.chunk_bytes)
+            count = SPARE.run(lambda: self._at_path(read_file, into, index * self.entry.chunk_bytes))
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._paths[-1])
 
@@ -76,7 +92,7 @@ class StoredFile:
             return use(handle.fileno(), *arguments)
 
         def open_and_use() -> T:
-            descriptor = self._open(flags)
+            descriptor = self._at_path(os.open, flags, 0o644)
             try:
                 return use(descriptor, *arguments)
             finally:
@@ -84,11 +100,11 @@ class StoredFile:
 
         return SPARE.run(open_and_use)
 
-    def _open(self, flags: int) -> int:
+    def _at_path(self, use: Callable[..., T], *arguments: Any) -> T:
         for path in self._paths[:-1]:
             with suppress(FileNotFoundError):
-                return os.open(path, flags)
-        return os.open(self._paths[-1], flags, 0o644)
+                return use(path, *arguments)
+        return use(self._paths[-1], *arguments)
 
 
 class ArrivingFile(StoredFile):
@@ -103,6 +119,8 @@ class ArrivingFile(StoredFile):
         self.leftovers: bytearray | None = None
         """Hashes of the bytes that were there already, until the chunk list says which are right."""
         self._explain = explain
+        self._writing = threading.Lock()
+        """The kernel takes one write to a file at a time, and threads that queue there spin."""
 
     def holds(self, index: int) -> bool:
         return self.chunk_list is not None if index == CHUNK_LIST else bool(self.held[index])
@@ -132,7 +150,8 @@ class ArrivingFile(StoredFile):
         return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
 
     def write(self, first: int, chunks: Sequence[Buffer]) -> None:
-        self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
+        with self._writing:
+            self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
 
     def write_back(self, offset: int, length: int, *, wait: bool) -> None:
         """Sends that range from the page cache to the disk. It stays cached."""

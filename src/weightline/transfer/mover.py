@@ -1,8 +1,4 @@
-"""Moving one run of chunks from a source to the disk: receive, check, write. It decides nothing.
-
-A run takes one turn at the GIL to be received and one to be written. Each chunk takes one to be decrypted
-and one to be hashed.
-"""
+"""Moving one run of chunks from a source to peers and the disk: check, forward, write. It decides nothing."""
 
 import threading
 import time
@@ -11,6 +7,9 @@ from collections.abc import Sequence
 from weightline.common.chunks import Buffer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
+from weightline.transfer.frames import Frame
+from weightline.transfer.packing import Packer
+from weightline.transfer.ring import KeptFrame
 from weightline.transfer.source import Delivery, follows
 from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
@@ -21,40 +20,49 @@ SHORT_SLEEP_S = 0.1
 
 
 class Mover:
-    """Stores what a source delivered. Raises OSError for this machine's disk."""
+    """Stores what one stripe's source delivered. Raises OSError for this machine's disk."""
 
-    def __init__(self, context: TransferContext, copy: ArrivingCopy, stop: threading.Event) -> None:
+    def __init__(
+        self, context: TransferContext, copy: ArrivingCopy, stripe: int, stop: threading.Event
+    ) -> None:
         self._context = context
         self._copy = copy
+        self._stripe = copy.version, stripe
         self._stop = stop
+        self._packer = context.codec and Packer(context.codec)
 
     def store(
         self, delivery: Delivery, asked: Sequence[Piece], rack: str | None, waited_s: float
     ) -> Received:
-        """Nothing is written, and so nothing is forwarded, before it has passed its hash."""
+        """Nothing is forwarded or written before it has passed its hash."""
         kept: list[bool] = []
-        run: list[tuple[Piece, Buffer]] = []
-        wire_bytes, disk_s, forwarded, wrong = 0, 0.0, False, False
-        for piece, (data, size) in zip(asked, delivery.answers, strict=False):
-            if data is None:
+        runs: list[tuple[Piece, list[Buffer]]] = []
+        wire_bytes, disk_s, due, last, forwarded, wrong = 0, 0.0, 0.0, None, False, False
+        for piece, answer in zip(asked, delivery.answers, strict=False):
+            if (data := answer.data) is None:
                 kept.append(False)
                 continue
-            if run and not follows(piece, run[-1][0]):
-                disk_s += self._write(run)
-            due = self._context.inbound.reserve(size, piece.size, rack)
+            due = self._context.inbound.reserve(answer.wire_bytes, piece.size, rack)
             if not piece.file.matches(piece.chunk, data):
                 wrong = True
                 break
-            self._sleep_until(due)
             forwarded |= self._context.served.is_awaited(piece.file.entry.digest, piece.chunk)
             if piece.chunk == CHUNK_LIST:
                 self._copy.learn(piece.file, bytes(data))
+            elif last and follows(piece, last):
+                runs[-1][1].append(data)
             else:
-                run.append((piece, data))
+                runs.append((piece, [data]))
             kept.append(True)
-            wire_bytes += size
-        if run:
-            disk_s += self._write(run)
+            wire_bytes, last = wire_bytes + answer.wire_bytes, piece
+        self._sleep_until(due)
+        for first, chunks in runs:
+            # A frame may go on as it came only if all of it has been verified.
+            is_whole = len(chunks) == len(delivery.answers)
+            self._forward(first, chunks, delivery.frame if is_whole else None)
+            began_at = time.monotonic()
+            self._copy.write(first.file, first.chunk, chunks)
+            disk_s += time.monotonic() - began_at
         return Received(
             kept=kept,
             wrong=wrong,
@@ -67,12 +75,17 @@ class Mover:
             keepalive=delivery.keepalive,
         )
 
-    def _write(self, run: list[tuple[Piece, Buffer]]) -> float:
-        """Empties the run, and returns how long that took."""
-        began_at, first = time.monotonic(), run[0][0]
-        self._copy.write(first.file, first.chunk, [data for _, data in run])
-        run.clear()
-        return time.monotonic() - began_at
+    def _forward(self, first: Piece, chunks: list[Buffer], frame: Frame | None) -> None:
+        """Plain bytes from the origin are packed here, once for all the peers that follow this stripe."""
+        ring, digest = self._context.ring, first.file.entry.digest
+        if not ring.is_followed(self._stripe):
+            return
+        if frame is None and self._packer:
+            frame = self._packer.pack(digest, chunks)
+        if frame:
+            is_packed = len(frame.body) < sum(map(len, chunks))
+            ring.keep(self._stripe, kept := KeptFrame(first.chunk, frame, is_packed, first.file.in_ring))
+            self._context.served.announce(digest, kept.chunks)
 
     def _sleep_until(self, due: float) -> None:
         if (delay := due - time.monotonic()) > SHORT_SLEEP_S:

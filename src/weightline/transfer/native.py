@@ -2,7 +2,7 @@
 
 import ctypes
 import zlib
-from ctypes import c_int, c_int64, c_void_p
+from ctypes import c_char_p, c_int, c_int64, c_void_p
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
@@ -11,8 +11,9 @@ from weightline.common.chunks import Buffer
 from weightline.records.reasons import Code, WeightlineError
 
 _ARGUMENTS = {
-    "pump_receive": [c_int, c_void_p, c_int64, c_int64, c_int64, c_int, c_int],
+    "pump_receive": [c_int, c_void_p, c_int64, c_int64, c_int, c_int],
     "pump_send": [c_int, c_void_p, c_int64, c_void_p, c_int64, c_int],
+    "pump_read": [c_char_p, c_void_p, c_int64, c_int64],
     "codec_fastest": [],
     "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
     "codec_unpack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
@@ -36,7 +37,14 @@ def library() -> ctypes.CDLL:
 
 
 def pointer(data: Buffer) -> object:
-    """What ctypes passes as the address of `data`. A view that is read-only is copied."""
-    if not data or isinstance(data, bytes) or memoryview(data).readonly:
+    """What ctypes passes as the address of `data`, which the caller must keep until the call returns."""
+    if not data or isinstance(data, bytes):
         return bytes(data)
-    return ctypes.byref(ctypes.c_char.from_buffer(data))
+    if not memoryview(data).readonly:
+        return ctypes.byref(ctypes.c_char.from_buffer(data))
+    # ctypes itself refuses a read-only view. A `Py_buffer` begins with the address.
+    described = (c_void_p * 16)()
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(data), described, 0)
+    address = described[0]
+    ctypes.pythonapi.PyBuffer_Release(described)
+    return address

@@ -1,9 +1,15 @@
 """Chunks that travel in fewer bytes than they have. Hashes and files are always of the plain bytes."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
 from weightline.common.chunks import Buffer
+from weightline.transfer import buffers
 from weightline.transfer.frames import Frame, Kind, ProtocolError
+
+PATIENCE_CHUNKS = 8
+"""After so many of a file's chunks in a row have not shrunk, only one run in SAMPLE_RUNS is tried."""
+SAMPLE_RUNS = 8
 
 
 class Codec(Protocol):
@@ -19,19 +25,51 @@ class Codec(Protocol):
         """Fills `into` exactly, or raises ValueError. `packed` comes from a peer, and may be anything."""
 
 
-def frame_for(plain: Buffer, codec: Codec | None, room: memoryview) -> Frame:
-    """The chunk packed into `room` if that makes it shorter, and otherwise as it is."""
-    if codec and (size := codec.pack(plain, room[: len(plain) - 1])):
-        return Frame(Kind.PACKED_PIECE, room[:size])
-    return Frame(Kind.PIECE, plain)
+class Packer:
+    """Packs one thread's runs of chunks, and spends little on files that do not shrink."""
+
+    def __init__(self, codec: Codec) -> None:
+        self._codec = codec
+        self._digest = ""
+        self._misses = self._runs = 0
+
+    def pack(self, digest: str, chunks: Sequence[Buffer]) -> Frame | None:
+        """A frame of neighbouring chunks of that file, or None if it would be no shorter than they are."""
+        if digest != self._digest:
+            self._digest, self._misses = digest, 0
+        self._runs += 1
+        if self._misses >= PATIENCE_CHUNKS and self._runs % SAMPLE_RUNS:
+            return None
+        room, at = buffers.take(sum(map(len, chunks))), 0
+        sizes, unpacked = [], []
+        for chunk in chunks:
+            if not (size := self._codec.pack(chunk, room[at : at + len(chunk) - 1])):
+                size = len(chunk)
+                unpacked.append((at, chunk))
+            sizes.append(size)
+            at += size
+        if len(unpacked) == len(chunks):
+            self._misses += len(chunks)
+            return None
+        self._misses = 0
+        for start, chunk in unpacked:
+            room[start : start + len(chunk)] = chunk
+        return Frame(Kind.PIECES, room[:at], 0.0, sizes)
 
 
-def unpack(frame: Frame, codec: Codec | None, into: memoryview) -> memoryview:
-    """`into` has the chunk's size."""
-    if codec is None or len(frame.body) >= len(into):
-        raise ProtocolError(f"unexpected packed frame of {len(frame.body)} bytes")
-    try:
-        codec.unpack(frame.body, into)
-    except ValueError as error:
-        raise ProtocolError(f"a packed frame is damaged: {error}") from None
-    return into
+def unpack(frame: Frame, plain_sizes: Sequence[int], codec: Codec | None) -> list[Buffer]:
+    """The plain bytes of each piece in the frame. A piece is packed if it is shorter than those."""
+    pieces, body = [], memoryview(frame.body)
+    room = buffers.take(0 if len(body) == sum(plain_sizes) else sum(plain_sizes))
+    for size, plain_size in zip(frame.sizes, plain_sizes, strict=True):
+        piece, body = body[:size], body[size:]
+        if size != plain_size:
+            if codec is None or size > plain_size or not room:
+                raise ProtocolError(f"unexpected piece of {size} bytes instead of {plain_size}")
+            try:
+                codec.unpack(piece, room[:plain_size])
+            except ValueError as error:
+                raise ProtocolError(f"a packed piece is damaged: {error}") from None
+            piece, room = room[:plain_size], room[plain_size:]
+        pieces.append(piece)
+    return [*pieces]

@@ -5,7 +5,7 @@ from itertools import islice
 
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import Frame, Kind, ProtocolError, Scratch
+from weightline.transfer.frames import MAX_TABLE_BYTES, RUN_BYTES, Frame, Kind, ProtocolError
 from weightline.transfer.packing import unpack
 from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
@@ -21,7 +21,9 @@ from weightline.transfer.wire import (
 )
 
 WINDOW_S = 0.05
-MAX_WINDOW_BYTES = 16 * 1024 * 1024
+MAX_WINDOW_BYTES = 64 * 1024 * 1024
+RUNS_IN_WINDOW = 3
+"""No chunk of a frame is forwarded before all have come, so it joins only what arrives in 16 ms."""
 
 
 class PeerSource:
@@ -37,7 +39,8 @@ class PeerSource:
     ) -> None:
         self._stripe = stripe
         self._codec = context.codec
-        self._unpacked = Scratch()
+        self._most_bytes = MAX_MESSAGE_BYTES
+        """The longest run that the peer has been allowed."""
         self._stream = context.streams.connect(peer, timeout_s, cancelled)
         try:
             if self._stream.peer.credential in context.revoked:
@@ -57,32 +60,46 @@ class PeerSource:
             self._stream.limit_in_flight(bytes_per_s)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        # This peer was chosen for one stripe. For any other it may be waiting on us, so those must not block.
-        requests = (
-            ChunkRequest(
-                run[0].file.entry.digest, run[0].chunk, len(run), awaited, run[0].stripe == self._stripe
+        run_bytes = min(int(window_bytes / RUNS_IN_WINDOW), RUN_BYTES)
+        frames = []
+        for run in runs(pieces, window_bytes):
+            file, first = run[0].file.entry, run[0]
+            # This peer was chosen for one stripe. For others it may be waiting on us, so they must not block.
+            blocking = first.stripe == self._stripe
+            joined_bytes = (
+                run_bytes - run_bytes % file.chunk_bytes if run_bytes >= 2 * file.chunk_bytes else 0
             )
-            for run in runs(pieces, window_bytes)
-        )
-        self._stream.send([*map(frame_of, requests)])
+            self._most_bytes = max(self._most_bytes, joined_bytes)
+            frames.append(
+                frame_of(ChunkRequest(file.digest, first.chunk, len(run), awaited, blocking, joined_bytes))
+            )
+        self._stream.send(frames)
 
     def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
+        """One frame, whose length was bounded when its chunks were asked for."""
         before = self._stream.received_bytes
-        frames = self._stream.receive(max(asked[0].size, MAX_MESSAGE_BYTES), KEEPALIVE_S, run_bytes)
-        replies, keepalive = [], None
-        for frame in frames:
-            if frame.kind != Kind.MESSAGE:
-                replies.append(frame)
-                keepalive = None
-            elif isinstance(message := message_in(frame), Keepalive):
-                keepalive = message
-            else:
+        frame = self._stream.receive(max(asked[0].size, self._most_bytes) + MAX_TABLE_BYTES, KEEPALIVE_S)
+        arrived_bytes = self._stream.received_bytes - before
+        if frame is None:
+            return Delivery((), arrived_bytes)
+        if frame.kind == Kind.MESSAGE:
+            if not isinstance(message := message_in(frame), Keepalive):
                 raise ProtocolError(f"unexpected {message!r}")
-        if len(replies) > len(asked):
+            return Delivery((), arrived_bytes, frame.starved_s, message)
+        if frame.kind == Kind.NOT_AVAILABLE and asked[0].stripe != self._stripe:
+            return Delivery([Answer(None, 0)], arrived_bytes, frame.starved_s)
+        if frame.kind == Kind.PIECE and len(frame.body) == asked[0].size:
+            frame = Frame(Kind.PIECES, frame.body, frame.starved_s, (len(frame.body),))
+        elif frame.kind != Kind.PIECES:
+            raise ProtocolError(f"unexpected frame of kind {frame.kind} and {len(frame.body)} bytes")
+        plain_sizes = [piece.size for piece in islice(asked, len(frame.sizes))]
+        if len(plain_sizes) < len(frame.sizes) or sum(plain_sizes) > max(asked[0].size, self._most_bytes):
             raise ProtocolError("it sent more than was asked for")
-        answers = self._answers(replies, [*islice(asked, len(replies))])
-        starved_s = sum(frame.starved_s for frame in frames)
-        return Delivery(answers, self._stream.received_bytes - before, starved_s, keepalive)
+        answers = [*map(Answer, unpack(frame, plain_sizes, self._codec), frame.sizes)]
+        # An agent of 0.3.0 has not tried to pack them.
+        return Delivery(
+            answers, arrived_bytes, frame.starved_s, None, frame if self._stream.is_current else None
+        )
 
     def complain(self, piece: Piece) -> None:
         self._stream.send([frame_of(Complaint(piece.file.entry.digest, piece.chunk))])
@@ -92,21 +109,3 @@ class PeerSource:
 
     def close(self) -> None:
         self._stream.close()
-
-    def _answers(self, frames: list[Frame], pieces: list[Piece]) -> list[Answer]:
-        answers, pairs = [], [*zip(frames, pieces, strict=True)]
-        room = self._unpacked.take(
-            sum(piece.size for frame, piece in pairs if frame.kind == Kind.PACKED_PIECE)
-        )
-        for frame, piece in pairs:
-            size = len(frame.body)
-            if frame.kind == Kind.PIECE and size == piece.size:
-                answers.append(Answer(frame.body, size))
-            elif frame.kind == Kind.PACKED_PIECE:
-                answers.append(Answer(unpack(frame, self._codec, room[: piece.size]), size))
-                room = room[piece.size :]
-            elif frame.kind == Kind.NOT_AVAILABLE and piece.stripe != self._stripe:
-                answers.append(Answer(None, 0))
-            else:
-                raise ProtocolError(f"unexpected frame of kind {frame.kind} and {size} bytes")
-        return answers

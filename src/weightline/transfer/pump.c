@@ -1,15 +1,16 @@
-// Moves a run of frames between a socket and memory in one call, so that Python gives up the GIL once.
-// Of the protocol it knows only where a header keeps the body's length. pump.py declares the same interface.
+// Moves a frame between a socket or a file and memory in one call, so that Python gives up the GIL once.
+// Of the protocol it knows only where a header keeps the body's length. native.py declares the same interface.
 //
 // The socket must not block. Failures are returned as negative error numbers.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <stdint.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <time.h>
+#include <unistd.h>
 
 enum {
     HEADER_BYTES = 9,
@@ -42,20 +43,9 @@ static int64_t frame_bytes(const uint8_t *header, int tag_bytes) {
     return HEADER_BYTES + tag_bytes + ((int64_t)header[1] << 24 | header[2] << 16 | header[3] << 8 | header[4]);
 }
 
-// The size of the next frame if all of it has arrived, and otherwise 0.
-static int64_t waiting_frame_bytes(int socket, int tag_bytes) {
-    uint8_t header[HEADER_BYTES];
-    int waiting;
-    if (ioctl(socket, FIONREAD, &waiting) || waiting < HEADER_BYTES) return 0;
-    if (recv(socket, header, HEADER_BYTES, MSG_PEEK) != HEADER_BYTES) return 0;
-    return frame_bytes(header, tag_bytes) <= waiting ? frame_bytes(header, tag_bytes) : 0;
-}
-
-// `into` holds the first `filled` bytes of a frame. Reads the rest of it, and then any frames that have
-// arrived whole, as long as they all fit in `run_bytes`. Returns how many bytes `into` then holds.
+// `into` holds the first `filled` bytes of a frame. Reads the rest, and returns how many bytes it then holds.
 // It returns early, with the frame unfinished, after `wait_ms` or if the frame exceeds `capacity`.
-int64_t pump_receive(int socket, uint8_t *into, int64_t filled, int64_t capacity, int64_t run_bytes,
-                     int tag_bytes, int wait_ms) {
+int64_t pump_receive(int socket, uint8_t *into, int64_t filled, int64_t capacity, int tag_bytes, int wait_ms) {
     int64_t deadline_ms = now_ms() + wait_ms, end;
     while (filled < (end = filled < HEADER_BYTES ? HEADER_BYTES : frame_bytes(into, tag_bytes))) {
         if (end > capacity) return filled;
@@ -71,10 +61,6 @@ int64_t pump_receive(int socket, uint8_t *into, int64_t filled, int64_t capacity
         if (filled && !wait_for_bytes(socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
         int error = wait_for_bytes(socket, 1, deadline_ms);
         if (error && error != -ETIMEDOUT) return error;
-    }
-    for (int64_t size; filled < run_bytes && (size = waiting_frame_bytes(socket, tag_bytes)); filled += size) {
-        if (filled + size > least(run_bytes, capacity)) break;
-        if (recv(socket, into + filled, size, 0) != size) return -EPROTO;
     }
     return filled;
 }
@@ -98,4 +84,14 @@ int64_t pump_send(int socket, const uint8_t *head, int64_t head_bytes, const uin
                   int timeout_ms) {
     int error = send_all(socket, head, head_bytes, body_bytes ? MSG_MORE : 0, timeout_ms);
     return error ? error : send_all(socket, body, body_bytes, 0, timeout_ms);
+}
+
+// Opens a file, reads from it and closes it. Returns how many bytes were read.
+int64_t pump_read(const char *path, uint8_t *into, int64_t count, int64_t offset) {
+    int file = open(path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) return -errno;
+    int64_t got = pread(file, into, count, offset);
+    if (got < 0) got = -errno;
+    close(file);
+    return got;
 }

@@ -1,6 +1,7 @@
 """Everything that peers may read from this machine, by digest."""
 
 import threading
+from collections.abc import Iterable
 
 from weightline.transfer.files import ArrivingFile, StoredFile
 from weightline.transfer.wire import CHUNK_LIST
@@ -32,18 +33,18 @@ class ServedFiles:
             return whole
         arriving = self._arriving.get(digest, ())
         for file in arriving[1:]:
-            if CHUNK_LIST <= index < file.chunk_count and file.holds(index):
+            if CHUNK_LIST <= index < file.chunk_count and file.offers(index, packed=True):
                 return file
         return arriving[0] if arriving else None
 
-    def wait_for(self, digest: str, index: int, timeout_s: float) -> None:
-        """Returns once the piece is held, or at the timeout."""
+    def wait_for(self, digest: str, index: int, timeout_s: float, *, packed: bool) -> None:
+        """Returns once the piece may be on offer, or at the timeout."""
         key = (digest, index)
         waiter = threading.Lock()
         waiter.acquire()
         with self._lock:
             file = self.find(digest, index)
-            if file and index < file.chunk_count and file.holds(index):
+            if file and index < file.chunk_count and file.offers(index, packed=packed):
                 return
             waiters = self._waiting.setdefault(key, [])
             waiters.append(waiter)
@@ -56,8 +57,9 @@ class ServedFiles:
     def is_awaited(self, digest: str, index: int) -> bool:
         return (digest, index) in self._waiting
 
-    def announce(self, digest: str, index: int) -> None:
-        """Call after the piece has become held."""
+    def announce(self, digest: str, indexes: Iterable[int]) -> None:
+        """Call after the pieces have come on offer."""
         with self._lock:
-            for waiter in self._waiting.pop((digest, index), ()):
-                waiter.release()
+            for index in indexes:
+                for waiter in self._waiting.pop((digest, index), ()):
+                    waiter.release()

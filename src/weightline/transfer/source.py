@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 from weightline.common.chunks import Buffer
+from weightline.transfer.frames import Frame
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
@@ -25,6 +26,8 @@ class Delivery(NamedTuple):
     """Everything that crossed the link, including parts of pieces that are still to be answered."""
     starved_s: float = 0.0
     keepalive: Keepalive | None = None
+    frame: Frame | None = None
+    """The answers as a peer sent them, if they can be forwarded in that form. It stays valid."""
 
 
 class Source(Protocol):

@@ -14,10 +14,19 @@ from weightline.common.chunks import Buffer
 from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
-from weightline.transfer import native, pump, tls
+from weightline.transfer import buffers, native, pump, tls
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.dialing import dial
-from weightline.transfer.frames import HEADER, TAG_BYTES, Frame, FrameCipher, ProtocolError, Scratch
+from weightline.transfer.frames import (
+    HEADER,
+    TAG_BYTES,
+    Frame,
+    FrameCipher,
+    Kind,
+    ProtocolError,
+    head_of,
+    read_table,
+)
 
 QUEUE_S = 0.08
 """Less starves a connection whose acknowledgements wait behind data that goes the other way."""
@@ -28,6 +37,8 @@ MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
+_NEAR_S = 0.002
+_NOTHING = memoryview(b"")
 _TLS_RECORD = 0x17
 """The first byte of an encrypted TLS alert. No frame is of that kind."""
 
@@ -39,7 +50,7 @@ class UnreachableError(ConnectionError):
 class Transport(Protocol):
     """Moves the bytes of frames. pump.c describes both calls."""
 
-    def receive(self, into: memoryview, filled: int, run_bytes: int, wait_s: float) -> int: ...
+    def receive(self, into: memoryview, filled: int, wait_s: float) -> int: ...
 
     def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None: ...
 
@@ -48,6 +59,8 @@ class Stream:
     """One connection. Every failure is an OSError."""
 
     peer: Identity
+    is_current = False
+    """The other end is newer than 0.3.0."""
     _transport: Transport
 
     def __init__(self, connection: socket.socket, gate: PartitionSwitch, timeout_s: float) -> None:
@@ -61,7 +74,10 @@ class Stream:
         self._sealer: FrameCipher | None = None
         self._opener: FrameCipher | None = None
         self._tag_bytes = self._filled = 0
-        self._incoming, self._opened, self._outgoing = Scratch(), Scratch(), Scratch()
+        self._incoming = _NOTHING
+        """The frame that is arriving, of which `_filled` bytes are here."""
+        self._outgoing: list[tuple[bytes, Buffer]] = []
+        self._buffer_pool: object = buffers.shared_pool()
 
     def authenticate(self, context: Context, *, client: bool) -> None:
         self._pass_gate(sending=True)
@@ -75,56 +91,76 @@ class Stream:
         if session.protocol == tls.SEALED:
             self._sealer, self._opener = session.ciphers()
             self._tag_bytes = TAG_BYTES
+        self.is_current = bool(session.protocol)
         self._transport = pump.Pump(self._socket, self._tag_bytes) if session.protocol else session
 
-    def receive(self, max_body_bytes: int, wait_s: float, run_bytes: int = 0) -> list[Frame]:
-        """The next frame, or none after `wait_s`. The bodies are valid until the next call.
-
-        Frames that have arrived behind it come too, as long as all fit in `run_bytes`.
-        """
+    def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
+        """The next frame, or None after `wait_s`."""
         self._check_open()
         if not self._gate.can_receive:
             time.sleep(min(wait_s, POLL_S))
-            return []
+            return None
         overhead = HEADER.size + self._tag_bytes
-        capacity = max(max_body_bytes + overhead, run_bytes, self._filled)
-        incoming = self._incoming.take(capacity, self._filled)
-        filled = self._transport.receive(incoming, self._filled, run_bytes, wait_s)
+        if len(self._incoming) < max_body_bytes + overhead:
+            begun, self._incoming = self._incoming[: self._filled], buffers.take(max_body_bytes + overhead)
+            self._incoming[: len(begun)] = begun
+        filled = self._transport.receive(self._incoming, self._filled, wait_s)
         self.received_bytes += filled - self._filled
         self._filled = filled
         if filled < HEADER.size:
-            return []
-        kind, size, _ = HEADER.unpack_from(incoming)
+            return None
+        kind, size, starved_s = HEADER.unpack_from(self._incoming)
         if kind == _TLS_RECORD:
             raise PermissionError("it refused this machine's certificate")
         if size > max_body_bytes:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
         if filled < size + overhead or not self._gate.can_receive:
-            return []
-        self._filled = 0
-        return self._split(incoming[:filled])
+            return None
+        whole, self._incoming, self._filled = self._incoming[:filled], _NOTHING, 0
+        sizes, table_bytes = read_table(whole[HEADER.size :][:size]) if kind == Kind.PIECES else ((), 0)
+        head, body = whole[: HEADER.size + table_bytes], whole[HEADER.size + table_bytes :]
+        if self._opener:
+            sealed, body = body, buffers.take(size - table_bytes)
+            self._opener.open(head, sealed, body)
+        return Frame(kind, body, starved_s, sizes)
 
     def receive_one(self, max_body_bytes: int) -> Frame:
         """Raises TimeoutError unless a whole frame comes within the timeout."""
         deadline = time.monotonic() + self.timeout_s
         while (left_s := deadline - time.monotonic()) > 0:
-            if frames := self.receive(max_body_bytes, left_s):
-                return frames[0]
+            if frame := self.receive(max_body_bytes, left_s):
+                return frame
         raise TimeoutError("timed out")
 
     def send(self, frames: Sequence[Frame]) -> None:
-        self._pass_gate(sending=True)
+        self.queue(frames)
+        self.flush()
+
+    def queue(self, frames: Sequence[Frame]) -> None:
+        """Seals them, so the caller can let go of their memory before it waits for a slow peer."""
+        parts = [(head_of(frame), frame.body) for frame in frames]
         if self._sealer is None:
-            for kind, body, starved_s in frames:
-                self._transport.send(HEADER.pack(kind, len(body), starved_s), body, self.timeout_s)
+            self._outgoing += parts
             return
-        outgoing, at = self._outgoing.take(sum(HEADER.size + len(f.body) + TAG_BYTES for f in frames)), 0
-        for kind, body, starved_s in frames:
-            start = at + HEADER.size
-            outgoing[at:start] = header = HEADER.pack(kind, len(body), starved_s)
+        sealed, at = buffers.take(sum(len(head) + len(body) + TAG_BYTES for head, body in parts)), 0
+        for head, body in parts:
+            start = at + len(head)
+            sealed[at:start] = head
             at = start + len(body) + TAG_BYTES
-            self._sealer.seal(header, body, outgoing[start:at])
-        self._transport.send(b"", outgoing, self.timeout_s)
+            self._sealer.seal(head, body, sealed[start:at])
+        self._outgoing.append((b"", sealed))
+
+    def flush(self) -> None:
+        self._pass_gate(sending=True)
+        while self._outgoing:
+            self._transport.send(*self._outgoing.pop(0), self.timeout_s)
+
+    def avoid_bbr(self) -> None:
+        """Takes CUBIC instead of BBR on a short path, if the kernel allows, since BBR's timers are costly."""
+        algorithm = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+        if algorithm.startswith(b"bbr") and self._round_trip_s() < _NEAR_S:
+            with suppress(OSError):
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
 
     def limit_in_flight(self, bytes_per_s: float) -> None:
         """Lets the peer fill the path at twice that rate, but put only QUEUE_S of it into queues.
@@ -132,9 +168,7 @@ class Stream:
         A machine's senders would otherwise overflow its link's queue together, and each loss holds up a whole
         subtree. The kernel widens the window again by itself, so this must be repeated.
         """
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP_US.size)
-        round_trip_s = _LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6
-        window = max(round(bytes_per_s * (2 * round_trip_s + QUEUE_S)), MIN_IN_FLIGHT_BYTES)
+        window = max(round(bytes_per_s * (2 * self._round_trip_s() + QUEUE_S)), MIN_IN_FLIGHT_BYTES)
         was_limited, self._limited = self._limited, window < MAX_IN_FLIGHT_BYTES
         if self._limited or was_limited:
             clamp = window if self._limited else _NO_CLAMP
@@ -148,21 +182,12 @@ class Stream:
 
     def close(self) -> None:
         self._aborted = True
+        self._incoming, self._outgoing, self._buffer_pool = _NOTHING, [], None
         self._socket.close()
 
-    def _split(self, rest: memoryview) -> list[Frame]:
-        frames = []
-        opened = self._opened.take(len(rest) if self._opener else 0)
-        while rest:
-            kind, size, starved_s = HEADER.unpack_from(rest)
-            end = HEADER.size + size + self._tag_bytes
-            body = rest[HEADER.size : end]
-            if self._opener:
-                self._opener.open(rest[: HEADER.size], body, opened[:size])
-                body, opened = opened[:size], opened[size:]
-            frames.append(Frame(kind, body, starved_s))
-            rest = rest[end:]
-        return frames
+    def _round_trip_s(self) -> float:
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP_US.size)
+        return float(_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
 
     def _check_open(self) -> None:
         if self._aborted:

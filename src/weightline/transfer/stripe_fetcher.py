@@ -49,7 +49,7 @@ class StripeFetcher:
         self._stripe = stripe
         self._stop = stop
         self._observe = observe
-        self._mover = Mover(context, copy, stop)
+        self._mover = Mover(context, copy, stripe, stop)
         self._planned = route.peers[:1]
         self._news: deque[events.Event] = deque()
         self._wake = threading.Event()
@@ -91,6 +91,7 @@ class StripeFetcher:
                 action = self.machine.next_action(self._window_bytes, now)
                 if outcome := self._perform(action):
                     self.machine.handle(outcome, time.monotonic())
+                self._context.cores.charge()
                 if self._context.pool.wanted:
                     is_barren = self.machine.chunks_kept == kept
                     if isinstance(action, events.Wait) and not self._source:

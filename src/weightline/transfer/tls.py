@@ -93,7 +93,7 @@ class Session:
         clients, servers = FrameCipher(keys[:KEY_BYTES]), FrameCipher(keys[KEY_BYTES:])
         return (clients, servers) if self._client else (servers, clients)
 
-    def receive(self, into: memoryview, filled: int, run_bytes: int, wait_s: float) -> int:
+    def receive(self, into: memoryview, filled: int, wait_s: float) -> int:
         deadline = time.monotonic() + wait_s
         while True:
             end = HEADER.size + (HEADER.unpack_from(into)[1] if filled >= HEADER.size else 0)

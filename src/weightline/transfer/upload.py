@@ -10,15 +10,18 @@ from contextlib import closing
 from functools import partial
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from weightline.common import threads
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer import buffers
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import StoredFile
-from weightline.transfer.frames import RUN_BYTES, Frame, Kind, ProtocolError, Scratch
-from weightline.transfer.packing import Codec, frame_for
+from weightline.transfer.frames import MAX_PIECES, RUN_BYTES, Frame, Kind, ProtocolError
+from weightline.transfer.packing import Packer
 from weightline.transfer.stream import Stream
 from weightline.transfer.wire import (
     CHUNK_LIST,
@@ -29,6 +32,7 @@ from weightline.transfer.wire import (
     Hello,
     HelloReply,
     Keepalive,
+    Message,
     frame_of,
     message_in,
 )
@@ -36,12 +40,11 @@ from weightline.transfer.wire import (
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 96
-"""Each costs a thread and two runs of memory. A plan gives a machine at most 8 for each version."""
+"""Each costs a thread and one frame of memory. A plan gives a machine one for each stripe of a version."""
 HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
-RUN_S = 0.02
 _ABSENT = Keepalive(absent=True)
 _YIELDING = Keepalive(
     reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for")
@@ -114,84 +117,118 @@ class Uploads:
 
 
 class Upload:
-    """One connection's conversation. A run takes one turn at the GIL to be read and one to be sent."""
+    """One connection's conversation. It sends frames from the ring where it can, and otherwise from files."""
 
     def __init__(self, uploads: Uploads, stream: Stream) -> None:
         self._uploads = uploads
         self._context = uploads.context
         self._stream = stream
         self._rack = ""
-        self._codec: Codec | None = None
-        self._plain, self._packed = Scratch(), Scratch()
+        self._packer: Packer | None = None
+        self._next: Message | None = None
+        """A message that was read ahead."""
         self._keepalive_at = self._refused_at = 0.0
         self._starved_s = 0.0
-        self._run_bytes = 0
+        self._is_tuned = False
 
     def run(self) -> None:
-        while True:
-            match message_in(self._stream.receive_one(MAX_MESSAGE_BYTES)):
-                case ChunkRequest() as request:
-                    index = request.first
-                    while index < request.first + request.count:
-                        index += self._answer(request, index)
-                case Hello() as hello:
-                    self._greet(hello)
-                case Complaint(digest, index):
-                    return self._check(digest, index)
-                case other:
-                    raise ProtocolError(f"unexpected {other!r}")
+        try:
+            while True:
+                message, self._next = self._next, None
+                match message or message_in(self._stream.receive_one(MAX_MESSAGE_BYTES)):
+                    case ChunkRequest() as request:
+                        self._serve(request)
+                    case Hello() as hello:
+                        self._greet(hello)
+                    case Complaint(digest, index):
+                        return self._check(digest, index)
+                    case other:
+                        raise ProtocolError(f"unexpected {other!r}")
+        finally:
+            self._context.ring.follow(self, None)
 
     def _greet(self, hello: Hello) -> None:
         self._rack, codec = hello.rack, self._context.codec
-        self._codec = codec if codec and codec.name == hello.packed else None
+        self._packer = Packer(codec) if codec and codec.name == hello.packed else None
         if hello.plain:
             self._stream.send([frame_of(HelloReply(plain=False))])
         self._stream.timeout_s = IDLE_S
 
-    def _answer(self, request: ChunkRequest, first: int) -> int:
-        """Sends that piece, with those after it that are held. Returns how many were answered."""
-        self._keepalive_at = time.monotonic() + KEEPALIVE_S
-        file = self._wait_for(request, first)
-        if file is None:
-            self._stream.send([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
-            return 1
-        if request.awaited:
+    def _serve(self, request: ChunkRequest) -> None:
+        # On a slow link that is not the agent's own cap, BBR may be keeping the queues short.
+        if not self._is_tuned and (request.run_bytes or self._context.outbound.is_capped):
+            self._is_tuned = True
+            self._stream.avoid_bbr()
+        index = request.first
+        while index < request.first + request.count:
+            self._keepalive_at = time.monotonic() + KEEPALIVE_S
+            if file := self._wait_for(request, index):
+                run_chunks = min(min(request.run_bytes, RUN_BYTES) // file.entry.chunk_bytes, MAX_PIECES)
+                if index + run_chunks > request.first + request.count:
+                    request = self._extended(request)
+                end = min(index + max(run_chunks, 1), request.first + request.count, file.chunk_count)
+                index += self._queue_run(file, index, end if index != CHUNK_LIST else 0, request.awaited)
+            else:
+                self._stream.queue([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
+                index += 1
+            self._stream.flush()
+            self._context.cores.charge()
+
+    def _extended(self, request: ChunkRequest) -> ChunkRequest:
+        """Joins the next request to it, if that has come and continues it.
+
+        Runs would otherwise be cut at the ends of requests, and get shorter at every hop.
+        """
+        if self._next is None and (frame := self._stream.receive(MAX_MESSAGE_BYTES, 0)):
+            self._next = following = message_in(frame)
+            if isinstance(following, ChunkRequest) and request.first != CHUNK_LIST:
+                same = following.digest == request.digest and following.blocking == request.blocking
+                if same and following.first == request.first + request.count:
+                    self._next = None
+                    return replace(following, first=request.first, count=request.count + following.count)
+        return request
+
+    def _queue_run(self, file: StoredFile, first: int, end: int, awaited: bool) -> int:
+        """Queues that piece and as many of those before `end` as are at hand, and returns their number."""
+        if awaited:
             self._uploads.awaited_at = time.monotonic()
-        sizes = self._run_sizes(file, first, request.first + request.count)
-        began_at = time.monotonic()
-        self._send(self._read(file, first, sum(sizes)), sizes, None if first == CHUNK_LIST else self._codec)
-        # Runs grow only while they go quickly, so a slow disk or a slow peer is served chunk by chunk.
-        is_quick = time.monotonic() < began_at + RUN_S and not self._context.outbound.is_capped
-        self._run_bytes = min(max(2 * sum(sizes), self._run_bytes), RUN_BYTES) if is_quick else 0
-        return len(sizes)
-
-    def _run_sizes(self, file: StoredFile, first: int, end: int) -> list[int]:
-        sizes = [file.piece_bytes(first)]
-        if first != CHUNK_LIST:
-            end = min(end, file.chunk_count, first + self._run_bytes // file.entry.chunk_bytes)
-            sizes += map(file.piece_bytes, takewhile(file.holds, range(first + 1, end)))
-        return sizes
-
-    def _send(self, plain: memoryview, sizes: list[int], codec: Codec | None) -> None:
-        room = self._packed.take(len(plain) if codec else 0)
-        frames, due = [], 0.0
-        for size in sizes:
-            frames.append(frame_for(plain[:size], codec, room[:size]))
-            plain, room = plain[size:], room[size:]
-            due = self._context.outbound.reserve(len(frames[-1].body), size, self._rack)
+        if kept := file.kept(first, packed=self._packer is not None):
+            frame = kept.part(first, end)
+            if end >= kept.chunks.stop:
+                self._context.ring.taken(kept, self)
+        elif file.holds(first):
+            frame = self._frame_from_file(file, first, end)
+        else:
+            return 0  # It has left the ring and is about to be written.
+        count = len(frame.sizes)
+        plain_bytes = sum(map(file.piece_bytes, range(first, first + count)))
+        due = self._context.outbound.reserve(len(frame.body), plain_bytes, self._rack)
         while (now := time.monotonic()) < due:
             time.sleep(max(min(due, self._keepalive_at) - now, 0))
             if due > self._keepalive_at:
                 self._keep_alive(Keepalive())
-        frames[0] = frames[0]._replace(starved_s=self._take_starved_s())
-        self._stream.send(frames)
+        kind = Kind.PIECE if count == 1 and len(frame.body) == plain_bytes else Kind.PIECES
+        self._stream.queue([Frame(kind, frame.body, self._take_starved_s(), frame.sizes)])
+        return count
+
+    def _frame_from_file(self, file: StoredFile, first: int, end: int) -> Frame:
+        sizes = [*map(file.piece_bytes, takewhile(file.holds, range(first, end)))]
+        plain, step = self._read(file, first, sum(sizes)), file.entry.chunk_bytes
+        if self._packer and first != CHUNK_LIST:
+            chunks = [plain[at : at + step] for at in range(0, len(plain), step)]
+            if packed := self._packer.pack(file.entry.digest, chunks):
+                return packed
+        return Frame(Kind.PIECES, plain, 0.0, sizes)
 
     def _wait_for(self, request: ChunkRequest, index: int) -> StoredFile | None:
+        packed = self._packer is not None
         while True:
             now = time.monotonic()
             file = self._find(request.digest, index)
             yielding = not request.awaited and now < self._uploads.awaited_at + KEEPALIVE_S
-            if file and file.holds(index) and not yielding:
+            if file and file.stripe_of and request.blocking:
+                self._context.ring.follow(self, file.stripe_of(index))
+            if file and file.offers(index, packed=packed) and not yielding:
                 return file
             if not request.blocking and (now >= self._keepalive_at or now < self._refused_at + PIPELINED_S):
                 self._refused_at = now
@@ -201,7 +238,7 @@ class Upload:
             if yielding:
                 time.sleep(KEEPALIVE_S)
             else:
-                self._context.served.wait_for(request.digest, index, self._keepalive_at - now)
+                self._context.served.wait_for(request.digest, index, self._keepalive_at - now, packed=packed)
             self._starved_s += time.monotonic() - now
 
     def _find(self, digest: str, index: int) -> StoredFile | None:
@@ -220,7 +257,7 @@ class Upload:
 
     def _read(self, file: StoredFile, first: int, size: int) -> memoryview:
         """A shortage of descriptors is waited out, for as long as the peer stays."""
-        into = self._plain.take(size)
+        into = buffers.take(size)
         while True:
             try:
                 file.read(first, into)

@@ -37,6 +37,8 @@ class ChunkRequest(Data, tag="want"):
     """Some start waits for these bytes."""
     blocking: bool = field(name="patient")
     """If not, a piece that does not come within KEEPALIVE_S is answered with NOT_AVAILABLE."""
+    run_bytes: int = 0
+    """Neighbouring chunks may be joined in one frame, up to this many plain bytes."""
 
 
 class Complaint(Data, tag="complaint"):

@@ -1,0 +1,29 @@
+"""Holding transfers to a share of the machine's cores, since they run beside servers."""
+
+import os
+import threading
+import time
+
+from weightline.common.rate_limiter import RateLimiter
+
+LEAST_CORES = 4
+SHARE_OF_MACHINE = 0.25
+
+
+class CoreBudget:
+    """A limit on the processor time of all the threads that charge it, the kernel's work for them included.
+
+    It is an average over some tens of milliseconds. Threads stay free to run on whichever cores are idle.
+    """
+
+    def __init__(self, cores: float | None) -> None:
+        self.cores = cores or max(LEAST_CORES, (os.cpu_count() or 1) * SHARE_OF_MACHINE)
+        self._nanoseconds = RateLimiter(self.cores * 1e9)
+        self._thread = threading.local()
+
+    def charge(self) -> None:
+        """Pays for what this thread has used since it last did, and sleeps if the budget is overdrawn."""
+        paid_ns = getattr(self._thread, "paid_ns", 0)
+        self._thread.paid_ns = used_ns = time.thread_time_ns()
+        if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
+            time.sleep(delay)
