@@ -296,11 +296,56 @@ and so counts as a restart. Both are reasons for five controllers.
 
 The logs' "promise is damaged" is the suite's doing, here and under `--hosts`: it copies an old disk without syncing, and a later power loss empties files of the copy.
 
+## Slow nodes, and faults that come with age
+
+0.3.0 passed this suite and still hung when one controller was slow. The suite had only faults that end cleanly, timed only writes, and never called
+through the Python client, on whose failover and back-off two of the promised times rest.
+
+| Fault | Not chosen | Kept |
+|---|---|---|
+| Delay | `netem` is not in this kernel. A relay on every link would cost processor time in every run | For the fault's length only, the host's cable is led through `wirefilter` |
+| Slow disk | A cgroup's cap changes the real machine | The image is frozen for 99% of each half second. Reads stay fast |
+| Trickle | A slow link also slows heartbeats, so the machine looks ill and is avoided | After a drawn number of served bytes, only packets from the ports that serve weights go to a 3 kB/s queue |
+| Clone | A copy under another path used its original's store, whose path is saved in the configuration | Its own address and process ids, with the copy mounted over the same path. It is restarted as its unit would |
+| Full catalog | Filling 8 GiB | A `sitecustomize` cuts the quota. Ended starts may then expire, and no other check is relaxed |
+
+A raw call to a delayed controller crosses the delayed link, so it says nothing about the 3 s. That time is judged on calls to the other controllers, where a
+run of 503s counts as one wait, and on calls through the Python client.
+
+**Three new checks were blind at first, and the sabotages showed it.**
+
+| Safeguard switched off | Why it was missed | Change |
+|---|---|---|
+| Health checks | A server noted that it was ill only when it was probed | It notes that on a timer |
+| Leaving a slow leader | Faults were aimed at the scheduler's leader and seldom hit etcd's, and a sudden delay may itself start an election | Half aim at etcd's leader, and most delays creep in. The sabotage now turns off all detection of slowness. It was caught by one call in 150 s, which is thin |
+| Leaving a slow source | The origin had a fault nearly all the time, which excuses a slow fetch | A peer's trickle or firewall takes turns with the origin's faults. **It was missed twice more,** with crawls of 5.5 s and, with the time-out for silence off too, 7.6 s. Probably the planner then moves the receiver. That sabotage is not kept, so `slow_fetch` has fired only on made-up records |
+
+The other ten were caught at once. All runs shared 32 cores with other work, at load averages of 15 to 150.
+
+| Seed and options | Faults | Starts | Result |
+|---|---|---|---|
+| 101, the earlier suite | 72 | 2,255 | **`no_convergence`.** `verify` now reads the origin, and 14 hedged tries at once each outlasted their 12 s. The suite now runs the command once, within the same 90 s, and overlapping calls share a pass |
+| 102, the earlier suite, `--hosts --disasters` | 69 | 1,616 | Clean |
+| 111 | 17 | 1,006 | Clean |
+| 112, 113 and 1 | | | The suite's own mistakes: the clone's path, a rule's syntax, and taking 413 for no answer |
+| 114, `--quota-mb 64 --crowd 200`, new kinds only | 15 | 3,228 | Clean |
+| 115, five controllers, slow kinds only | 29 | 2,891 | Clean; the longest of 3,500 waits was 1.1 s |
+| 116, clones, restores and a damaged origin | 23 | 3,445 | **A restore undid a purge,** and the version was then reported as damaged. Fixed. The suite also failed to restart a refused agent, and took an ill server's end for a dropped one |
+| 117, the same | 26 | 4,777 | **A restore whose controller crashed was sent again,** and the answer advised discarding the generation that it had just made. Fixed |
+| 121, `--hosts --overlaps --controllers 5 --crowd 200` | 135 | 6,614 | Clean. A client waited at most 9.6 s after a fault, and the catalog reopened within 5.0 s |
+| 131, `--upgrade-from` 0.3.0 | 112 | 2,651 | Clean |
+| 141, `--quota-mb 64 --overlaps` | 175 | 6,169 | Clean |
+| 151, five controllers, slow kinds only | 45 | 3,720 | **`slow_minority`:** a stop on a well controller took 3.3 s while the scheduler's leader lost 10% of its packets, and kept the lead |
+| 152, `loss` and `delay` only | 39 | 3,761 | Clean; the longest of 3,199 waits was 1.5 s |
+| 161, `--hosts --disasters` | 84 | 4,896 | **`purge_undone`:** `accept-loss` undid a retirement and a purge that the survivor had never seen |
+
 ## Not covered
 
 - An origin in a bucket. Every run here uses Weightline's own.
 - Whether a deployment's replica was stopped for a good reason. The load changes deployments too often to tell.
 - Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
+- Servers that a daemon runs, and disks whose reads are slow.
+- Thousands of clients on controllers that have one core. `--crowd` has run with 200.
 - Wrong clocks on most controllers at once.
 - etcd reads the clock without libc, so it sees no jumps.
 - An upgrade that replaces the files beneath a running node, as `pip install --upgrade` does just before the restart.

@@ -84,8 +84,12 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
         loss.later_versions = [saved, retired]
     if hindrance:
         await hindrance
-    body = {"version": retired, "replicas": 1, "runtime": "plain", "key": load.new_key()}
-    await caller.insist("POST", "/v1/starts", body)
+    await _try_to_start(load, retired)
+
+
+async def _try_to_start(load: Load, version: str) -> None:
+    body = {"version": version, "replicas": 1, "runtime": "plain", "key": load.new_key()}
+    await load.caller.insist("POST", "/v1/starts", body)
 
 
 async def _hinder_recovery(local: Local, load: Load) -> None:
@@ -145,10 +149,12 @@ async def accept_loss(local: Local, load: Load, rng: Random) -> None:
     caller = load.caller
     nodes = rng.sample(local.controllers, len(local.controllers))
     behind, ahead = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
+    retired = await _save_version(load)
     with caller.recorder.fault("kill", *nodes):
         async with _losing_writes(load, "accept_loss") as loss:
             await asyncio.sleep(2)  # A replica may lag, but not by this much.
             await local.act("kill", *behind)
+            await caller.insist("POST", f"/v1/versions/{retired}/retire")
             await loss.add_servers()
             await local.act("kill", *ahead)
             await local.act("restart", *behind)
@@ -157,6 +163,9 @@ async def accept_loss(local: Local, load: Load, rng: Random) -> None:
             await _insist(load, "accept-loss", *sorted(ahead))
         await local.act("restart", *ahead)
         await until(lambda: _all_answer(load, ahead))
+    await all_controllers_vote(caller)
+    await asyncio.sleep(2)
+    await _try_to_start(load, retired)
 
 
 @dataclass

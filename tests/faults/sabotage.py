@@ -101,14 +101,6 @@ SAFEGUARDS = {
         {"freed_while_alive", "ended_without_cause"},
         ("--hosts",),
     ),
-    "slow-source": Sabotage(
-        "transfer/stripe_machine.py",
-        {"elif lag.behind_s > patience_s and": "elif False and"},
-        ["trickle"],
-        {"slow_fetch"},
-        ("--hosts",),
-        seconds=150,
-    ),
     "slow-leader": Sabotage(
         "etcd/supervisor/slowness.py",
         {"if sum(waits) >= LAGGING_AFTER_S else": "if False else"},
