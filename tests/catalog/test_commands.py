@@ -172,6 +172,33 @@ def test_a_restore_undoes_no_purge(up: Up, tmp_path: Path) -> None:
         assert client.verify(version="m:1") == []
 
 
+@pytest.mark.parametrize("remembered_by", ["the origin", "a controller that returns"])
+def test_an_accepted_loss_undoes_no_purge_or_revocation(up: Up, remembered_by: str) -> None:
+    cluster = up(machines=2)
+    publish(cluster, "m:1", warm=0)
+    cluster.fault("kill", "c0", "m1")
+    for words in (("declare-dead", "m1"), ("forget", "m1"), ("retire", "m:1"), ("purge", "m:1")):
+        weightline_json(*words, cluster=cluster)
+
+    def remembers(folder: Path, pattern: str) -> bool:
+        with suppress(FileNotFoundError):
+            return any('"purged"' in path.read_text() for path in folder.rglob(pattern))
+        return False
+
+    eventually(lambda: remembers(cluster.layout.disk("origin"), "*catalogs*.json"))
+    eventually(lambda: remembers(cluster.layout.root / "lab/config/c1", "lasting.json"))
+    cluster.fault("kill", "c1", "c2", *["origin"] * (remembered_by != "the origin"))
+    cluster.fault("restart", "c0")
+    eventually(lambda: weightline_json("catalog", "status", cluster=cluster)["waiting_for"] == ["c1", "c2"])
+    weightline_json("catalog", "accept-loss", "c1", "c2", cluster=cluster)
+    with cluster.client() as client:
+        if remembered_by != "the origin":
+            cluster.fault("restart", "c1")
+            eventually(lambda: len(list(client.machines())) == 1)
+        assert client.get_version("m:1").purged
+        assert [machine.name for machine in client.machines()] == ["m0"]
+
+
 def test_a_purged_version_leaves_the_mirror_and_still_shows_and_guards_its_files(
     up: Up, tmp_path: Path
 ) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -15,12 +16,13 @@ from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.store import Origin
-from weightline.policy.state import Transition
-from weightline.records.commands import SaveVersion
+from weightline.policy.state import CatalogState, Transition
+from weightline.records import commands
 from weightline.records.reasons import Code, WeightlineError
 
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
+_REFUSED_RETRY_S = 10.0
 _FOLDER = f"{layout.FORMAT}/catalogs"
 log = logging.getLogger(__name__)
 
@@ -43,7 +45,12 @@ class Recovery:
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
-        await asyncio.gather(self._keep_on_disk(), self._keep_at_origin(), self._recover_while_leading())
+        await asyncio.gather(
+            self._keep_on_disk(),
+            self._keep_at_origin(),
+            self._recover_while_leading(),
+            self._repeat_own_facts(),
+        )
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
@@ -85,15 +92,44 @@ class Recovery:
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
                     name = manifest.version
-                    command = SaveVersion(
+                    command = commands.SaveVersion(
                         manifest, gpus, 0, purged or name in facts.purged, retired=name in facts.retired
                     )
                     await self._submitter.submit(command)
+            await self._repeat(facts)
+            self._unsaved.append(facts)
+            self._to_save.set()
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)
             raise
         self._problem = ""
+
+    async def _repeat_own_facts(self) -> None:
+        """A controller that was away while a loss was accepted may know what its founder never saw."""
+        catalog, done = self._catalog, None
+        while True:
+            await asyncio.sleep(RETRY_S)
+            if catalog.loaded and (now := (catalog.generation, self._lasting)) != done:
+                with suppress(WeightlineError):
+                    await catalog.barrier()
+                    if self._lasting.cluster != catalog.cluster or await self._repeat(self._lasting):
+                        done = now
+                    else:
+                        await asyncio.sleep(_REFUSED_RETRY_S)
+
+    async def _repeat(self, facts: Lasting) -> bool:
+        """Makes the catalog show these facts. False if one must wait, as a purge does for live starts."""
+        whole = True
+        for command in _commands_for(facts, self._catalog.state):
+            try:
+                await self._submitter.submit(command)
+            except WeightlineError as error:
+                if error.reason.code is Code.CATALOG_UNAVAILABLE:
+                    raise
+                log.warning("cannot yet repeat %s, which the catalog has lost: %s", command, error)
+                whole = False
+        return whole
 
     async def _upload(self, cluster: str) -> None:
         """Under a new key, since the origin replaces no object. The old list may be the longer one."""
@@ -147,3 +183,20 @@ class Recovery:
                     log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
                     self._to_upload.set()
                     await asyncio.sleep(_ORIGIN_RETRY_S)
+
+
+def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
+    """Each is to be committed before the next is taken, since the next depends on `state`."""
+    for name in sorted(facts.retired & state.versions.keys()):
+        if not state.versions[name].retired:
+            yield commands.RetireVersion(name, force=True)
+        if name in facts.purged and not state.versions[name].purged:
+            yield commands.PurgeVersion(name)
+    for name, credential in sorted(facts.revoked):
+        known = state.enrolments.get(name)
+        if known is None or (known.credential is None and credential not in known.revoked):
+            yield commands.EnrolMachine(name, credential)
+        if (known := state.enrolments.get(name)) and known.credential == credential:
+            if name in state.machines:
+                yield commands.DeclareDead((name,))
+            yield commands.ForgetMachines((name,))
