@@ -34,6 +34,7 @@ def measure(cluster: LocalCluster, client: Client, source: Path, starts: int, id
     for index in range(COPIES):
         for shard in range(8):
             (source / f"shard{shard}.bin").write_bytes(os.urandom(100_000))
+        (source / "weights.bin").write_bytes(os.urandom(2_000_000))
         client.publish(f"m{index}:1", source, warm=0)
         timed_start(client, f"m{index}:1", "pin")
     folder = Path(next(client.copies(version="m0:1")).path)
@@ -53,10 +54,16 @@ def measure(cluster: LocalCluster, client: Client, source: Path, starts: int, id
 
     agent = agent_process(cluster)
     time.sleep(5)
-    before = cpu_s(agent)
+    family = [agent, *agent.children()]
+    before = sum(map(cpu_s, family))
     time.sleep(idle_s)
-    share = (cpu_s(agent) - before) / idle_s
-    print(f"idle: {share:.3%} of a core, {agent.memory_info().rss / 1e6:.1f} MB")
+    share = (sum(map(cpu_s, family)) - before) / idle_s
+    print(f"idle, {len(family)} processes: {share:.3%} of a core, {sum(map(anonymous_mb, family)):.1f} MB")
+
+
+def anonymous_mb(process: psutil.Process) -> float:
+    memory = process.memory_info()
+    return (memory.rss - memory.shared) / 1e6
 
 
 def cpu_s(process: psutil.Process) -> float:

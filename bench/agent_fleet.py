@@ -10,7 +10,7 @@ import time
 
 import psutil
 
-from bench.agent_costs import cpu_s
+from bench.agent_costs import anonymous_mb, cpu_s
 from weightline.lab.cluster import LocalCluster
 
 IDLE_S = 15
@@ -26,7 +26,7 @@ def measure(cluster: LocalCluster) -> None:
     before = [cpu_s(agent) for agent in agents]
     time.sleep(IDLE_S)
     shares = [(cpu_s(agent) - spent) / IDLE_S for agent, spent in zip(agents, before, strict=True)]
-    sizes = [agent.memory_info().rss / 1e6 for agent in agents]
+    sizes = list(map(anonymous_mb, agents))
     print(f"{len(agents)} agents; start-up took a median of {statistics.median(before):.2f} CPU-s each")
     print(f"idle: mean {statistics.mean(shares):.3%} of a core, most {max(shares):.3%}; {max(sizes):.1f} MB")
 

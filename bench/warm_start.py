@@ -3,7 +3,8 @@
     python -m bench.warm_start [--size 2GB] [--cap 500MB/s] [--runs 3] [--untouched]
 
 "Trusting" starts within a minute of the last read, so the agent only compares change times: it is what a
-design with a scrub and no re-read would cost. --cap needs root and the cgroup v1 blkio controller.
+design with a scrub and no re-read would cost. The memory tier is off, and `agent_memory` times it.
+--cap needs root and the cgroup v1 blkio controller.
 The page cache is emptied into memory that was just used; with --untouched, into memory that has lain free.
 """
 
@@ -148,7 +149,8 @@ def main() -> None:
         (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
         cluster = LocalCluster(home / "cluster")
         with read_cap(home, options.cap) if options.cap else nullcontext():
-            cluster.up(machines=1, disk_bytes=options.size * 2, runtimes=str(home / "runtimes.toml"))
+            runtimes_file = str(home / "runtimes.toml")
+            cluster.up(machines=1, disk_bytes=options.size * 2, memory_bytes=0, runtimes=runtimes_file)
             try:
                 with cluster.client() as client:
                     client.publish("big:1", home / "source", warm=0)

@@ -77,6 +77,7 @@ class Filling:
         self.admit_intruders()
         fetch = self._begin_transfer()
         chunk_lists = await fetch.wait()
+        log.info("fetched %s", self.order.manifest.version)
         unwritten_bytes, disk_bytes_per_s = fetch.backlog()
         behind = unwritten_bytes >= max(EARLY_PIN_BACKLOG[0], EARLY_PIN_BACKLOG[1] * disk_bytes_per_s)
         stamps = await self._in_thread(partial(self._finish, chunk_lists))
@@ -84,7 +85,6 @@ class Filling:
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
-        log.info("fetched %s", self.order.manifest.version)
         return Fetched(self.order.job, stamps, behind)
 
     def cancel(self) -> None:

@@ -1,0 +1,203 @@
+"""Real agents on a real disk that rots, fails and loses power: resident copies, and pins before the sync."""
+
+import os
+import sys
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from urllib.request import urlopen
+
+import psutil
+import pytest
+import tomli_w
+
+from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
+from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
+from weightline.agent.launcher.unsynced import UnsyncedFiles
+from weightline.agent.store.mapper import PROCESS_NAME
+from weightline.client import State
+
+pytestmark = pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")
+
+SIZES = {"weights": 70_000_000, "notes": 100}
+SLOW_WRITE_BACK = """
+import os, time
+from weightline.agent.store import flushing
+from weightline.transfer import write_back
+async def idle(self):
+    pass
+def held(self, *arguments, share=flushing.Flush._share):
+    while os.path.exists(os.path.dirname(__file__) + "/slow") and not self.cancelled:
+        time.sleep(0.05)
+    share(self, *arguments)
+write_back.WriteBack.run, flushing.Flush._share = idle, held
+"""
+SERVER = """
+import hashlib, sys, time
+print(hashlib.sha256(open(sys.argv[1] + "/weights", "rb").read()).hexdigest(), "ready")
+time.sleep(999)
+"""
+
+
+class Machine:
+    """A cluster of one agent on a loop device. Its write-back stands still while `slow` exists."""
+
+    def __init__(self, up, folder: Path, mounts: ExitStack, monkeypatch) -> None:
+        reader = {"command": [sys.executable, "-c", SERVER, "{model_dir}"], "ready": {"stdout": "ready"}}
+        runtimes = {"reader": reader, "direct": reader | {"direct_io": True}}
+        (folder / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
+        (folder / "sitecustomize.py").write_text(SLOW_WRITE_BACK)
+        self.cluster = up(
+            machines=1, controllers=1, disk_bytes=200_000_000, runtimes=f"{folder}/runtimes.toml"
+        )
+        self.cluster.fault("kill", "m0")
+        self.disk = mounts.enter_context(loop_disk(self.cluster.layout.disk("m0"), 320 * 2**20))
+        mounts.callback(self.cluster.fault, "kill", "m0")
+        self.slow, self._folder, self._monkeypatch = folder / "slow", folder, monkeypatch
+        self.source = write_model(folder / "source", SIZES)
+        self.copy = self.disk.folder / "copies/m@1"
+        self.client = mounts.enter_context(self.cluster.client())
+        self.restart()
+        self.client.publish("m:1", str(self.source), warm=0)
+
+    def restart(self) -> None:
+        connections = self.cluster.layout.log("m0").read_text().count("connected to the controller")
+        with self._monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", str(self._folder))
+            self.cluster.fault("restart", "m0")
+        log = self.cluster.layout.log("m0")
+        eventually(lambda: log.read_text().count("connected to the controller") > connections)
+
+    def metric(self, name: str) -> float:
+        with urlopen(f"{self.cluster.nodes('agent')[0].url}/metrics") as reply:
+            lines = reply.read().decode().splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith(f"weightline_agent_{name} "))
+
+    def run(self, runtime: str = "reader"):
+        (start,) = run_replicas(self.cluster, "m:1", runtime=runtime)
+        assert (
+            runtime == "checksum"
+            or sha256_of_files(self.source)["weights"] in self.client.logs(start.id).text
+        )
+        return start
+
+    def run_and_stop(self, runtime: str = "reader") -> None:
+        self.client.stop((start := self.run(runtime)).id)
+        eventually(lambda: self.client.get_start(start.id).state is State.STOPPED)
+
+    def make_resident(self) -> None:
+        self.run_and_stop()
+        eventually(lambda: self.metric("reread_bytes_total") >= SIZES["weights"])
+
+    def mapper(self) -> psutil.Process:
+        agent = psutil.Process(self.cluster.processes().own("m0").pid)
+        return next(child for child in agent.children() if child.name() == PROCESS_NAME)
+
+    def rot(self) -> None:
+        self.disk.rot((self.source / "weights").read_bytes()[40_960_000:][:64])
+
+    def is_listed(self) -> bool:
+        return bool(list(self.client.copies()))
+
+
+@pytest.fixture
+def machine(up, tmp_path, monkeypatch):
+    with ExitStack() as mounts:
+        yield Machine(up, tmp_path, mounts, monkeypatch)
+
+
+def test_a_resident_copy_is_not_read_but_rot_is_found_as_soon_as_its_pages_have_left(machine):
+    machine.make_resident()
+    machine.run_and_stop()
+    assert machine.metric("reread_bytes_total") < 1.5 * SIZES["weights"]
+    machine.rot()
+    page_out(machine.mapper().pid, "weights")
+    drop_cache(machine.copy / "weights")
+    machine.run()
+    assert machine.metric("damaged_files_total") == 1
+
+
+def test_a_restart_ends_the_mapper_and_its_proof(machine):
+    machine.make_resident()
+    mapper = machine.mapper()
+    machine.rot()
+    machine.cluster.fault("crash", "m0")
+    eventually(lambda: not mapper.is_running() or mapper.status() == psutil.STATUS_ZOMBIE)
+    drop_cache(machine.copy / "weights")
+    machine.restart()
+    machine.run()
+    assert machine.metric("damaged_files_total") == 1
+
+
+def test_a_runtime_with_direct_reads_has_the_disk_checked_beneath_a_resident_copy(machine):
+    machine.make_resident()
+    machine.rot()
+    machine.run("direct")
+    assert machine.metric("damaged_files_total") == 1
+
+
+@pytest.mark.parametrize(("runtime", "crash"), [("reader", False), ("checksum", False), ("reader", True)])
+def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_after(machine, runtime, crash):
+    machine.slow.touch()
+    start = machine.run(runtime)
+    if crash:
+        machine.cluster.fault("crash", "m0")
+        machine.restart()
+    assert not machine.is_listed() and not machine.copy.exists()
+    machine.slow.unlink()
+    eventually(machine.is_listed)
+    assert [copy.pins for copy in machine.client.copies()] == [(start.id,)]
+    assert machine.client.get_start(start.id).state is State.RUNNING
+    assert sha256_of_files(machine.copy) == sha256_of_files(machine.source)
+
+
+def test_a_failed_write_back_ends_the_server_and_the_next_start_gets_a_right_copy(machine):
+    machine.slow.touch()
+    machine.disk.fail_writes()
+    (start,) = machine.client.start("m:1", runtime="reader")
+    eventually(lambda: machine.client.get_start(start.id).state is State.FAILED, PATIENCE_S)
+    assert machine.client.get_start(start.id).reason.cause == "write_back_failed"
+    assert not machine.is_listed()
+    machine.disk.fail_writes(False)
+    machine.slow.unlink()
+    eventually(lambda: "withdrew the copy" in machine.cluster.layout.log("m0").read_text())
+    machine.run("direct")
+    assert machine.metric("damaged_files_total") == 0
+
+
+def test_a_loss_of_power_behind_an_early_server_lists_nothing_and_the_next_start_is_right(machine):
+    machine.slow.touch()
+    start = machine.run()
+    with machine.disk.losing_power():
+        machine.cluster.fault("kill", "m0")
+    machine.restart()
+    eventually(lambda: machine.client.get_start(start.id).state is State.FAILED)
+    assert not machine.is_listed()
+    machine.slow.unlink()
+    machine.run("direct")
+
+
+@pytest.mark.parametrize("locked", [True, False])
+def test_after_a_failed_write_back_only_the_lock_keeps_the_right_bytes(tmp_path, locked):
+    content, failures = os.urandom(20_000_000), []
+    with loop_disk(tmp_path / "mount", 320 * 2**20) as disk:
+        (path := disk.folder / "weights").write_bytes(content)
+        disk.fail_writes()
+        with open(path, "rb") as file:
+            unsynced = UnsyncedFiles((file.fileno(),))
+            if locked:
+                unsynced.secure()
+                unsynced.sync_behind(failures.append)
+                eventually(lambda: failures)
+            else:
+                with open(path, "rb") as other, pytest.raises(OSError):
+                    os.fsync(other.fileno())
+                with pytest.raises(OSError):
+                    unsynced.secure()
+                unsynced.unlock()
+            disk.fail_writes(False)
+            drop_cache(path)
+            read = None
+            with suppress(OSError):
+                read = path.read_bytes()
+            assert (read == content) is locked
+            unsynced.unlock()
