@@ -5,146 +5,10 @@ from random import Random
 
 import pytest
 
-from weightline.common.chunks import chunk_bytes_for
+from tests.support.fanout import LINK, SIZE_BY_STRIPES, World, version_of
 from weightline.policy.fanout import Fanout, Receiver
-from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import FetchDetail, FetchPlan, Peer, StripeState, stripe_count
+from weightline.records.plans import FetchDetail, FetchPlan, Peer, StripeState
 from weightline.records.reports import CopyWork, Phase
-from weightline.records.versions import Version
-
-LINK = 6_250_000
-STEP_S = 0.25
-SIZE_BY_STRIPES = {2: 128 * 2**20, 4: 512 * 2**20}
-
-
-def version_of(size: int, files: int = 4, name: str = "m:1") -> Version:
-    each = size // files
-    entries = tuple(FileEntry(f"f{i}", each, "", chunk_bytes_for(each), f"{name}{i}") for i in range(files))
-    return Version(name, Manifest(1, name, entries), 1, 0.0)
-
-
-class World:
-    """A fluid model: a link is shared evenly by its feeds, and no machine gets ahead of its source."""
-
-    def __init__(self, racks: int = 10, version: Version | None = None, fanout: Fanout | None = None) -> None:
-        self.version = version or version_of(128 * 2**20)
-        self.stripes = stripe_count(self.version.manifest.bytes)
-        self.fanout = fanout or Fanout(LINK)
-        self.racks = racks
-        self.peers: dict[str, Peer] = {}
-        self.lacking: dict[str, list[float]] = {}
-        self.feeds: dict[str, tuple[StripeState, ...]] = {}
-        self.holders: dict[str, Peer] = {}
-        self.plans: dict[str, FetchPlan] = {}
-        self.down: dict[str, float] = {}
-        self.up: dict[str, float] = {}
-        self.locked_out: set[str] = set()
-        self.uplinks: dict[str, float] = {}
-        self.exits: dict[str, float] = {}
-        self.lulls: dict[tuple[str, int], float] = {}
-        self.idle: set[str] = set()
-        self.now = 0.0
-
-    def add(self, count: int, holders: bool = False, done: float = 0.0) -> list[str]:
-        indexes = range(len(self.peers), len(self.peers) + count)
-        for index in indexes:
-            self.peers[f"m{index}"] = peer = Peer(f"m{index}", f"r{index % self.racks}", f"h:{index}")
-            if holders:
-                self.holders[peer.name] = peer
-            else:
-                self.lacking[peer.name] = [
-                    self.version.manifest.bytes * (1 - done) / self.stripes
-                ] * self.stripes
-        return [f"m{index}" for index in indexes]
-
-    def remove(self, names: list[str]) -> None:
-        for name in names:
-            for table in (self.lacking, self.holders, self.plans):
-                table.pop(name, None)
-
-    def plan(self) -> dict[str, FetchPlan]:
-        def work(name: str) -> CopyWork | None:
-            detail = FetchDetail((), self.feeds.get(name, ()))
-            return (
-                CopyWork(self.version.name, Phase.FETCHING, 0, 1, detail=detail) if detail.stripes else None
-            )
-
-        receivers = {n: Receiver(self.peers[n], n not in self.idle, work(n)) for n in self.lacking}
-        changed = self.fanout.plan(self.version, receivers, self.holders, self.now)
-        self.plans |= changed
-        return changed
-
-    def parent(self, name: str, stripe: int) -> str | None:
-        peers = self.plans[name].routes[stripe].peers
-        return peers[0].name if peers else None
-
-    def edges(self) -> list[tuple[str | None, str]]:
-        wanted = (
-            (name, s) for name, lacking in self.lacking.items() for s in range(self.stripes) if lacking[s]
-        )
-        return [(self.parent(name, stripe), name) for name, stripe in wanted]
-
-    def depth(self, name: str, stripe: int) -> int:
-        seen = [name]
-        while (parent := self.parent(seen[-1], stripe)) in self.lacking and self.lacking[parent][stripe]:
-            assert parent not in seen, f"a loop: {seen}"
-            seen.append(parent)
-        assert parent is None or parent in self.lacking or parent in self.holders, f"{parent} has gone"
-        return len(seen)
-
-    def check(self) -> int:
-        """No loop, and no machine or origin overloaded. Returns the greatest depth."""
-        loads = Counter(parent for parent, _ in self.edges())
-        assert max(loads.values(), default=0) <= self.stripes
-        wanted = (
-            (name, s) for name, lacking in self.lacking.items() for s in range(self.stripes) if lacking[s]
-        )
-        return max((self.depth(name, stripe) for name, stripe in wanted), default=0)
-
-    def step(self) -> None:
-        self.plan()
-        loads = Counter(parent for parent, _ in self.edges())
-        feeds: dict[str, list[StripeState]] = {name: [] for name in self.lacking}
-        for stripe in range(self.stripes):
-            order = sorted(self.lacking, key=lambda n: self.lacking[n][stripe] and self.depth(n, stripe))
-            for name in order:
-                parent, before = self.parent(name, stripe), self.lacking[name][stripe]
-                rate = self.down.get(name, LINK) / self.stripes
-                if parent:
-                    rate = min(rate, self.up.get(parent, LINK) / max(loads[parent], 1))
-                racks = {self.peers[each].rack for each in (name, parent) if each}
-                if len(racks) > 1 or parent is None:  # The origin is in no rack.
-                    rate = min(rate, *(self.uplinks.get(rack, LINK) / self.stripes for rack in racks))
-                if parent and len(racks) > 1:
-                    rate = min(rate, self.exits.get(self.peers[parent].rack, LINK) / self.stripes)
-                rate *= self.lulls.get((name, stripe), 1.0)
-                if parent is None and name in self.locked_out:
-                    feeds[name].append(StripeState(round(before), origin_fails=True))
-                    continue
-                ahead = self.lacking[parent][stripe] if parent in self.lacking else 0
-                self.lacking[name][stripe] = after = min(before, max(before - rate * STEP_S, ahead, 0))
-                got = (before - after) / STEP_S
-                feeds[name].append(StripeState(round(after), parent, round(got), 1 - got / rate, 0.8))
-        self.now += STEP_S
-        self.feeds = {name: tuple(found) for name, found in feeds.items()}
-        for name in [name for name, lacking in self.lacking.items() if not any(lacking)]:
-            self.remove([name])
-            self.holders[name] = self.peers[name]
-
-    def run(self, seconds: float) -> None:
-        for _ in range(round(seconds / STEP_S)):
-            self.step()
-
-    def time_for(self, names: set[str]) -> float:
-        """In floors."""
-        while not names <= self.holders.keys() and self.now < 300:
-            self.step()
-        return self.now / (self.version.manifest.bytes / LINK)
-
-    def crossings(self) -> tuple[Counter[str], Counter[str]]:
-        """Stripes entering and leaving each rack."""
-        racks = [(p and self.peers[p].rack, self.peers[child].rack) for p, child in self.edges()]
-        return Counter(b for a, b in racks if a != b), Counter(a for a, b in racks if a and a != b)
 
 
 @pytest.mark.parametrize(
@@ -282,17 +146,18 @@ def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
 
 
 @pytest.mark.parametrize("failover", [False, True])
-def test_deaths_move_few_connections(failover: bool) -> None:
+def test_deaths_move_few_connections_and_add_little_depth(failover: bool) -> None:
     world = World()
     everyone = world.add(200)
     world.run(5)
-    before = set(world.edges())
+    before, depth = set(world.edges()), world.check()
     world.remove(Random(2).sample(everyone, 10))
     if failover:
         world.fanout = Fanout(LINK)
     assert world.plan().keys() <= world.lacking.keys()
-    world.check()
-    assert len(set(world.edges()) - before) <= 10 * world.stripes
+    assert world.check() <= depth + 2
+    # Each death leaves as many orphans as there are stripes. Keeping the depth moves half as many again.
+    assert len(set(world.edges()) - before) <= 10 * world.stripes * 1.5
     assert world.time_for(set(world.lacking)) < 1.05
 
 
@@ -393,7 +258,7 @@ def test_plans_stay_sound_under_any_churn(seed: int) -> None:
 
 
 def test_the_number_of_stripes_is_the_old_one_while_any_receiver_is_old_and_otherwise_stays() -> None:
-    version, fanout = version_of(128 * 2**20), Fanout(LINK, stripes_for=lambda _: 5)
+    version, fanout = version_of(128 * 2**20), Fanout(LINK, stripes_for=lambda *_: 5)
 
     def receivers(new: int, old: int = 0, work: CopyWork | None = None) -> dict[str, Receiver]:
         return {
@@ -408,5 +273,49 @@ def test_the_number_of_stripes_is_the_old_one_while_any_receiver_is_old_and_othe
     assert set(counts(fanout.plan(version, receivers(8), {}, 0.2))) == {(2, 2)}
     flowing = FetchDetail((), (StripeState(1000, None, 1000, 0.0, 1.0),) * 2)
     work = CopyWork(version.name, Phase.FETCHING, 0, 1, detail=flowing)
-    new_leader = Fanout(LINK, stripes_for=lambda _: 5)
+    new_leader = Fanout(LINK, stripes_for=lambda *_: 5)
     assert counts(new_leader.plan(version, receivers(6, work=work), {}, 0.3)) == [(2, 2)] * 6
+
+
+def test_feeds_that_have_only_begun_draw_no_verdict() -> None:
+    """A chunk takes longer than a report here, so the first rates are 0, or else those of an idle link."""
+    world = World(version=version_of(SIZE_BY_STRIPES[4]), fanout=Fanout())
+    everyone = world.add(200)
+    first = world.plan()
+    world.lulls = {(name, stripe): 0.05 for name in everyone[::7] for stripe in range(4)}
+    world.run(2)
+    world.lulls = {}
+    world.run(5)
+    assert world.plans == first
+
+
+def test_a_machine_whose_disk_is_slow_stops_being_a_source_before_its_feeds_slow_down() -> None:
+    world = World()
+    world.add(60)
+    world.run(2)
+    world.disks = {"m0": LINK // 6}
+    world.run(3)
+    assert world.fanout.slow("m:1") == {"m0"}
+    assert all(parent != "m0" for parent, _ in world.edges())
+
+
+@pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
+def test_spare_machines_read_the_origin(stripes: int) -> None:
+    world = World(version=version_of(SIZE_BY_STRIPES[stripes]))
+    world.idle = set(Random(stripes).sample(world.add(110), 10))
+    world.plan()
+    assert {child for parent, child in world.edges() if parent is None} <= world.idle
+
+
+@pytest.mark.parametrize("racks", [1, 4])
+@pytest.mark.parametrize("holders", [0, 1])
+def test_a_large_version_has_stripes_for_capped_connections_and_shares_the_work(
+    racks: int, holders: int
+) -> None:
+    world = World(racks, version_of(9 * 10**9, files=8), stripes=24)
+    world.add(holders, holders=True)
+    everyone = world.add(3)
+    assert {plan.stripes for plan in world.plan().values()} == {24}
+    assert world.check() == 2
+    sent = Counter(parent for parent, _ in world.edges())
+    assert [sent[name] for name in everyone] == [16] * 3

@@ -75,3 +75,5 @@ class FetchDetail(Data):
     """For people: the machines, or "origin", that it is reading from."""
     stripes: tuple[StripeState, ...] = ()
     unreachable: tuple[UnreachablePeer, ...] = ()
+    disk_bytes_per_s: int = 0
+    """What the disk takes, if it has lately been falling behind the link. Otherwise 0."""

@@ -28,6 +28,8 @@ class Observed:
     """The agent holds itself to a configured rate."""
     outranked: bool = False
     """A more pressing fetch is using the link."""
+    spare: bool = False
+    """Starts on other machines wait for what this one forwards, but none waits here."""
 
 
 @dataclass(slots=True)

@@ -2,13 +2,28 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from weightline.records.base import Data
 from weightline.records.plans import Peer, StripeState
 from weightline.records.reports import CopyWork
 
 
+class Tier(NamedTuple):
+    """A group of receivers whose trees were built together. It is fed by itself and by lower tiers."""
+
+    demotion: int
+    """0 if its machines are fit to forward; the slower they are, the higher."""
+    order: float
+
+
+NO_TIER = Tier(-1, 0)
+"""Of holders, and of newcomers until they are placed."""
+
+
 class Receiver(Data):
+    """A machine that should fetch the version, as the scheduler sees it."""
+
     peer: Peer
     urgent: bool
     work: CopyWork | None = None
@@ -28,13 +43,15 @@ class Member:
     children: list[tuple["Member", int]] = field(default_factory=list)
     holder: bool = False
     urgent: bool = False
-    tier: int = -1
-    """Members feed only their own tier and later ones. Holders, and newcomers until placed, have none."""
-    standing: int = 0
-    """0 if it was fit to forward when its tier was made; the slower, the higher."""
+    tier: Tier = NO_TIER
     placed_at: float = 0.0
     stripes: tuple[StripeState, ...] = ()
     reported_at: float = 0.0
+    disk_bytes_per_s: int = 0
+
+    @property
+    def is_placed(self) -> bool:
+        return self.holder or self.tier != NO_TIER
 
     def attach(self, stripe: int, parent: "Member | None") -> None:
         if old := self.parents[stripe]:
@@ -55,6 +72,15 @@ class Member:
         while member:
             yield member
             member = member.parents[stripe]
+
+    def depth(self, stripe: int) -> int:
+        return sum(1 for _ in self.ancestors(stripe))
+
+    def subtree_size(self, stripe: int) -> int:
+        below = [self]
+        for member in below:
+            below += (child for child, each in member.children if each == stripe)
+        return len(below)
 
     def top(self, stripe: int) -> "Member":
         member = self

@@ -11,6 +11,23 @@ from weightline.records.versions import Version
 
 FEEDS_A_STEP = 2_000
 """A feed is one stripe of one receiver. This many take some tens of milliseconds."""
+LARGE_BYTES = 4 * 1024**3
+WIDE_STRIPES = 24
+"""Enough to fill a link on which each connection is capped at a twentieth, as on EC2."""
+MAX_FEEDS = 12_000
+"""Reports and plans grow with a burst's feeds, so a very large one has fewer stripes."""
+
+
+def choose_stripes(version_bytes: int, receivers: int) -> int:
+    """Each stripe is one connection and one thread. But a hop takes one chunk's time for every stripe, so
+    only a large version fills the pipeline of many in a small part of its time.
+    """
+    least = stripe_count(version_bytes)
+    return (
+        max(min(WIDE_STRIPES, MAX_FEEDS // max(receivers, 1)), least)
+        if version_bytes >= LARGE_BYTES
+        else least
+    )
 
 
 class Fanout:
@@ -20,11 +37,9 @@ class Fanout:
         self,
         link_bytes_per_s: float | None = None,
         rack_bytes_per_s: float | None = None,
-        stripes_for: Callable[[int], int] = stripe_count,
+        stripes_for: Callable[[int, int], int] = choose_stripes,
     ) -> None:
-        """The rates are hints. `stripes_for` chooses by a version's bytes: more stripes use more cores, but
-        fill the pipeline more slowly.
-        """
+        """The rates are hints."""
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._uplink_links = (
@@ -70,10 +85,14 @@ class Fanout:
         self._bursts.pop(version_name, None)
         self._urgent.pop(version_name, None)
 
+    def stripes(self, version: Version) -> int:
+        burst = self._bursts.get(version.name)
+        return burst.stripes if burst else stripe_count(version.manifest.bytes)
+
     def slow(self, version_name: str) -> set[str]:
         """The receivers that are slow themselves, not merely fed slowly."""
         burst = self._bursts.get(version_name)
-        return set(burst.pace.receivers.guilty) if burst else set()
+        return set(burst.stragglers.receivers.guilty) if burst else set()
 
     def _stripes_of(self, version: Version, burst: Burst | None, receivers: Mapping[str, Receiver]) -> int:
         """It stays fixed for a burst, also across leaders, unless an agent of 0.3.0 joins."""
@@ -83,7 +102,7 @@ class Fanout:
             return burst.stripes
         reported = (each.work.detail.stripes for each in receivers.values() if each.work and each.work.detail)
         in_use = [len(stripes) for stripes in reported if any(stripe.measured_s for stripe in stripes)]
-        return mode(in_use) if in_use else self._stripes_for(version.manifest.bytes)
+        return mode(in_use) if in_use else self._stripes_for(version.manifest.bytes, len(receivers))
 
     def _load_apart_from(self, version_name: str, machine: str) -> int:
         members = (burst.members.get(machine) for name, burst in self._bursts.items() if name != version_name)

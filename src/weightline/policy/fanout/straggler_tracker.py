@@ -1,15 +1,21 @@
 """Keeping track of which machines in one fan-out are unfit to forward."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
 from weightline.policy.fanout.members import Member
-from weightline.policy.fanout.stragglers import History, Shortfall, StragglerDetector
+from weightline.policy.fanout.stragglers import STARVED, History, Shortfall, StragglerDetector
 from weightline.records.plans import StripeState
 
 MIN_MEASURED_S = 0.3
+WARM_UP_CHUNKS = 4
+"""A rate over the time of fewer chunks shows only when they happened to end."""
+MAX_WARM_UP_S = 5.0
+SLOW_RECEIVER = 3
+"""The least demotion of one. A machine that only sends slowly has 1 or 2."""
 STALE_S = 1.5
 FULL_PACE = 0.9
 """The share of a healthy link below which a machine is falling short."""
@@ -63,7 +69,9 @@ class Suspects:
 
 
 class StragglerTracker:
-    def __init__(self, stripes: int) -> None:
+    """Turns the reports of one burst into verdicts on machines that receive or send slowly."""
+
+    def __init__(self, stripes: int, chunk_bytes: int) -> None:
         self._trust_s: dict[str, float] = {}
         self.receivers = Suspects(PATIENCE_S, self._trust_s)
         self.sources = Suspects(SOURCE_PATIENCE_S, self._trust_s)
@@ -73,13 +81,24 @@ class StragglerTracker:
         """What a healthy receiver gets in this fan-out."""
         self.strained = False
         """Most feeds are well below that of a healthy link."""
-        self._stripes = stripes
+        self._stripes, self._chunk_bytes = stripes, chunk_bytes
         self._history = History()
+        self._measured_since: dict[str, float] = {}
         self._rotate_at = self._judged_at = 0.0
+
+    def is_slow(self, name: str) -> bool:
+        return name in self.sources.guilty or name in self.receivers.guilty
+
+    def demotion(self, name: str) -> int:
+        """0 for a machine that is fit to forward. The slower it is, the higher."""
+        if slow := self.receivers.guilty.get(name):
+            return SLOW_RECEIVER + int(-math.log(max(slow.pace, 0.001), 3)) + self.origin_strikes[name]
+        weak = self.sources.guilty.get(name)
+        return (weak.strikes if weak else 0) + self.origin_strikes[name]
 
     def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
         self._rotate_origin_readers(members, now)
-        feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
+        feeds = self._steady_feeds(members, nominal_bytes_per_s, now)
         totals = {name: sum(feed.bytes_per_s for feed in found) for name, found in feeds.items()}
         rates = [feed.bytes_per_s for found in feeds.values() for feed in found]
         usual = _quantile(rates, 0.75)
@@ -101,16 +120,32 @@ class StragglerTracker:
             blame = blame_at(rate, bar)
             if len(blame.receivers | blame.sources) <= max(1, most * len(feeds)):
                 break
+        # A slow disk leaves its machine's feeds healthy until the kernel will take no more unwritten pages.
+        disks = {m.peer.name: m.disk_bytes_per_s / self.link_bytes_per_s for m in members if not m.holder}
+        slow_disks = {name: Shortfall(pace, 0.5) for name, pace in disks.items() if 0 < pace < STRAINED_PACE}
+        if len(slow_disks) > len(disks) / 3:
+            slow_disks = {}
         earned_s, self._judged_at = TRUST * min(now - self._judged_at, 0.5), now
         for name, total in totals.items():
             if total >= UNSTEADY_PACE * rate * self._stripes:
                 self._trust_s[name] = min(self._trust_s.get(name, 0.0) + earned_s, MAX_TRUST_S)
             if total >= FULL_PACE * rate * self._stripes:
                 self._history.proven.add(name)
-                if bar != STRAINED_PACE:
+                if bar != STRAINED_PACE and name not in slow_disks:
                     self.receivers.guilty.pop(name, None)
-        self.receivers.update(blame.receivers, bar, now)
+        self.receivers.update(blame.receivers | slow_disks, bar, now)
         self.sources.update(blame.sources | blame.rack_senders | _deserted(members), bar, now)
+
+    def _steady_feeds(
+        self, members: Collection[Member], nominal_bytes_per_s: float, now: float
+    ) -> dict[str, list[StripeState]]:
+        """Of the machines whose feeds have all been flowing for the time of several chunks."""
+        feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
+        self._measured_since = {name: self._measured_since.get(name, now - MIN_MEASURED_S) for name in feeds}
+        usual = _quantile([feed.bytes_per_s for found in feeds.values() for feed in found], 0.5)
+        chunk_s = self._chunk_bytes / max(usual, nominal_bytes_per_s / self._stripes)
+        warm_at = now - min(WARM_UP_CHUNKS * chunk_s, MAX_WARM_UP_S)
+        return {name: found for name, found in feeds.items() if self._measured_since[name] <= warm_at}
 
     def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
         """The fault may be the reader's own, such as a stale credential. If not, ever less often."""
@@ -134,6 +169,11 @@ def _quantile(values: Collection[int], share: float) -> float:
 def _measured(member: Member, now: float) -> list[StripeState]:
     """Its feeds that are at work, if they have all been measured lately."""
     active = [feed for feed in member.stripes if feed.lacking_bytes]
+    # A spare that reads the origin holds its other stripes back, so it is judged by its children.
+    if not member.urgent and None in member.parents:
+        fed = [child.stripes[stripe] for child, stripe in member.children if child.stripes]
+        if any(feed.starved < STARVED for feed in fed):
+            return []
     if now > member.reported_at + STALE_S or any(feed.measured_s < MIN_MEASURED_S for feed in active):
         return []
     return active

@@ -2,12 +2,13 @@
 
 With k stripes, a link is k slots each way. Every receiver uses all its inbound slots, so there is none to
 waste: nearly all outbound slots are needed too. A machine gives its slots to one stripe where it can, which
-makes that tree k wide and so shallow. Racks are woven in the same way, each with k slots to give, so one copy
-enters a rack and at most one leaves it.
+makes that tree k wide and so shallow. Racks are arranged in the same way, each with k slots to give, so one
+copy enters a rack and at most one leaves it.
 """
 
 from collections import Counter, deque
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
+from functools import partial
 from itertools import cycle, islice
 from typing import TypeVar
 
@@ -31,13 +32,13 @@ def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int
             entries = _deal(
                 [local.popleft() for _ in range(min(len(local), stripes * len(members)))], stripes
             )
-            # Each rack's spare slots sit near the top of its trees, where other racks lose least by them.
-            spare = _weave_rack(members, entries, [int(bool(remote) and not local)] * stripes)
+            # Spare slots sit near the top of the trees, where other racks and later tiers lose least by them.
+            spare = _build_rack(members, entries, [int(not local)] * stripes, ())
             local.extend(slot for slots in spare for slot in slots if slot)
     if remote:
         slots = _take_across(supply, stripes * len(remote), uplink_slots)
         entries = [dealt or [None] for dealt in _deal(slots, stripes)]
-        _weave_racks({rack: racks[rack] for rack in remote}, entries)
+        _build_racks({rack: racks[rack] for rack in remote}, entries)
 
 
 def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
@@ -68,40 +69,65 @@ def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots:
 
 
 def _deal(slots: Sequence[Member], stripes: int) -> list[list[Slot]]:
-    """The stripes take turns, each at the slot whose owner is furthest ahead in it."""
+    """The stripes take turns, each at the slot whose owner forwards it or is furthest ahead in it."""
     left = dict(enumerate(slots))
-    choices = [iter(sorted(left, key=lambda index: left[index].lacking[stripe])) for stripe in range(stripes)]
+
+    def rank(index: int, stripe: int) -> tuple[bool, float]:
+        return not (left[index].holder or left[index].feeds_in(stripe)), left[index].lacking[stripe]
+
+    choices = [iter(sorted(left, key=partial(rank, stripe=stripe))) for stripe in range(stripes)]
     dealt: list[list[Slot]] = [[] for _ in range(stripes)]
     for stripe in islice(cycle(range(stripes)), len(slots)):
         dealt[stripe].append(left.pop(next(index for index in choices[stripe] if index in left)))
     return dealt
 
 
-def _weave_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
+def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
     stripes = len(entries)
     lacking = {
         rack: [min(member.lacking[stripe] for member in members) for stripe in range(stripes)]
         for rack, members in racks.items()
     }
-    needs = [len(racks) - len(slots) for slots in entries]
-    shares = _share_out(list(racks), needs, lambda rack, stripe: (lacking[rack][stripe],))
-    # A rack's entries are only known once the racks above it are woven, so they are filled in afterwards.
+    # The origin sends plain bytes, so its readers finish after the others if chunks travel packed. That is
+    # best left to spare machines.
+    urgent = [member.urgent for members in racks.values() for member in members]
+    spared = [s for s, slots in enumerate(entries) if slots == [None] and 2 * sum(urgent) > len(urgent)]
+    no_spare = {rack: all(member.urgent for member in members) for rack, members in racks.items()}
+    # One slot of each stripe is kept for the next tier, in a rack just below the top.
+    needs = [len(racks) - len(slots) + 1 for slots in entries]
+    shares = _share_out(
+        list(racks), needs, lambda rack, s: (lacking[rack][s], s in spared and no_spare[rack])
+    )
+    tops = [next(iter(share)) for share in shares]
+    # A rack's entries are only known once the racks above it are built, so they are filled in afterwards.
     exports = {
-        rack: _weave_rack(members, [[None]] * stripes, [share[rack] for share in shares])
+        rack: _build_rack(
+            members,
+            [[None]] * stripes,
+            [share[rack] for share in shares],
+            [s for s in spared if tops[s] == rack],
+        )
         for rack, members in racks.items()
     }
     for stripe, share in enumerate(shares):
         slots = deque(entries[stripe])
+        if len(slots) <= len(racks):
+            keeper = [rack for rack in islice(share, 3) if share[rack]][-1]
+            exports[keeper][stripe].pop()
         for rack in share:
             head = next(member for member in racks[rack] if member.parents[stripe] is None)
             head.attach(stripe, slots.popleft())
             slots += exports[rack][stripe]
 
 
-def _weave_rack(members: list[Member], entries: list[list[Slot]], exports: list[int]) -> list[list[Slot]]:
-    """Returns the slots that were kept for other racks, by stripe."""
+def _build_rack(
+    members: list[Member], entries: list[list[Slot]], exports: list[int], spared: Collection[int]
+) -> list[list[Slot]]:
+    """Returns the slots that were kept for other racks, by stripe. Spare machines lead the `spared` ones."""
     needs = [len(members) - len(slots) + extra for slots, extra in zip(entries, exports, strict=True)]
-    shares = _share_out(members, needs, lambda member, stripe: (member.lacking[stripe], not member.urgent))
+    shares = _share_out(
+        members, needs, lambda member, stripe: (member.lacking[stripe], member.urgent == (stripe in spared))
+    )
     kept: list[list[Slot]] = []
     for stripe, share in enumerate(shares):
         slots = deque(entries[stripe])
@@ -123,11 +149,13 @@ def _share_out(
     left, needs = dict.fromkeys(owners, len(needs)), list(needs)
     shares = [dict.fromkeys(sorted(owners, key=lambda owner: rank(owner, stripe)), 0) for stripe in stripes]
     # The stripes take turns, so that each gets the owners that are furthest ahead in it.
-    candidates = [(owner for owner in share if left[owner]) for share in shares]
+    unused = [(owner for owner in share if left[owner] == len(stripes)) for share in shares]
     while any(need > 0 for need in needs):
         for stripe in (stripe for stripe in stripes if needs[stripe] > 0):
-            owner = next(candidates[stripe])
-            shares[stripe][owner] = count = min(left[owner], needs[stripe])
+            owner = next(unused[stripe], None)
+            owner = max(left, key=left.__getitem__) if owner is None else owner
+            count = min(left[owner], needs[stripe])
+            shares[stripe][owner] += count
             left[owner] -= count
             needs[stripe] -= count
     return [dict(sorted(share.items(), key=lambda item: -item[1])) for share in shares]

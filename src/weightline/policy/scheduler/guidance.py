@@ -11,7 +11,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
-from weightline.records.plans import FetchPlan, Peer, stripe_count
+from weightline.records.plans import FetchPlan, Peer
 from weightline.records.reports import Phase
 from weightline.records.starts import State
 
@@ -112,7 +112,7 @@ class Guide:
                 self._fanout.end(version)
                 self._planner.set_slow(version, set())
             elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= cache.now):
-                feeds = len(swarm.receivers) * stripe_count(cache.state.versions[version].manifest.bytes)
+                feeds = len(swarm.receivers) * self._fanout.stripes(cache.state.versions[version])
                 # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
                 swarm.last_step = self._sequence
@@ -150,7 +150,7 @@ class Guide:
             )
             for name in swarm.receivers
         }
-        holders = {name: self._peer(name) for name in self._sources(version, swarm)}
+        holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
         steps = self._fanout.plan_in_steps(cache.state.versions[version], receivers, holders, cache.now)
         while (changed := next(steps)) is None:
             yield False
@@ -159,8 +159,11 @@ class Guide:
         self._planner.set_slow(version, self._fanout.slow(version))
         yield True
 
-    def _sources(self, version: str, swarm: _Swarm) -> list[str]:
+    def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
         holders = self._cache.state.holders[version]
+        if not swarm.plans:  # An earlier leader may have chosen holders, and they should stay in use.
+            details = (each.work.detail for each in receivers.values() if each.work and each.work.detail)
+            swarm.sources |= dict.fromkeys(name for detail in details for name in detail.sources)
 
         def can_serve(name: str) -> bool:
             return name in holders and name not in swarm.receivers and self._is_reachable(name)

@@ -1,0 +1,195 @@
+"""Mending trees in place, so that a fault changes a few connections and leaves the depth as it was.
+
+When a machine leaves, one of its children takes its place and feeds the others. That child now has too many,
+so it hands its lightest to one of them, and so on down, as in a heap. Siblings are equally far along, so
+nobody waits. The leaves that are left over at the bottom take the slots that the machine freed.
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+from weightline.policy.fanout.members import Edge, Member, Tier
+
+
+def successors(parent: Member) -> dict[Edge, Member | None]:
+    """Who feeds each child once `parent` has gone. None is the origin, or nobody if it was a holder."""
+    if parent.holder:
+        return dict.fromkeys(parent.children)
+    found: dict[Edge, Member | None] = {}
+    stripes = sorted({stripe for _, stripe in parent.children})
+    # Its own parents each get a slot back, and they have every stripe.
+    freed = [source for stripe, source in enumerate(parent.parents) if source and stripe not in stripes]
+    for stripe in stripes:
+        orphans = [child for child, each in parent.children if each == stripe]
+        heir = _heir(orphans, stripe, parent)
+        found[heir, stripe] = parent.parents[stripe]
+        orphans.remove(heir)
+        unfed = [child for child in orphans if child.tier > heir.tier or not child.feeds_in(stripe)]
+        for orphan in orphans:
+            source = None
+            if orphan in unfed:
+                source = next((each for each in freed if each not in unfed), None)
+                unfed.remove(orphan)
+            if source:
+                freed.remove(source)
+            found[orphan, stripe] = source or heir
+    return found
+
+
+class Repair:
+    """One round of changes to a burst's trees. They may be unsound until `finish` has been called."""
+
+    def __init__(self, members: Mapping[str, Member], stripes: int) -> None:
+        self.touched = False
+        self._members = members
+        self._stripes = stripes
+        self._loose: dict[Edge, None] = {}
+        """Edges that need a parent. A dict serves as an ordered set, so one input gives one plan."""
+        self._placed: set[Edge] = set()
+        """An edge is placed only once a round, so the round ends."""
+        self._free: dict[Member, None] = {}
+
+    def take_out(self, member: Member) -> None:
+        """Moves its children to where they have gone by themselves, or would go."""
+        for (child, stripe), successor in successors(member).items():
+            self.touched = True
+            was_reader = not member.holder and (member, stripe) not in self._loose
+            self.cut([(child, stripe)])
+            fed = self._follow(child, stripe, (self._reported_source(child, stripe), successor), member)
+            if not fed and successor is None and was_reader:
+                del self._loose[child, stripe]
+        self.forget(member)
+
+    def forget(self, member: Member) -> None:
+        """Takes it from its parents."""
+        member.detach()
+        for stripe in range(self._stripes):
+            self._loose.pop((member, stripe), None)
+
+    def cut(self, edges: Iterable[Edge]) -> None:
+        for child, stripe in tuple(edges):
+            self.touched = True
+            child.attach(stripe, None)
+            self._loose[child, stripe] = None
+
+    def adopt(self, running: Iterable[Member]) -> None:
+        """Takes over the sources that these receivers report, such as those of an earlier leader's plan."""
+        for member in running:
+            for stripe, feed in enumerate(member.stripes):
+                self.touched = True
+                if feed.source or (feed.lacking_bytes and not feed.measured_s):
+                    self._loose[member, stripe] = None
+                    self._follow(member, stripe, [self._reported_source(member, stripe)], member)
+
+    def finish(self, can_feed: Callable[[Member], bool], slack_bytes: float) -> None:
+        """Leaves every edge with a source, nobody overloaded, and one reader of the origin for a stripe.
+
+        A parent that is within `slack_bytes` of its child counts as level with it.
+        """
+        members = [*filter(can_feed, self._members.values())]
+        for member in members:
+            self._shed(member)
+        self._free = {member: None for member in members if len(member.children) < self._stripes}
+        readers = [self._readers(stripe) for stripe in range(self._stripes)]
+        self.cut((member, stripe) for stripe, found in enumerate(readers) for member in found[1:])
+        racks: dict[str, list[Member]] = {}
+        for member in members if self._loose else ():
+            racks.setdefault(member.peer.rack, []).append(member)
+        while self._loose:
+            for edge in sorted(self._loose, key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]))):
+                child, stripe = edge
+                parent = self._choose(edge, (racks[child.peer.rack], self._free, members), slack_bytes)
+                if parent is None and readers[stripe]:
+                    parent = self._cheapest(edge, members, slack_bytes)
+                del self._loose[edge]
+                self._placed.add(edge)
+                child.attach(stripe, parent)
+                if parent:
+                    self._shed(parent)
+                else:
+                    readers[stripe] = [child]
+
+    def _readers(self, stripe: int) -> list[Member]:
+        """Those that read it from the origin, the one furthest ahead first."""
+        found = (
+            member
+            for member in self._members.values()
+            if not (member.parents[stripe] or member.holder or (member, stripe) in self._loose)
+            and member.lacking[stripe]
+        )
+        return sorted(found, key=lambda member: (member.tier, member.lacking[stripe]))
+
+    def _reported_source(self, member: Member, stripe: int) -> Member | None:
+        source = self._members.get(member.stripes[stripe].source or "") if member.stripes else None
+        return source if source and source.is_placed else None
+
+    def _follow(self, child: Member, stripe: int, sources: Iterable[Member | None], gone: Member) -> bool:
+        """Hangs a loose edge from the first source that makes no loop."""
+        for source in sources:
+            if source and source is not gone and source.top(stripe) is not child:
+                child.attach(stripe, source)
+                del self._loose[child, stripe]
+                return True
+        return False
+
+    def _shed(self, member: Member) -> None:
+        """Takes away the children that it has no slots for: those of later tiers, and then the lightest."""
+        while (excess := len(member.children) - self._stripes) > 0:
+            movable = sorted(
+                (edge for edge in member.children if edge not in self._placed),
+                key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]), edge[0].lacking[edge[1]]),
+                reverse=True,
+            )
+            if not movable:
+                break
+            child, stripe = movable[0]
+            siblings = [each for each, s in movable[: excess + 1] if s == stripe and each.tier == child.tier]
+            if len(siblings) > 1 and child.feeds_in(stripe):
+                self.touched, heir = True, _heir(siblings, stripe, member)
+                for sibling in siblings:
+                    sibling.attach(stripe, member if sibling is heir else heir)
+                self._shed(heir)
+            else:
+                self.cut(movable[:1])
+        if len(member.children) >= self._stripes:
+            self._free.pop(member, None)
+
+    def _choose(self, edge: Edge, pools: Iterable[Iterable[Member]], slack_bytes: float) -> Member | None:
+        """A free slot, or one held by an edge that matters less, from the first pool with a good one."""
+        child, stripe = edge
+        rank, parent = _rank(edge), None
+        for pool in pools:
+            hosts = (
+                member
+                for member in pool
+                if member in self._free
+                or any(each not in self._placed and _rank(each) > rank for each in member.children)
+            )
+            parent = self._cheapest(edge, hosts, slack_bytes)
+            is_level = parent and parent.lacking[stripe] < child.lacking[stripe] + slack_bytes
+            if parent and is_level and parent.tier <= child.tier:
+                break
+        return parent
+
+    def _cheapest(self, edge: Edge, hosts: Iterable[Member], slack_bytes: float) -> Member | None:
+        """Of those that are themselves fed in that stripe."""
+        child, stripe = edge
+
+        def cost(parent: Member) -> tuple[float, ...]:
+            behind = max(parent.lacking[stripe] - child.lacking[stripe], 0) // slack_bytes
+            # An earlier tier's slots are few, and may be the only way in for another stripe.
+            tier = 2 if parent.tier > child.tier else parent.tier < child.tier and not parent.holder
+            return behind, tier, parent.peer.rack != child.peer.rack, parent.depth(stripe)
+
+        ranked = sorted(hosts, key=cost)
+        return next((each for each in ranked if (each.top(stripe), stripe) not in self._loose), None)
+
+
+def _rank(edge: Edge) -> tuple[Tier, bool]:
+    """The lower, the more machines would wait for it."""
+    child, stripe = edge
+    return child.tier, not child.feeds_in(stripe)
+
+
+def _heir(siblings: Sequence[Member], stripe: int, parent: Member) -> Member:
+    """The one to feed the others. It is in the parent's rack if it can be, so no more crosses an uplink."""
+    return min(siblings, key=lambda each: (_rank((each, stripe)), each.peer.rack != parent.peer.rack))

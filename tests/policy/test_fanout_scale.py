@@ -1,0 +1,66 @@
+"""Bounds on the depth of large bursts, and on the connections that a fault changes."""
+
+from random import Random
+
+import pytest
+
+from tests.support.fanout import LINK, World, version_of
+from weightline.policy.fanout import Fanout
+
+STRIPES = 4
+COLD_DEPTH = {1_000: 8, 10_000: 11}
+
+
+def fleet_of(count: int) -> World:
+    return World(count // 40, version_of(600 * 10**6))
+
+
+@pytest.mark.parametrize("count", COLD_DEPTH)
+def test_a_new_leader_changes_no_connection_and_deaths_change_few(count: int) -> None:
+    world, rng = fleet_of(count), Random(count)
+    world.add(count)
+    world.step()
+    assert world.check() <= COLD_DEPTH[count]
+
+    before, world.fanout = world.parents(), Fanout(LINK)
+    world.plan()
+    assert world.changes_since(before) == 0
+
+    # The reader of the origin has the most to hand down: at most one set of children for each level.
+    world.remove([next(child for parent, child in world.edges() if parent is None)])
+    world.plan()
+    assert world.changes_since(before) <= STRIPES * COLD_DEPTH[count]
+
+    for new_leader in (False, True):
+        world.step()
+        before, dead = world.parents(), rng.sample(list(world.lacking), count // 20)
+        world.remove(dead)
+        if new_leader:
+            world.fanout = Fanout(LINK)
+        world.plan()
+        assert world.changes_since(before) <= 1.5 * STRIPES * len(dead)
+        assert world.check() <= COLD_DEPTH[count] + 3
+
+
+@pytest.mark.parametrize("count", COLD_DEPTH)
+def test_a_step_moves_nobody_and_adds_few_hops(count: int) -> None:
+    world = fleet_of(count)
+    for step in range(4):
+        before = world.parents()
+        world.add(count // 4)
+        world.plan()
+        assert world.changes_since(before) == 0
+        assert world.check() <= COLD_DEPTH[count] + 4 * step
+        world.skip(0.2)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_machines_that_trickle_in_make_shallow_trees_and_are_moved_only_a_few_times(seed: int) -> None:
+    world, rng, changes = fleet_of(1_000), Random(seed), 0
+    while len(world.lacking) < 1_000:
+        before = world.parents()
+        world.add(rng.choice([1, 3, 10, 60]))
+        world.plan()
+        changes += world.changes_since(before)
+        assert world.check() <= 2 * COLD_DEPTH[1_000] + 4
+    assert changes <= 5 * STRIPES * len(world.lacking)
