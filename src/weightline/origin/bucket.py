@@ -97,9 +97,10 @@ class Bucket:
         """The head of a reply. `pieces` gives its body."""
         return await self._call(lambda: self._request(key, options))
 
-    async def pieces(self, reply: "GetResult", least_bytes: int) -> AsyncIterator[Buffer]:
+    async def pieces(self, reply: "GetResult", least_bytes: int | None) -> AsyncIterator[Buffer]:
+        """None gives the whole body in one piece."""
         with self._errors():
-            async for piece in reply.stream(least_bytes):
+            async for piece in _whole(reply) if least_bytes is None else reply.stream(least_bytes):
                 yield memoryview(piece)
 
     async def stream(

@@ -4,7 +4,6 @@ import os
 import re
 from collections.abc import AsyncGenerator
 from contextlib import suppress
-from functools import partial
 from itertools import compress
 from typing import TYPE_CHECKING
 
@@ -99,10 +98,17 @@ class Objects(Source):
         return "directory" in facts.get("content-type", "") or facts.get("hdi_isfolder") == "true"
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
-        pieces = self._streams.read(file.path, partial(self._open, file, end), start, end)
-        return b"".join([piece async for piece in pieces])
+        # One buffer needs no copy, but shows no progress. So only a first attempt at a fast bucket uses one.
+        at_once = iter([self._streams.would_be_quick(end - start)])
+        stream = self._streams.read(
+            file.path, lambda at: self._open(file, at, end, next(at_once, False)), start, end
+        )
+        pieces = [piece async for piece in stream]
+        return pieces[0] if len(pieces) == 1 else b"".join(pieces)
 
-    async def _open(self, file: SourceFile, end: int, at: int) -> AsyncGenerator[Buffer | None]:
+    async def _open(
+        self, file: SourceFile, at: int, end: int, at_once: bool
+    ) -> AsyncGenerator[Buffer | None]:
         try:
             reply = await self._request(file, {"range": (at, end)})
         except WeightlineError as error:
@@ -112,7 +118,7 @@ class Objects(Source):
             raise
         yield None
         try:
-            async for piece in self._bucket.pieces(reply, _PIECE_BYTES):
+            async for piece in self._bucket.pieces(reply, None if at_once else _PIECE_BYTES):
                 if (at := at + len(piece)) > end:
                     raise Gone("is longer than it was")
                 yield piece

@@ -38,6 +38,10 @@ class Streams:
         self.received = 0
         self.best_bytes_per_s = 0.0
 
+    def would_be_quick(self, count: int) -> bool:
+        """Whether a connection has brought so many bytes well within the time that shows it to be slow."""
+        return count < self.best_bytes_per_s * WINDOW_S / 4
+
     async def read(self, name: str, open_at: Opener, start: int, end: int) -> AsyncGenerator[Buffer]:
         """Exactly that range, on as many connections as it takes."""
         at, failures, pace = start, 0, _Pace(self, name)

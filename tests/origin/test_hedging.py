@@ -1,0 +1,52 @@
+"""Repeating late requests, and sharing calls."""
+
+import asyncio
+
+import pytest
+
+from weightline.origin.hedging import EXTRA_SHARE, FIRST_CREDIT, Hedger
+from weightline.origin.tasks import SharedCalls
+
+
+async def test_the_repeat_of_a_late_request_wins_and_the_first_is_cancelled():
+    never, replies = asyncio.Future(), []
+
+    async def request():
+        replies.append(len(replies))
+        return await never if len(replies) == 1 else "repeat"
+
+    assert await Hedger(1, 0.01, 0.01).first(request) == "repeat"
+    await asyncio.sleep(0)
+    assert never.cancelled()
+
+
+async def test_an_origin_that_is_slow_for_everybody_gets_few_repeats():
+    hedger, asked = Hedger(1, 0.001, 0.001), []
+
+    async def request():
+        asked.append(None)
+        await asyncio.sleep(0.05)
+
+    await asyncio.gather(*(hedger.first(request) for _ in range(100)))
+    assert 100 < len(asked) <= 100 * (1 + EXTRA_SHARE) + FIRST_CREDIT
+    assert hedger.usual_s > 0.04
+
+
+async def test_a_shared_call_outlives_one_caller_but_not_the_last():
+    calls = []
+
+    async def call(key):
+        calls.append(asyncio.Future())
+        return await calls[-1]
+
+    shared = SharedCalls(call)
+    first, second = (asyncio.create_task(shared("a")) for _ in range(2))
+    await asyncio.sleep(0.01)
+    first.cancel()
+    await asyncio.sleep(0.01)
+    calls[0].set_result("found")
+    assert await second == "found" and len(calls) == 1
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(shared("a"), 0.05)
+    await asyncio.sleep(0.01)
+    assert calls[1].cancelled()
