@@ -31,6 +31,8 @@ NODE_HEADER = "x-weightline-node"
 """Tells the stand-in that a request is a node's, which a cut holds, and not a client's."""
 
 PAGE_KEYS = 1_000
+IDLE_S = 10.0
+"""An idle connection is closed after this long, since each keeps a buffer of up to 400 kB."""
 _PIECE_BYTES = 256 * 1024
 _NODE_SILENCE_S = 5.0
 _CLIENT_SILENCE_S = 30.0
@@ -261,8 +263,7 @@ class Bucket:
             "read_timeout": timedelta(seconds=node_silence_s if node else _CLIENT_SILENCE_S),
             "connect_timeout": timedelta(seconds=_CONNECT_S),
             "timeout": timedelta(days=1) if node else timedelta(minutes=10),
-            # Each idle connection keeps a buffer of up to 400 kB.
-            "pool_idle_timeout": timedelta(seconds=10),
+            "pool_idle_timeout": timedelta(seconds=IDLE_S),
         }
         if self._authorities is not None:
             client["root_certificate"] = self._authorities

@@ -1,17 +1,27 @@
 """The stand-in's objects: one ordinary file each, written once, and durable before anyone is told."""
 
 import filecmp
+import io
 import os
 import re
 import shutil
 import threading
 from bisect import bisect_left, bisect_right
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 from weightline.common.files import sync
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
+_OPEN_FILES = 32
+
+
+class SharedFile(io.FileIO):
+    """An object that several threads read. It closes with the last reference."""
+
+    def __del__(self) -> None:
+        self.close()
 
 
 class Draft:
@@ -52,6 +62,7 @@ class ObjectFiles:
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.
         for synced in (self._objects, folder, folder.parent):
             sync(synced)
+        self._opened = lru_cache(_OPEN_FILES)(lambda path, inode: SharedFile(path))
         self._changes = 0
         self._synced_changes = 0
         self._indexing, self._syncing = threading.RLock(), threading.Lock()
@@ -64,6 +75,13 @@ class ObjectFiles:
         with self._indexing:
             at = bisect_left(self._keys, key)
             return self._keys[at : at + 1] == [key]
+
+    def open(self, key: str) -> tuple[SharedFile, os.stat_result]:
+        """Raises FileNotFoundError unless it has the object."""
+        if not self.has(key):
+            raise FileNotFoundError(key)
+        status = os.stat(self.path(key))
+        return self._opened(self.path(key), status.st_ino), status
 
     def list(self, prefix: str, after: str, count: int) -> list[tuple[str, os.stat_result]]:
         page: list[tuple[str, os.stat_result]] = []
@@ -98,6 +116,7 @@ class ObjectFiles:
             if self.has(key):
                 del self._keys[bisect_left(self._keys, key)]
         Path(self.path(key)).unlink(missing_ok=True)
+        self._opened.cache_clear()
         self._sync()
 
     def _sync(self) -> None:

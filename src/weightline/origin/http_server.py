@@ -5,12 +5,14 @@ An event loop could use only one.
 """
 
 import logging
+import mmap
 import os
 import select
 import socket
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
@@ -24,10 +26,13 @@ from weightline.common.threads import try_to_start
 log = logging.getLogger(__name__)
 
 BLOCK_BYTES = 2 * 1024 * 1024
-IDLE_S = 120.0
+SEND_BYTES = 8 * 1024 * 1024
+"""Each call takes a turn at the interpreter lock, and those turns are what limits the rate."""
+IDLE_S = 300.0
 """A connection that has made no progress for this long is closed."""
 _POLL_S = 0.1
 _DISCARD_S = 10.0
+_spare_buffers: deque[memoryview] = deque(maxlen=32)
 _decrypting = threading.Lock()
 """Reading TLS takes the interpreter lock for every 16 KiB, which is far slower if threads compete for it."""
 
@@ -115,12 +120,24 @@ class Request(BaseHTTPRequestHandler):
         self.connection.sendall(head.encode() + (b"" if self.command == "HEAD" else body))
 
     def send_file(self, descriptor: int, offset: int, count: int) -> int:
-        """Returns how many bytes it sent, which is 0 at the file's end."""
+        """Returns how many bytes it sent, which is 0 at the file's end. `count` is at most SEND_BYTES."""
         self._alive()
         if isinstance(self.connection, ssl.SSLSocket):
-            self.connection.sendall(block := os.pread(descriptor, count, offset))
-            return len(block)
+            return self._encrypt(descriptor, offset, count)
         return os.sendfile(self.connection.fileno(), descriptor, offset, count)
+
+    def _encrypt(self, descriptor: int, offset: int, count: int) -> int:
+        try:
+            buffer = _spare_buffers.pop()
+        except IndexError:
+            buffer = memoryview(mmap.mmap(-1, SEND_BYTES, mmap.MAP_PRIVATE))
+        count = os.preadv(descriptor, [buffer[:count]], offset)
+        # Or each record of 16 KiB would be a packet of its own.
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        self.connection.sendall(buffer[:count])
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        _spare_buffers.append(buffer)
+        return count
 
     def _receive(self, into: memoryview) -> int:
         if isinstance(self.connection, ssl.SSLSocket):

@@ -19,7 +19,7 @@ from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.tokens import TokenFile
 from weightline.origin.bucket import NODE_HEADER, PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY, ObjectFiles
-from weightline.origin.http_server import BLOCK_BYTES, Refusal, Reply, Request
+from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.multipart import MultipartUploads
 
 FAR_DELAY_S = (0.03, 0.1)
@@ -43,8 +43,8 @@ class StandIn:
         self._gate = PartitionSwitch(config.gate_file)
         self._far = config.far
         self._limiter = RateLimiter(config.bytes_per_s)
-        turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else BLOCK_BYTES
-        self._turn_bytes = min(max(1024, turn_bytes), BLOCK_BYTES)
+        turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
+        self._turn_bytes = min(max(1024, turn_bytes), SEND_BYTES // 2 if config.far else SEND_BYTES)
         self._metrics = CollectorRegistry()
         self._sent = self._counter("sent", "Bytes of objects sent to readers")
         self._received = self._counter("received", "Bytes of objects received from writers")
@@ -140,29 +140,23 @@ class StandIn:
         return _xml("ListBucketResult", body)
 
     def _get(self, request: Request, key: str) -> Reply | None:
-        if not self._disk.has(key):
-            raise _no_such_object()
         try:
-            descriptor = os.open(self._disk.path(key), os.O_RDONLY)
+            file, status = self._disk.open(key)
         except FileNotFoundError:
             raise _no_such_object() from None
+        headers = {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
+        at, end = 0, status.st_size
+        if asked := request.headers.get("range"):
+            at, end = range_in(asked, status.st_size)
+            headers["content-range"] = f"bytes {at}-{end - 1}/{status.st_size}"
+        self._hold(request, lambda: self._gate.can_send)
         try:
-            status = os.fstat(descriptor)
-            headers = {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
-            at, end = 0, status.st_size
-            if asked := request.headers.get("range"):
-                at, end = range_in(asked, status.st_size)
-                headers["content-range"] = f"bytes {at}-{end - 1}/{status.st_size}"
-            self._hold(request, lambda: self._gate.can_send)
-            try:
-                request.send_head(206 if asked else 200, headers, end - at)
-                if request.command == "GET":
-                    self._send(request, descriptor, at, end)
-            except (OSError, EOFError):
-                # The head has gone out, so anything more on this connection would be taken for data.
-                raise ConnectionAbortedError from None
-        finally:
-            os.close(descriptor)
+            request.send_head(206 if asked else 200, headers, end - at)
+            if request.command == "GET":
+                self._send(request, file.fileno(), at, end)
+        except (OSError, EOFError):
+            # The head has gone out, so anything more on this connection would be taken for data.
+            raise ConnectionAbortedError from None
         return None
 
     def _send(self, request: Request, descriptor: int, at: int, end: int) -> None:

@@ -12,6 +12,7 @@ import uvloop
 from obstore.store import MemoryStore
 
 from weightline.common import threads
+from weightline.origin.bucket import IDLE_S
 from weightline.origin.hedging import Hedger
 from weightline.origin.store import Origin
 
@@ -72,6 +73,7 @@ class OriginReader:
         self._sources.discard(source)
         if not self._sources:
             self._loop.call_soon_threadsafe(self._loop.call_later, 1.0, self._return_memory)
+            self._loop.call_soon_threadsafe(self._loop.call_later, IDLE_S + 2, self._return_memory)
 
     @property
     def share_bytes(self) -> float:

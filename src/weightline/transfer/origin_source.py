@@ -18,7 +18,7 @@ from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
-RANGE_BYTES = 4 * 1024 * 1024
+RANGE_BYTES = 8 * 1024 * 1024
 """Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
 AHEAD_S = (0.4, 2.0)
 AHEAD_ANSWERS = 4
