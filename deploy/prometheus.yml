@@ -20,4 +20,5 @@ scrape_configs:
       # Name a load balancer here if you have one. Naming several controllers would scrape each agent twice.
       - url: https://ctl1.example.com:7401/v1/metrics/targets
         tls_config: {ca_file: ca.pem}
-        authorization: {credentials_file: metrics.token}
+        # Prometheus 2.42 has no default for the type here.
+        authorization: {type: Bearer, credentials_file: metrics.token}
