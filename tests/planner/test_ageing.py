@@ -8,7 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner.masks import any_member
+from weightline.policy.planner.index.masks import sample
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reports import CopyWork, Phase, Report
@@ -34,7 +34,7 @@ def lines_run(work: Callable[[], object]) -> int:
 
 def test_a_random_machine_is_as_likely_after_a_gap_as_anywhere_else():
     rng, indexes = Random(1), [0, 7, *range(1000, 1008)]
-    draws = Counter(any_member(sum(1 << index for index in indexes), rng) for _ in range(5000))
+    draws = Counter(sample(sum(1 << index for index in indexes), 1, rng)[0] for _ in range(5000))
     assert sorted(draws) == indexes and min(draws.values()) > 400
 
 

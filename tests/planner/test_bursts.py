@@ -1,6 +1,8 @@
 from tests.support.planning import GB, Bench
+from weightline.policy.planner import Feature
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
+from weightline.records.starts import StartSpec
 
 
 def cold_burst(replicas, machines=60, **settings):
@@ -94,7 +96,7 @@ def test_the_link_rate_is_learnt_when_it_is_not_configured():
     bench.now += 3
     bench.progress(first.machine, "a:1", 0.1, rate=1_000)
     ramp(bench, 16)
-    assert 40 <= len(bench.fetching("a:1")) <= 90
+    assert 76 <= len(bench.fetching("a:1")) <= 136
 
 
 def test_a_budget_of_nothing_turns_fetching_ahead_off():
@@ -104,19 +106,23 @@ def test_a_budget_of_nothing_turns_fetching_ahead_off():
     assert len(bench.fetching("a:1")) == 16
 
 
-def test_copies_are_reread_ahead_of_a_ramp_and_released_after_it():
-    bench = Bench(100)
+def test_copies_are_loaded_ahead_of_a_ramp_and_none_is_fetched():
+    bench = Bench(100, memory=50 * GB, without=frozenset({Feature.REREAD}))
     bench.publish("a:1", 30 * GB)
     for name in bench.state.machines:
         bench.hold(name, "a:1")
-    bench.planner.heard(Report("m0", 1, 1, 0, 0, read_bytes_per_s=2 * GB), bench.now)
     ramp(bench, 10)
-    rereading = {name for name, wants in bench.wants.items() if wants.reread}
-    assert len(rereading) >= 15
-    assert bench.start("a:1")[0].machine in rereading
-    for _ in range(5):
-        bench.step(3.0)
-    assert sum(bool(wants.reread) for wants in bench.wants.values()) <= 2
+    loading = bench.loading("a:1")
+    assert len(loading) >= 15 and not bench.fetching("a:1")
+    assert bench.start("a:1")[0].machine in loading
+
+
+def test_a_packed_transfer_that_beats_the_link_is_expected_to_finish_sooner():
+    bench, (first,), _ = cold_burst(1)
+    for second in range(4):
+        bench.progress(first, "a:1", second * 0.15, rate=1.5 * GB)
+        bench.step(1.0)
+    assert "(about 6.7 s)" in bench.planner.place(StartSpec("a:1"), bench.now).why
 
 
 def test_a_new_leader_keeps_the_spares_that_reports_show():

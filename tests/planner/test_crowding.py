@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner.gpus import pick
+from weightline.policy.planner.index.gpus import pick
 from weightline.records.reasons import Code
 from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec, State

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.planning import GB, Bench
-from weightline.policy.planner import Assignment, Feature
+from weightline.policy.planner import Assignment
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
@@ -31,53 +31,6 @@ def test_replicas_spread_over_racks():
     bench.publish("a:1")
     racks = Counter(bench.state.machines[start.machine].spec.rack for start in bench.start("a:1", 12))
     assert set(racks.values()) == {3}
-
-
-def stocked_fleet(racks=4, stocked=range(32), without=()):
-    """All 64 machines hold steady:1. Only some hold bursty:1, which has been wanted 40 at a time."""
-    bench = Bench(64, racks=racks, without=frozenset({Feature.STANDING, *without}))
-    bench.publish("bursty:1")
-    bench.publish("steady:1", gpus=4)
-    for index in range(64):
-        bench.hold(f"m{index}", "steady:1", *(["bursty:1"] if index in stocked else []))
-    for _ in range(40):
-        bench.make_popular("bursty:1", 2, replicas=40)
-        bench.step()
-    return bench
-
-
-@pytest.mark.parametrize(("without", "warm"), [((), 32), ((Feature.RESERVE,), 2)])
-def test_steady_starts_leave_the_machines_that_are_stocked_for_a_burst(without, warm):
-    bench = stocked_fleet(without=without)
-    bench.start("steady:1", 60)
-    assert sum("bursty:1" in bench.held(start.machine) for start in bench.start("bursty:1", 32)) == warm
-
-
-def test_a_new_leader_finds_the_same_reserve():
-    before, after = stocked_fleet(), Bench(lead=False)
-    for table in before.state.tables.values():
-        for record in table.values():
-            after.apply(record)
-    after.apply(before.planner.demand(before.now))
-    for name in after.state.machines:
-        after.planner.set_usable(name, True)
-    after.planner.lead(after.now)
-    after.step()
-    after.start("steady:1", 60)
-    for name in after.state.holders["bursty:1"]:
-        assert not after.state.starts_on[name]
-
-
-def test_a_part_used_machine_is_filled_even_in_the_reserve():
-    bench = stocked_fleet()
-    bench.occupy("m5", "steady:1", 4)
-    assert bench.start("steady:1")[0].machine == "m5"
-
-
-def test_sparing_the_reserve_does_not_put_all_replicas_in_one_rack():
-    bench = stocked_fleet(racks=2, stocked=range(0, 64, 2))
-    placed = bench.start("steady:1", 12, gpus=8)
-    assert max(Counter(bench.state.machines[start.machine].spec.rack for start in placed).values()) <= 7
 
 
 def test_a_start_joins_the_fetch_that_began_first():
@@ -113,21 +66,25 @@ def test_a_fresh_copy_wins_only_where_rereading_takes_time():
         bench.publish("a:1", gpus=1)
         bench.hold("m0", "a:1")
         bench.hold("m1", "a:1")
-        bench.occupy("m0", "a:1", 1)
+        bench.occupy("m0", "a:1", 2)
+        bench.occupy("m1", "a:1", 1)
         bench.planner.heard(
             Report("m1", 1, 1, 0, 0, fresh=("a:1",), read_bytes_per_s=read_bytes_per_s), bench.now
         )
         assert bench.start("a:1")[0].machine == expected
 
 
-@pytest.mark.parametrize(("being_read", "expected"), [(("b:1",), "m0"), (("b:1", "c:1"), "m1")])
-def test_a_copy_behind_other_reads_is_used_only_if_that_beats_a_fetch(being_read, expected):
+@pytest.mark.parametrize(("read_rate", "expected"), [(2.5 * GB, "m0"), (0.8 * GB, "m1")])
+def test_a_copy_behind_other_reads_is_used_only_if_that_beats_a_fetch(read_rate, expected):
     bench = Bench(2)
-    for version in ("a:1", "b:1", "c:1"):
-        bench.publish(version)
+    bench.publish("other:1")
+    bench.occupy("m1", "other:1", 1)
+    for version in ("a:1", "b:1"):
+        bench.publish(version, gpus=1)
         bench.hold("m0", version)
-    work = tuple(CopyWork(version, Phase.VERIFYING, 0, 0) for version in being_read)
-    bench.planner.heard(Report("m0", 1, 1, 0, 0, work=work, read_bytes_per_s=2.5 * GB), bench.now)
+    bench.occupy("m0", "b:1", 1)
+    work = (CopyWork("b:1", Phase.VERIFYING, 0, 0),)
+    bench.planner.heard(Report("m0", 1, 1, 0, 0, work=work, read_bytes_per_s=read_rate), bench.now)
     assert bench.start("a:1")[0].machine == expected
 
 

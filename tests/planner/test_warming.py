@@ -12,7 +12,7 @@ def busy_model(machines=40, **settings):
     bench.publish("a:1")
     for name in bench.state.machines:
         bench.hold(name, "a:1")
-    bench.make_popular("a:1", 30, replicas=4)
+    bench.make_popular("a:1", 30, replicas=12)
     bench.step()
     return bench
 
@@ -54,7 +54,7 @@ def test_warming_never_evicts_something_worth_more():
     bench.publish("b:1")
     for name in bench.state.machines:
         bench.hold(name, "a:1")
-    bench.make_popular("a:1", 200, replicas=6)
+    bench.make_popular("a:1", 200, replicas=60)
     bench.make_popular("b:1", 2)
     bench.step()
     assert not bench.fetching("b:1")
@@ -74,45 +74,50 @@ def test_warming_gives_up_its_link_to_a_start():
     assert bench.wants["m0"].fetch == ("a:1",)
 
 
-def test_eviction_takes_retired_then_unwanted_then_common_copies_first():
-    bench = Bench(10)
-    versions = ("rare:1", "common:1", "unwanted:1", "retired:1")
-    for version in versions:
-        bench.publish(version)
-    for name in bench.state.machines:
-        bench.hold(name, "common:1", "unwanted:1")
-    bench.hold("m0", *versions)
-    for version in ("rare:1", "common:1", "retired:1"):
-        bench.make_popular(version, 5)
+def test_retired_copies_are_evicted_first_and_asked_for_ones_last():
+    bench = Bench(1)
+    bench.publish("plain:1")
+    bench.publish("retired:1")
+    bench.hold("m0", "plain:1", "retired:1")
     bench.amend("retired:1", retired=True)
     bench.step()
-    assert bench.wants["m0"].evict == versions[::-1]
-
-
-def test_a_burst_does_not_evict_every_copy_of_one_version():
-    bench = Bench(20, disk=20 * GB)
-    for version in ("old-a:1", "old-b:1", "new:1"):
-        bench.publish(version)
-    for name in bench.state.machines:
-        bench.hold(name, "old-a:1", "old-b:1")
+    assert bench.wants["m0"].evict == ("retired:1",)
+    bench.publish("asked:1", warm=1)
     bench.step()
-    bench.start("new:1", 20)
-    bench.step()
-    assert 8 <= sum(wants.evict[0] == "old-a:1" for wants in bench.wants.values()) <= 12
+    bench.finish("asked:1")
+    assert bench.wants["m0"].evict == ("retired:1", "plain:1")
 
 
-def test_history_survives_a_restart():
-    before = Bench(4)
-    after = Bench(4, lead=False)
+@pytest.mark.parametrize("by_0_3_0", [False, True])
+def test_history_survives_a_restart(by_0_3_0):
+    before, after = Bench(1), Bench(1, lead=False, memory=15 * GB)
     for bench in (before, after):
         bench.publish("busy:1")
         bench.publish("idle:1")
-        bench.hold("m0", "busy:1", "idle:1")
+        bench.hold("m0", "idle:1", "busy:1")
     before.make_popular("busy:1", 20)
-    after.apply(msgspec.json.decode(msgspec.json.encode(before.planner.demand(before.now)), type=Demand))
+    stored = msgspec.json.encode(before.planner.demand(before.now))
+    if by_0_3_0:
+        stored = b"""{"type": "demand", "name": "demand", "at": 5.0, "waves": {"busy": 19.3}, "releases": 1.0,
+            "large_waves": {"busy": 0.0}, "shares": {"busy:1": 1.0}, "wave_sizes": [19.3]}"""
+    after.apply(msgspec.json.decode(stored, type=Demand))
     after.planner.lead(after.now)
     after.step()
-    assert after.wants["m0"].evict == ("idle:1", "busy:1")
+    assert after.wants["m0"].reread == ("busy:1",)
+
+
+@pytest.mark.parametrize(("step_s", "waited_s", "copies"), [(86_400, 10, 1), (-86_400, 4_000, 0)])
+def test_a_request_lapses_after_an_hour_whatever_the_wall_clock_does(step_s, waited_s, copies):
+    bench = Bench(1)
+    bench.planner.set_usable("m0", False)
+    bench.publish("a:1", warm=1)
+    bench.step()
+    bench.clock_error += step_s
+    bench.step(step_s + waited_s)
+    bench.planner.set_usable("m0", True)
+    bench.planner.demand(bench.now)
+    bench.step()
+    assert len(bench.fetching("a:1")) == copies
 
 
 def test_an_operators_request_is_met_once_across_racks():

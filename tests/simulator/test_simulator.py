@@ -48,12 +48,22 @@ def test_two_cold_versions_share_the_origin_or_an_uplink(cap):
     assert waits(workload) == pytest.approx([21, 21], abs=0.5)
 
 
-def test_we_pay_for_the_reread_unless_it_is_fresh():
-    events = [StartEvent(at_s, "a:1", 1, 1) for at_s in (0, 30, 1000)]
-    workload = small(*events, machines=1, disk_bytes_per_s=20 * MB, page_cache_bytes_per_s=100 * MB)
-    without_rereads = PlannerSettings(without=frozenset({"reread"}))
-    assert waits(workload, without_rereads)[1:] == pytest.approx([1.04, 2.04], abs=0.11)
-    assert waits(workload, BASELINE)[1:] == pytest.approx([1.04, 1.04], abs=0.11)
+def test_we_pay_for_a_reread_only_if_the_copy_has_left_memory():
+    order = ("a:1", "a:1", "b:1", "a:1")
+    events = [StartEvent(1000 * turn, version, 1, 1) for turn, version in enumerate(order)]
+    reads = {"disk_bytes_per_s": 20 * MB, "page_cache_bytes_per_s": 100 * MB, "page_cache_bytes": 150 * MB}
+    workload = small(*events, machines=1, **reads)
+    without_loads = PlannerSettings(without=frozenset({"reread"}))
+    assert waits(workload, without_loads)[1::2] == pytest.approx([1.04, 6.04], abs=0.11)
+    assert waits(workload, BASELINE)[1::2] == pytest.approx([1.04, 5.04], abs=0.11)
+
+
+def test_a_burst_in_four_steps_fetches_at_most_twice_what_it_needs():
+    workload = generate("four-steps")
+    summary = simulate(workload, OURS).summary
+    assert summary.starts == 300 and summary.wait_p99_s < 1.15 * summary.floor_s
+    assert summary.wait_mean_s < 0.95 * summary.floor_s
+    assert summary.fetched_bytes < 2 * 300 * workload.models[-1].bytes
 
 
 def test_a_start_waits_for_its_publish_and_refusals_are_counted():

@@ -23,16 +23,21 @@ LINK = GB
 
 class Bench:
     def __init__(
-        self, machines=0, racks=1, disk=100 * GB, lead=True, policy="weightline", **settings
+        self, machines=0, racks=1, disk=100 * GB, lead=True, policy="weightline", memory=0, **settings
     ) -> None:
         self.now = 1_000_000.0
+        self.clock_error = 0.0
         self.state = CatalogState()
         chosen = replace(settings_of(policy), **{"link_bytes_per_s": LINK} | settings)
-        self.planner = Planner(self.state, chosen, Random(1), chooser_for(chosen))
+        self.planner = Planner(
+            self.state, chosen, Random(1), chooser_for(chosen), lambda: self.now - self.clock_error
+        )
         self.wants: dict[str, Wants] = {}
         self._serial = 0
         for index in range(machines):
-            self.add_machine(f"m{index}", rack=f"r{index % racks}", disk=disk)
+            self.add_machine(f"m{index}", rack=f"r{index % racks}", disk=disk, memory_bytes=memory)
+            if memory:
+                self.resident(f"m{index}")
         if lead:
             self.planner.lead(self.now)
 
@@ -105,6 +110,14 @@ class Bench:
         size = self.state.versions[version].manifest.bytes
         work = CopyWork(version, Phase.FETCHING, int(share * size), size, rate)
         self.planner.heard(Report(machine, 1, 1, 0, 0, work=(work,)), self.now)
+
+    def resident(self, machine, *versions) -> None:
+        """Reports these copies in memory, and a disk twice as fast as the link."""
+        report = Report(machine, 1, 1, 0, 0, resident=versions, read_bytes_per_s=2 * LINK)
+        self.planner.heard(report, self.now)
+
+    def loading(self, version) -> set[str]:
+        return {machine for machine, wants in self.wants.items() if version in wants.reread}
 
     def step(self, after_s=0.0) -> list[tuple[str, str]]:
         """Returns the moves made, as (from, to)."""

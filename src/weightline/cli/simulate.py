@@ -59,13 +59,12 @@ def simulate(
     workload: Path,
     /,
     *,
-    policy: Literal["weightline", "kubernetes"] = "weightline",
+    policy: Literal["weightline", "kubernetes", "serverless"] = "weightline",
     compare: Flag = False,
     plot: Path | None = None,
     disk: str | None = None,
     warming_writes: Annotated[float | None, Parameter(validator=validators.Number(gte=0))] = None,
-    without: list[Literal["seconds", "value", "reserve", "spares", "ahead", "release", "standing", "reread"]]
-    | None = None,
+    without: list[Literal["seconds", "value", "spares", "ahead", "standing", "reread"]] | None = None,
     seed: int = 0,
     json: JsonOption = False,
 ) -> int:
@@ -77,6 +76,7 @@ def simulate(
         A workload file; `weightline workload` writes some.
     policy
         `kubernetes` is the baseline: ImageLocality, MostAllocated, LRU and peer fan-out.
+        `serverless` is a stronger rival, which prefers a copy in memory and verifies nothing.
     compare
         Run both policies. With --json, prints one object a line.
     plot

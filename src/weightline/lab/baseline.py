@@ -1,13 +1,11 @@
-"""The placement that Weightline is measured against: Kubernetes' ImageLocality plus MostAllocated."""
-
-from random import Random
+"""The placements that Weightline is measured against. Neither verifies a copy before its server reads it."""
 
 from weightline.policy.planner import Feature, PlannerSettings
-from weightline.policy.planner.copy_index import CopyIndex
-from weightline.policy.planner.entities import VersionState
-from weightline.policy.planner.masks import Mask, any_member, without
-from weightline.policy.planner.placement import Choice, ChooserFactory, SoonestReady
-from weightline.policy.planner.reserve import Reserve
+from weightline.policy.planner.caching.value import Values
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.masks import Mask, sample, without
+from weightline.policy.planner.placement.soonest import Choice, ChooserFactory, SoonestReady
 
 # Kubernetes' thresholds are 23 and 1000 MiB. They are scaled from a 3.8 TB disk to the fleet's own,
 # because otherwise a scaled-down fleet would get no locality at all and be too easy to beat.
@@ -21,39 +19,75 @@ class Baseline(PlannerSettings):
     without: frozenset[Feature] = frozenset(Feature)
 
 
+class Serverless(Baseline):
+    """A stronger rival, for the simulator only. Like ServerlessLLM, it knows what is in each memory."""
+
+
+POLICIES = {"weightline": PlannerSettings(), "kubernetes": Baseline(), "serverless": Serverless()}
+
+
 def settings_of(policy: str) -> PlannerSettings:
-    return Baseline() if policy == "kubernetes" else PlannerSettings()
+    return POLICIES[policy]
 
 
 def policy_of(settings: PlannerSettings) -> str:
-    return "kubernetes" if isinstance(settings, Baseline) else "weightline"
+    return next(name for name, known in POLICIES.items() if type(known) is type(settings))
 
 
 def chooser_for(settings: PlannerSettings) -> ChooserFactory:
+    if isinstance(settings, Serverless):
+        return NearestTier
     return KubernetesScores if Feature.SECONDS in settings.without else SoonestReady
+
+
+def _best_fit(index: CopyIndex, machines: Mask) -> MachineEntry:
+    tightest = next(found for level in index.fleet.by_free_gpus if (found := level & machines))
+    return index.fleet.hosts[sample(tightest, 1, index.rng)[0]]
+
+
+class NearestTier:
+    """Chooses the least time to load: from memory, a disk or the network, behind any load under way."""
+
+    def __init__(self, index: CopyIndex, values: Values) -> None:
+        self._index = index
+
+    def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
+        index = self._index
+        read_s, fetch_s = index.rates.read_s(version), index.rates.fetch_s(version)
+        arriving = [(max(0.0, at - now), cohort) for at, cohort in version.cohorts]
+        tiers = [
+            (0.0, version.holders & version.verified),
+            (read_s / 2, version.loading),
+            (read_s, without(version.holders, index.reading)),
+            *arriving,
+            (fetch_s, without(candidates, index.fetching | version.holders)),
+            (2 * read_s, version.holders),
+            (2 * fetch_s, candidates),
+        ]
+        seconds, machines = min(((s, m & candidates) for s, m in tiers if m & candidates), key=lambda t: t[0])
+        return Choice(_best_fit(index, machines), seconds, "would load it soonest")
 
 
 class KubernetesScores:
     """Chooses the machine that kube-scheduler would score highest."""
 
-    def __init__(self, ledger: CopyIndex, reserve: Reserve, rng: Random) -> None:
-        self._ledger = ledger
-        self._rng = rng
+    def __init__(self, index: CopyIndex, values: Values) -> None:
+        self._index = index
 
-    def choose(self, stock: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
-        fleet = self._ledger.fleet
+    def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
+        fleet = self._index.fleet
         disk_bytes = max(1, fleet.disk_bytes) / max(1, fleet.size)
         spread_share = (
-            stock.bytes * (stock.holders & fleet.alive).bit_count() / max(1, fleet.size) / disk_bytes
+            version.bytes * (version.holders & fleet.alive).bit_count() / max(1, fleet.size) / disk_bytes
         )
         locality = (spread_share - _LEAST_SHARE_OF_DISK) / (_MOST_SHARE_OF_DISK - _LEAST_SHARE_OF_DISK)
         choices = []
         for machines, score, seconds in (
-            (candidates & stock.holders, min(1.0, max(0.0, locality)), 0.0),
-            (without(candidates, stock.holders), 0.0, self._ledger.fetch_s(stock)),
+            (candidates & version.holders, min(1.0, max(0.0, locality)), 0.0),
+            (without(candidates, version.holders), 0.0, self._index.rates.fetch_s(version)),
         ):
             if machines:
-                host = fleet.hosts[any_member(fleet.tightest(machines, gpus), self._rng)]
+                host = _best_fit(self._index, machines)
                 score += 1 - ((host.level or 0) - gpus) / max(1, host.spec.gpus if host.spec else 0)
                 choices.append((score, Choice(host, seconds, f"has the highest score, {100 * score:.0f}")))
         return max(choices, key=lambda scored: scored[0])[1]

@@ -1,7 +1,4 @@
-"""The history of demand, saved now and then so that it survives a change of scheduler.
-
-Counts are of waves (a version's starts within one fetch time), and fade as later waves arrive.
-"""
+"""The history of demand, saved now and then so that it survives a change of scheduler."""
 
 from weightline.records.base import Data
 
@@ -15,16 +12,6 @@ class Demand(Data, tag="demand"):
     name: str
     at: float
     waves: dict[str, float] = {}
-    """By model, as are `large_waves`."""
-    large_waves: dict[str, float] = {}
+    """By model: its starts, with a decay of a day. Release 0.3.0 counted waves of starts, which will do."""
     shares: dict[str, float] = {}
-    """Each version's part of its model's waves."""
-    wave_sizes: tuple[float, ...] = ()
-    """Counts by size, in classes that grow by half a doubling."""
-    launch_sizes: tuple[float, ...] = ()
-    """Likewise, for the largest early wave of each recent release."""
-    burst_sizes: tuple[float, ...] = ()
-    """Likewise, for whole bursts."""
-    typical_bytes: float = 0.0
-    releases: float = 0.0
-    """Recent releases, started or not."""
+    """Each version's part of its model's count."""

@@ -9,7 +9,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.common.chunks import chunk_bytes_for
-from weightline.lab.baseline import Baseline, chooser_for
+from weightline.lab.baseline import Baseline, Serverless, chooser_for
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network
@@ -85,13 +85,24 @@ class SimulatedCluster:
     ) -> None:
         fleet = self._fleet = workload.fleet
         self._clock = clock
-        self._verify = not isinstance(settings, Baseline)
         self._scheduler = Scheduler(SchedulerSettings(planner=settings, chooser=chooser_for(settings)), rng)
         self.state, self.planner = self._scheduler.state, self._scheduler.planner
         self.network = Network(fleet, clock, self._has_source)
         self.manifests = {model.version: _manifest(model) for model in workload.models}
         sizes = {model.version: sum(model.distinct_files().values()) for model in workload.models}
-        world = World(fleet, clock, self.network, self.manifests, sizes, self._copies_changed, self._hear)
+        verifies = not isinstance(settings, Baseline)
+        reports_memory = verifies or isinstance(settings, Serverless)
+        world = World(
+            fleet,
+            clock,
+            self.network,
+            self.manifests,
+            sizes,
+            self._copies_changed,
+            self._hear,
+            verifies,
+            reports_memory,
+        )
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
         self._replicas: dict[str, SimulatedReplica] = {}
@@ -113,6 +124,7 @@ class SimulatedCluster:
         for machine in self.machines:
             rack = f"r{machine.index % fleet.racks}"
             spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
+            spec = replace(spec, memory_bytes=machine.memory.capacity if reports_memory else 0)
             self._scheduler.observe(Machine(machine.name, spec, 1, ""), clock.now)
             self._scheduler.set_presence(machine.name, Presence.HEARD, clock.now)
             machine.report()
@@ -156,6 +168,9 @@ class SimulatedCluster:
             step = self._scheduler.step(now)
             self._revision += 1
             self._scheduler.committed(0, self._revision, now)
+            # Guidance is sent at once, so it reaches an agent before the orders that wait for the commit.
+            for name, guidance in step.guidance.items():
+                self._by_name[name].wish(guidance.wants)
             for change in step.changes:
                 if isinstance(change, Start):
                     self._obey(self._replicas[change.name], change)
@@ -205,7 +220,7 @@ class SimulatedCluster:
         replica.phase = Phase.PINNED
         self._unreported[machine.name] = None
         self.used_copies.add((machine.name, version))
-        replica.loaded_at = machine.pin(version, self._verify)
+        replica.loaded_at = machine.pin(version)
 
     def _ready(self, replica: SimulatedReplica) -> None:
         event, start = replica.event, replica.start

@@ -1,5 +1,6 @@
 """One simulated machine. What it reserves and evicts is decided by the agent's own store."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -14,7 +15,6 @@ from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.store import Condition, Needs, Store
-from weightline.policy.agent.verifier import FRESH_S
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
@@ -36,9 +36,14 @@ class World:
     on_copies: Callable[["SimulatedMachine"], None]
     """Its copies have changed, or it has given up on some."""
     on_report: Callable[[Report], None]
+    verifies: bool
+    """Whether a copy is hashed before its server reads it, which the rivals leave out."""
+    reports_memory: bool
 
 
 class SimulatedMachine:
+    """A disk, a page cache and a link, which follow the scheduler's guidance as an agent would."""
+
     def __init__(self, index: int, world: World) -> None:
         self.index = index
         self.name = f"m{index}"
@@ -75,33 +80,34 @@ class SimulatedMachine:
             self._flows.clear()
             self.store = self._empty_store()
 
+    def wish(self, wants: Wants) -> None:
+        """The part of new guidance that a start in the same batch must find in place."""
+        self.memory.drop_first = wants.unload
+        for version in self.wants.reread:
+            if version not in wants.reread and version not in self.pinned:
+                self.memory.call_off(version, self._clock.now)
+
     def guide(self, wants: Wants) -> None:
-        before, self.wants = self.wants, wants
+        before, self.wants, now = self.wants, wants, self._clock.now
         if self._world.fleet.disk_bytes_per_s and wants.reread != before.reread:
-            self._renew(before)
-            for version in wants.reread:
-                if version not in before.reread and self.store.listed(version):
-                    self._expect_fresh(
-                        self.memory.verify(version, self._world.sizes[version], self._clock.now)
-                    )
-            self._expect_fresh(self._clock.now)
+            for version in filter(self.store.listed, wants.reread):
+                self._clock.at(self.memory.load(version, self._world.sizes[version], now), self.report)
+            self.report()
         if wants.fetch != before.fetch or self.store.failures:
             self.advance()
 
-    def pin(self, version: str, verify: bool) -> float:
+    def pin(self, version: str) -> float:
         """Returns when a server launched on this pin has read its files."""
-        now, size = self._clock.now, self._world.sizes[version]
+        world, now, size = self._world, self._clock.now, self._world.sizes[version]
         self.pinned[version] += 1
         self.store.ledger.copies[version].used_at = now
-        if not self._world.fleet.disk_bytes_per_s:
+        if not world.fleet.disk_bytes_per_s:
             return now
-        if verify:
-            self._renew(self.wants)
-            now = self.memory.verify(version, size, now)
-            self._expect_fresh(now)
-            if now > self._clock.now:
-                self.report()
-        return self.memory.read(version, size, now)
+        self.memory.drop_last = self.pinned if world.verifies else ()
+        if (loaded_at := self.memory.load(version, size, now)) > now and world.reports_memory:
+            self._clock.at(loaded_at, self.report)
+            self.report()
+        return self.memory.read(version, size, loaded_at if world.verifies else now)
 
     def unpin(self, version: str) -> None:
         self.pinned -= Counter((version,))
@@ -126,6 +132,9 @@ class SimulatedMachine:
                 elif isinstance(action, DiskJob):
                     self.store.disk_done(DiskDone(action.job))
                 answered |= isinstance(action, BeginFlush | DiskJob)
+        for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
+            if version not in self.store.ledger.copies:
+                self.memory.forget(version)
         self._world.on_copies(self)
         self.report()
 
@@ -150,8 +159,7 @@ class SimulatedMachine:
             self.memory.forget(flow.version)
             # Files that another version brought earlier still have to be read.
             if flow.size > size / 2:
-                self.memory.fetched(flow.version, size, now)
-                self._expect_fresh(now)
+                self.memory.keep(flow.version, size, now)
         self.advance()
 
     def _report_while(self, flow: Flow, first: bool = False) -> None:
@@ -160,14 +168,6 @@ class SimulatedMachine:
                 self.report()
             nominal_s = flow.size / self._world.fleet.link_bytes_per_s
             self._clock.after(max(_LEAST_REPORT_S, nominal_s / _REPORTS_PER_FETCH), self._report_while, flow)
-
-    def _renew(self, wants: Wants) -> None:
-        for version in wants.reread:
-            self.memory.renew(version, self._world.sizes[version], self._clock.now)
-
-    def _expect_fresh(self, at: float) -> None:
-        self._clock.at(at, self.report)
-        self._clock.at(at + FRESH_S + 0.001, self.report)
 
     def report(self) -> None:
         world = self._world
@@ -180,10 +180,9 @@ class SimulatedMachine:
             )
         if len(work) < len(self.wants.fetch):
             work += [each for each in self.store.work() if each.reason]
-        work += [
-            CopyWork(version, Phase.VERIFYING, 0, 0) for version in self.memory.verifying(world.clock.now)
-        ]
-        self._renew(self.wants)
+        now, memory = world.clock.now, self.memory
+        if world.reports_memory:
+            work += [CopyWork(version, Phase.VERIFYING, 0, 0) for version in memory.loading(now)]
         report = Report(
             self.name,
             1,
@@ -191,7 +190,7 @@ class SimulatedMachine:
             0,
             0,
             work=tuple(work),
-            fresh=self.memory.fresh(self._clock.now),
+            resident=memory.resident(now) if world.reports_memory else (),
             used_bytes=self.store.ledger.used_bytes,
             read_bytes_per_s=world.fleet.disk_bytes_per_s or 0.0,
         )

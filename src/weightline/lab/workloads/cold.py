@@ -22,6 +22,8 @@ class ColdBurst:
     """The replicas of all bursts, as a share of the machines."""
     bursts: int = 1
     over_s: float = 0.0
+    steps: int = 0
+    """If set, the replicas come in this many equal requests, evenly over `over_s`."""
     stops_at_share: float = 1.0
     slow_share: float = 0.0
     killed_share: float = 0.0
@@ -49,7 +51,12 @@ class ColdBurst:
         # No replica may end while another waits, or the later ones would find warm machines.
         until_s = self.over_s * self.stops_at_share + (5 if self.slow_share else 2) * floor_s
         for model in models:
-            if self.over_s:
+            if self.steps:
+                times = [self.over_s * step / (self.steps - 1) for step in range(self.steps)]
+                events += [
+                    StartEvent(begin_s + at, model.version, replicas // self.steps, until_s) for at in times
+                ]
+            elif self.over_s:
                 times = sorted(rng.uniform(0, self.over_s) for _ in range(replicas))
                 for at_s in times[: max(1, round(self.stops_at_share * replicas))]:
                     events.append(

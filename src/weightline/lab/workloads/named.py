@@ -33,6 +33,14 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
     "bf16-burst": ColdBurst("the standard burst, of BF16 weights", values="bf16"),
     "ramp": ColdBurst("the standard burst, arriving over 120 s", over_s=120.0),
     "stopped-ramp": ColdBurst("the ramp, stopping at 20 replicas", over_s=120.0, stops_at_share=20 / 300),
+    "four-steps": ColdBurst(
+        "300 replicas in four steps, over 0.6 of a fetch time, on 1,000 machines",
+        machines=1_000,
+        racks=25,
+        busy_share=0.3,
+        over_s=13.0,
+        steps=4,
+    ),
     "slow-machines": ColdBurst("the standard burst with 5% of machines at quarter speed", slow_share=0.05),
     "killed-halfway": ColdBurst("5% of machines and the leader die halfway through", killed_share=0.05),
     "three-bursts": ColdBurst(

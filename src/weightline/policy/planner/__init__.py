@@ -1,6 +1,10 @@
-"""Placement, eviction order and warming, decided together. docs/placement.md gives the reasoning."""
+"""Placement and caching, decided together. docs/placement.md gives the rules and their reasons.
 
-from weightline.policy.planner.placement import Assignment
+`index` knows what is where. `placement` chooses machines for starts, and `caching` decides what to fetch
+and load ahead of them. `advice` tells the agents, and `Planner` is the face of all four.
+"""
+
+from weightline.policy.planner.placement.placer import Assignment
 from weightline.policy.planner.planner import Planner
 from weightline.policy.planner.settings import Feature, PlannerSettings
 

@@ -10,16 +10,16 @@ class Feature(StrEnum):
     """A part of the policy that can be turned off to measure its effect."""
 
     SECONDS = "seconds"
-    """Move queued starts to where they would be ready sooner, and avoid slow links."""
+    """Place by seconds to ready, move queued starts, and avoid slow links."""
     VALUE = "value"
-    """Evict by value to the cluster. Off: each machine's least recently used copy."""
-    RESERVE = "reserve"
-    """Keep the machines with the most valuable disks idle, and warm those."""
+    """Give up the least valuable copy in memory, and keep starts off the GPUs beside valuable ones."""
     SPARES = "spares"
     AHEAD = "ahead"
-    RELEASE = "release"
+    """Load and fetch for the rest of a burst."""
     STANDING = "standing"
+    """Fetch in the background."""
     REREAD = "reread"
+    """Load copies from disk into memory in the background."""
 
 
 class PlannerSettings(Data):
@@ -30,6 +30,3 @@ class PlannerSettings(Data):
     warming_share: float = WARMING_SHARE
     """The share of machines that may be fetching in the background, outside bursts."""
     without: frozenset[Feature] = frozenset()
-
-    def levers(self) -> frozenset[Feature]:
-        return frozenset(Feature) - self.without

@@ -72,7 +72,7 @@ class Scheduler:
         self._rng = rng
         cache = self._cache = SchedulerCache()
         self.state = cache.state
-        self.planner = Planner(cache.state, settings.planner, rng, settings.chooser)
+        self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
         cache.listeners += [self._tell_planner, self._changed]
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from weightline.policy.planner import PlannerSettings
-from weightline.policy.planner.placement import ChooserFactory, SoonestReady
+from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
 
 
 @dataclass(frozen=True)

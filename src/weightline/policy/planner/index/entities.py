@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from weightline.policy.footprint import Footprint, footprint
-from weightline.policy.planner.masks import Mask, without
+from weightline.policy.planner.index.masks import Mask, assign, without
 from weightline.records.machines import Machine, MachineSpec
+from weightline.records.reports import Report
 from weightline.records.starts import Start
 from weightline.records.versions import Version
 
@@ -20,7 +21,7 @@ class Purpose(Enum):
     START = auto()
     BURST = auto()
     """A spare, or ahead of starts that are expected within a fetch time."""
-    STANDING = auto()
+    BACKGROUND = auto()
     OPERATOR = auto()
     ROLL = auto()
     """Onto a machine whose replica a deployment is about to replace."""
@@ -30,23 +31,21 @@ class Purpose(Enum):
 
 @dataclass(slots=True, eq=False)
 class Fetch:
+    """One version on its way to one machine, and the starts that wait for it."""
+
     host: MachineEntry
-    stock: VersionState
+    version: VersionState
     purpose: Purpose
     began_at: float
     ready_at: float
     advanced_at: float
-    worth: float
-    """While no start waits for it, it may evict only copies of a lower value than this."""
+    victims: tuple[VersionState, ...] = ()
+    """What it may evict from the disk while no start waits for it."""
     done_bytes: int = 0
     first_done_bytes: int | None = None
     """What the machine had already: shared files, or an earlier try."""
     blocked: bool = False
     waiting: dict[str, Start] = field(default_factory=dict)
-
-    @property
-    def serves_burst(self) -> bool:
-        return self.purpose in (Purpose.START, Purpose.BURST)
 
     def remaining_s(self, now: float) -> float:
         """The longer a fetch is overdue, the longer it is likely to take yet."""
@@ -59,8 +58,9 @@ class MachineEntry:
 
     name: str
     bit: Mask
-    machine: Machine | None = None
+    record: Machine | None = None
     spec: MachineSpec | None = None
+    report: Report = field(default_factory=lambda: Report("", 0, 0, 0, 0))
     usable: bool = False
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
@@ -76,15 +76,16 @@ class MachineEntry:
     held: dict[VersionState, None] = field(default_factory=dict)
     fetches: dict[VersionState, Fetch] = field(default_factory=dict)
     protected: dict[VersionState, None] = field(default_factory=dict)
-    rereads: dict[VersionState, None] = field(default_factory=dict)
-    leaving: list[VersionState] = field(default_factory=list)
-    """What it is expected to evict for its fetches."""
+    warm: dict[VersionState, int] = field(default_factory=dict)
+    """Copies that a start would not have to wait for, arriving ones too, with the starts that fit beside."""
+    leaving: tuple[VersionState, ...] = ()
+    """Warm copies that are expected to make way for arriving ones."""
+    load: VersionState | None = None
+    """The copy that it has been asked to read into memory."""
+    verifying: tuple[str, ...] = ()
+    reads: set[VersionState] = field(default_factory=set)
     called_off: set[str] = field(default_factory=set)
     """Fetches that were ended here but may still show in its reports."""
-    fresh: tuple[str, ...] = ()
-    verifying: tuple[str, ...] = ()
-    used_bytes: int = 0
-    read_bytes_per_s: float = 0.0
 
     @property
     def disk_bytes(self) -> int:
@@ -98,25 +99,23 @@ class MachineEntry:
     def gpus(self) -> int:
         return self.spec.gpus if self.spec else 0
 
-    def slots(self, stock: VersionState) -> int:
+    def slots(self, version: VersionState) -> int:
         """How many more starts of the version its GPUs have room for."""
-        return (self.level or 0) // stock.gpus
+        return (self.level or 0) // version.gpus
 
     def free_bytes(self) -> int:
         # The sum counts shared files twice; the report counts them once, but logs too.
-        stored = sum([stock.room_bytes for stock in self.held])
-        return self.disk_bytes - min(stored, self.used_bytes or stored)
+        stored = sum([version.room_bytes for version in self.held])
+        return self.disk_bytes - min(stored, self.report.used_bytes or stored)
 
-    def has_room(self, stocks: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
+    def has_room(self, wanted: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
         """Whether the versions fit beside what cannot be evicted. `pinned` replaces what is pinned now."""
-        fixed = {*stocks, *(self.live if pinned is None else pinned), *self.protected}
-        return sum([s.room_bytes for s in fixed]) <= self.disk_bytes or room_for(fixed) <= self.disk_bytes
+        fixed = {*wanted, *(self.live if pinned is None else pinned), *self.protected}
+        return sum([v.room_bytes for v in fixed]) <= self.disk_bytes or room_for(fixed) <= self.disk_bytes
 
 
 class Spread:
     """Counts starts by place, which is a rack or one machine. Layer `i` has the places with more than `i`."""
-
-    __slots__ = ("_counts", "_layers", "total")
 
     def __init__(self) -> None:
         self.total = 0
@@ -126,16 +125,13 @@ class Spread:
     def count(self, place: str, machines: Mask, change: int) -> None:
         """`change` is 1 or -1, and `machines` are those of the place."""
         before = self._counts.pop(place, 0)
-        after = max(0, before + change)
-        if after:
+        if after := max(0, before + change):
             self._counts[place] = after
         self.total += after - before
-        if after > len(self._layers):
-            self._layers.append(0)
-        if after > before:
-            self._layers[before] |= machines
-        elif after < before:
-            self._layers[after] = without(self._layers[after], machines)
+        self._layers += [0] * (after - len(self._layers))
+        if after != before:
+            layer = min(before, after)
+            self._layers[layer] = assign(self._layers[layer], machines, after > before)
 
     def with_more_than(self, starts: int) -> Mask:
         return self._layers[starts] if starts < len(self._layers) else 0
@@ -153,9 +149,11 @@ class VersionState:
 
     name: str
     model: str
-    version: Version | None = None
+    record: Version | None = None
     bytes: int = 0
     """To fetch."""
+    fetch_bytes_per_s: float = 0.0
+    """The best rate at which it has arrived. Packed weights arrive faster than the link's rate."""
     _room_bytes: int = 0
     footprint: Footprint | None = None
     """Kept only while it is in use."""
@@ -163,43 +161,41 @@ class VersionState:
     """What its latest start asked for; at least 1."""
     holders: Mask = 0
     incoming: Mask = 0
-    fresh: Mask = 0
-    rereading: Mask = 0
-    """Asked to keep it fresh."""
-    verifying: Mask = 0
-    """Reading it just now."""
+    verified: Mask = 0
+    """Holders that can pin it without reading it."""
+    loading: Mask = 0
+    warm: Mask = 0
+    slots: int = 0
+    """How many starts fit in the free GPUs beside its warm copies."""
     slow: Mask = 0
     protected: Mask = 0
-    leaving: Mask = 0
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
     """Incoming copies in groups, by the time at which they should be whole; earliest first."""
     spread: Spread | None = None
-    live: int = 0
-    value: float = 0.0
-    value_until: float = 0.0
+    """Its live starts by rack, if it has any."""
 
     @property
     def startable(self) -> bool:
-        return self.version is not None and not self.version.retired
+        return self.record is not None and not self.record.retired
 
     @property
     def room_bytes(self) -> int:
         """On a disk, as the agent counts it. Most versions in an old catalog are never asked."""
-        if not self._room_bytes and self.version:
-            self._room_bytes = footprint(self.version.manifest).total.bytes
+        if not self._room_bytes and self.record:
+            self._room_bytes = footprint(self.record.manifest).total.bytes
         return self._room_bytes
 
     def files(self) -> dict[str, int]:
-        return {file.digest: file.bytes for file in self.version.manifest.files} if self.version else {}
+        return {file.digest: file.bytes for file in self.record.manifest.files} if self.record else {}
 
 
-def room_for(stocks: Iterable[VersionState]) -> int:
+def room_for(versions: Iterable[VersionState]) -> int:
     """The bytes that the versions take together on one disk, with shared files counted once."""
     own, shared = 0, {}
-    for stock in stocks:
-        if stock.version:
-            stock.footprint = stock.footprint or footprint(stock.version.manifest)
-            own += stock.footprint.own.bytes
-            shared.update(stock.footprint.shared)
+    for version in versions:
+        if version.record:
+            version.footprint = version.footprint or footprint(version.record.manifest)
+            own += version.footprint.own.bytes
+            shared.update(version.footprint.shared)
     return own + sum([room.bytes for room in shared.values()])

@@ -4,9 +4,9 @@ from collections.abc import Callable, Sequence
 from functools import reduce
 from typing import NamedTuple
 
-from weightline.policy.planner.entities import MachineEntry, VersionState, room_for
-from weightline.policy.planner.fleet import Fleet, Stocks
-from weightline.policy.planner.masks import Mask, without
+from weightline.policy.planner.index.entities import MachineEntry, VersionState, room_for
+from weightline.policy.planner.index.fleet import Fleet, Versions
+from weightline.policy.planner.index.masks import Mask, without
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec
@@ -16,7 +16,7 @@ from weightline.records.units import format_bytes
 class Need(NamedTuple):
     """What one start asks of a machine."""
 
-    stocks: Stocks
+    versions: Versions
     """Every version that it pins, the main one first."""
     spec: StartSpec
     gpus: int
@@ -24,15 +24,15 @@ class Need(NamedTuple):
     avoided: Mask = 0
 
     @property
-    def stock(self) -> VersionState:
-        return self.stocks[0]
+    def version(self) -> VersionState:
+        return self.versions[0]
 
     @property
     def room_bytes(self) -> int:
-        return room_for(self.stocks) if self.stocks[1:] else self.stock.room_bytes
+        return room_for(self.versions) if self.versions[1:] else self.version.room_bytes
 
     @property
-    def versions(self) -> str:
+    def names(self) -> str:
         return " with ".join(self.spec.versions)
 
     @property
@@ -79,7 +79,7 @@ def _free_gpus(count: int) -> str:
 
 
 def _why_unusable(host: MachineEntry, need: Need) -> str:
-    machine = host.machine
+    machine = host.record
     if machine is None or machine.dead:
         return "is dead"
     if machine.duty is not Duty.ACTIVE:
@@ -106,7 +106,7 @@ def _held_back_refusal(fleet: Fleet, need: Need) -> str:
 DISK_SIZE = Rule(
     Code.MODEL_TOO_LARGE,
     lambda fleet, need: fleet.large_enough(need.room_bytes),
-    lambda fleet, need: f"{need.versions} takes {need.size}, more than the disk of any {need.machine}",
+    lambda fleet, need: f"{need.names} takes {need.size}, more than the disk of any {need.machine}",
     lambda host, need: f"has a disk of {format_bytes(host.disk_bytes)}, and the version takes {need.size}",
 )
 LASTING = (
@@ -187,9 +187,9 @@ NOT_HELD_BACK = Rule(
 )
 DISK_ROOM = Rule(
     Code.NO_DISK_SPACE,
-    lambda fleet, need: fleet.not_known_cramped(need.stocks),
+    lambda fleet, need: fleet.not_known_cramped(need.versions),
     lambda fleet, need: (
-        f"no {need.machine} with free GPUs has {need.size} for {need.versions} beside its pinned and kept "
+        f"no {need.machine} with free GPUs has {need.size} for {need.names} beside its pinned and kept "
         "copies; stop some starts or keep fewer copies"
     ),
     lambda host, need: "has no disk room beside its pinned and kept copies",
@@ -217,7 +217,7 @@ def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | N
 
 def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str, str]:
     """For each machine, the first rule that turns it away, or else how it would serve."""
-    fleet.rule_out_cramped(need.stocks, sum(host.bit for host in hosts))
+    fleet.rule_out_cramped(need.versions, sum(host.bit for host in hosts))
     verdicts = [(rule, rule.passing(fleet, need)) for rule in ALL]
 
     def verdict(host: MachineEntry) -> str:
@@ -227,7 +227,7 @@ def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str
             return "has free GPUs, but its disk is slow"
         return (
             "has free GPUs and a copy"
-            if all(stock in host.held for stock in need.stocks)
+            if all(version in host.held for version in need.versions)
             else "has free GPUs, but would have to fetch"
         )
 

@@ -1,15 +1,15 @@
 """Lets one machine empty for a deployment whose large replica would otherwise be passed for ever."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import islice
 
-from weightline.policy.planner import filters
-from weightline.policy.planner.entities import MachineEntry
-from weightline.policy.planner.filters import Need
-from weightline.policy.planner.fleet import Fleet
-from weightline.policy.planner.gpus import gpus_of
-from weightline.policy.planner.masks import Mask, members, without
+from weightline.policy.planner.index.entities import MachineEntry
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.gpus import gpus_of
+from weightline.policy.planner.index.masks import Mask, members, without
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
 from weightline.policy.state import CatalogState
 
 MOST_HELD_SHARE = 0.1
@@ -29,20 +29,21 @@ class _Progress:
 class HoldingBack:
     """Chooses the machines in `Fleet.held_back`. Nothing is stored: a new leader is asked again."""
 
-    def __init__(self, state: CatalogState, fleet: Fleet) -> None:
+    def __init__(self, state: CatalogState, fleet: Fleet, working_s: Callable[[], float]) -> None:
+        self._working_s = working_s
         self._state = state
         self._fleet = fleet
         self._progress: dict[str, _Progress] = {}
 
-    def hold(self, deployment: str, need: Need, now: float) -> MachineEntry | None:
-        fleet = self._fleet
+    def hold(self, deployment: str, need: Need) -> MachineEntry | None:
+        fleet, now = self._fleet, self._working_s()
         possible = filters.passing(fleet, need, _RULES)
         given_up = 0
         if host := fleet.held_back.get(deployment):
             progress = self._progress[deployment]
             if (host.level or 0) > progress.free_gpus:
                 progress.free_gpus, progress.at = host.level or 0, now
-            if possible & host.bit and self._can_empty(host, need) and abs(now - progress.at) < PATIENCE_S:
+            if possible & host.bit and self._can_empty(host, need) and now - progress.at < PATIENCE_S:
                 return host
             given_up = progress.given_up | host.bit
             self.release(deployment)
@@ -84,7 +85,7 @@ class HoldingBack:
             return False
         starts = self._state.starts_on[host.name].values()
         own = {name for s in starts if s.deployment == need.deployment for name in s.spec.versions}
-        return host.has_room(need.stocks, [stock for stock in host.live if stock.name in own])
+        return host.has_room(need.versions, [version for version in host.live if version.name in own])
 
     def _gpus_beside_replicas(self, host: MachineEntry, deployment: str | None) -> int:
         """Beside those of one deployment, or of any."""

@@ -1,19 +1,19 @@
 """Machines, indexed by what a start can ask of them."""
 
 import heapq
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
-from operator import and_
+from operator import and_, or_
 
-from weightline.policy.planner.entities import MachineEntry, VersionState
-from weightline.policy.planner.gpus import free_gpus, largest_free_block
-from weightline.policy.planner.masks import Mask, first_overlap, members, without
+from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.gpus import free_gpus, largest_free_block
+from weightline.policy.planner.index.masks import Mask, assign, members, without
 from weightline.records.machines import Duty, Machine, MachineSpec
 from weightline.records.starts import StartSpec
 
 Trait = tuple[str | int | None, ...]
-Stocks = tuple[VersionState, ...]
+Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
 
 _REMEMBERED_VERSIONS = 64
@@ -55,25 +55,18 @@ class Fleet:
         self.idle: Mask = 0
         """Usable, with every GPU free."""
         self.size = 0
-        """Of the machines that are alive, as are `racks`, `gpus` and `disk_bytes`."""
-        self.racks: Counter[str] = Counter()
-        self.gpus = 0
-        self.free_gpus = 0
+        """Of the machines that are alive, as is `disk_bytes`."""
         self.disk_bytes = 0
+        self.thinned: dict[VersionState, None] = {}
+        """Versions that have lately lost slots or gained demand."""
+        self.freed: dict[MachineEntry, None] = {}
+        """Machines whose GPUs, disk or link have lately come free."""
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
         self._further_names: set[str] = set()
         self._spare_indexes: list[int] = []
-        self._cramped: dict[Stocks, Mask] = {}
+        self._cramped: dict[Versions, Mask] = {}
         self._large_enough: dict[int, Mask] = {}
-
-    @property
-    def free_share(self) -> float:
-        return self.free_gpus / max(1, self.gpus)
-
-    @property
-    def gpus_each(self) -> float:
-        return self.gpus / max(1, self.size)
 
     def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
@@ -98,13 +91,14 @@ class Fleet:
         self.room_changed(host)
 
     def describe(self, host: MachineEntry, machine: Machine | None) -> None:
-        old, host.machine = host.machine, machine
-        self.staying = without(self.staying, host.bit)
-        if machine and not machine.dead and machine.duty is not Duty.DRAINING:
-            self.staying |= host.bit
+        old, host.record = host.record, machine
+        staying = machine is not None and not machine.dead and machine.duty is not Duty.DRAINING
+        self.staying = assign(self.staying, host.bit, staying)
         for sign, described in ((-1, old), (1, machine)):
             if described and not described.dead:
-                self._count_alive(host, described.spec, sign)
+                self.alive ^= host.bit
+                self.size += sign
+                self.disk_bytes += sign * described.spec.disk_bytes
         spec = machine.spec if machine else None
         if spec == host.spec:
             return
@@ -118,18 +112,9 @@ class Fleet:
                     del self._traits[trait]
         host.spec = spec
         for size, mask in self._large_enough.items():
-            self._large_enough[size] = mask | host.bit if host.disk_bytes >= size else without(mask, host.bit)
+            self._large_enough[size] = assign(mask, host.bit, host.disk_bytes >= size)
         self.room_changed(host)
         self.reindex(host)
-
-    def _count_alive(self, host: MachineEntry, spec: MachineSpec, sign: int) -> None:
-        self.alive ^= host.bit
-        self.size += sign
-        self.racks[spec.rack] += sign
-        if not self.racks[spec.rack]:
-            del self.racks[spec.rack]
-        self.gpus += sign * spec.gpus
-        self.disk_bytes += sign * spec.disk_bytes
 
     def reindex(self, host: MachineEntry) -> None:
         """After a change to its GPUs or to whether it is usable."""
@@ -141,17 +126,38 @@ class Fleet:
             for size in filter(None, (host.free_block, free_block)):
                 self._by_free_block[size] ^= host.bit
             host.free_block = free_block
-        if (level is not None and not host.busy_gpus) != bool(self.idle & host.bit):
-            self.idle ^= host.bit
-        if level == host.level:
+        if level == host.level and bool(self.idle & host.bit) == (level == host.gpus):
             return
-        if (level is None) != (host.level is None):
-            self.usable ^= host.bit
-        for sign, entry in ((-1, host.level), (1, level)):
+        self.idle = assign(self.idle, host.bit, level == host.gpus)
+        self.usable = assign(self.usable, host.bit, level is not None)
+        for entry in (host.level, level):
             if entry is not None:
                 self.by_free_gpus[entry] ^= host.bit
-                self.free_gpus += sign * entry
+        if (level or 0) > (host.level or 0):
+            self.freed[host] = None
         host.level = level
+        self._count_slots(host)
+
+    def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
+        before, host.warm = host.warm, dict.fromkeys(versions, 0)
+        for version, slots in before.items():
+            if version in host.warm:
+                host.warm[version] = slots
+            else:
+                version.warm, version.slots = version.warm ^ host.bit, version.slots - slots
+                self.thinned[version] = None
+        for version in host.warm.keys() - before.keys():
+            version.warm |= host.bit
+        self._count_slots(host)
+
+    def _count_slots(self, host: MachineEntry) -> None:
+        warm, level = host.warm, host.level or 0
+        for version, before in warm.items():
+            if (slots := level // version.gpus) != before:
+                warm[version] = slots
+                version.slots += slots - before
+                if slots < before:
+                    self.thinned[version] = None
 
     def rack(self, name: str) -> Mask:
         return self._traits.get(("rack", name), 0)
@@ -190,27 +196,15 @@ class Fleet:
         return sum([mask for size, mask in self._by_free_block.items() if size >= gpus])
 
     def with_free_gpus(self, gpus: int) -> Mask:
-        mask = 0
-        for level in self.by_free_gpus[gpus:]:
-            if level:
-                mask |= level
-        return mask
-
-    def tightest(self, candidates: Mask, gpus: int) -> Mask:
-        """Best fit: those with the fewest free GPUs that are enough."""
-        return first_overlap(self.by_free_gpus[gpus:], candidates)
+        return reduce(or_, self.by_free_gpus[gpus:], 0)
 
     def emptiest(self, candidates: Mask) -> Mask:
-        return first_overlap(reversed(self.by_free_gpus), candidates)
+        return next((found for level in reversed(self.by_free_gpus) if (found := level & candidates)), 0)
 
     def slots(self, machines: Mask, gpus: int) -> int:
         """How many starts of this many GPUs they have room for."""
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
-
-    def slots_when_idle(self, stock: VersionState) -> float:
-        """On an average machine."""
-        return max(1.0, self.gpus_each // stock.gpus)
 
     def large_enough(self, size: int) -> Mask:
         if size not in self._large_enough:
@@ -219,26 +213,26 @@ class Fleet:
             self._large_enough[size] = sum(host.bit for host in self.hosts if host.disk_bytes >= size)
         return self._large_enough[size]
 
-    def has_room(self, host: MachineEntry, stocks: Stocks) -> bool:
-        return bool(self._surely_roomy(stocks) & host.bit) or host.has_room(stocks)
+    def has_room(self, host: MachineEntry, versions: Versions) -> bool:
+        return bool(self._surely_roomy(versions) & host.bit) or host.has_room(versions)
 
-    def not_known_cramped(self, stocks: Stocks) -> Mask:
+    def not_known_cramped(self, versions: Versions) -> Mask:
         """All but the machines that `rule_out_cramped` has found to lack disk room for the version."""
-        cramped = self._cramped.get(stocks)
-        return without(self.registered, cramped) | self._surely_roomy(stocks) if cramped else self.registered
+        cramped = self._cramped.get(versions, 0)
+        return without(self.registered, cramped and without(cramped, self._surely_roomy(versions)))
 
-    def _surely_roomy(self, stocks: Stocks) -> Mask:
+    def _surely_roomy(self, versions: Versions) -> Mask:
         """A copy proves that there is room, unless another start's fetch is about to need that room."""
-        return reduce(and_, [stock.holders for stock in stocks], without(self.registered, self.awaited))
+        return reduce(and_, [version.holders for version in versions], without(self.registered, self.awaited))
 
-    def rule_out_cramped(self, stocks: Stocks, candidates: Mask) -> None:
+    def rule_out_cramped(self, versions: Versions, candidates: Mask) -> None:
         """Checks all candidates once, so that the rest of a request that fits few of them checks none."""
-        found = sum(self.hosts[i].bit for i in members(candidates) if not self.hosts[i].has_room(stocks))
-        self._cramped[stocks] = self._cramped.pop(stocks, 0) | found
+        found = sum(self.hosts[i].bit for i in members(candidates) if not self.hosts[i].has_room(versions))
+        self._cramped[versions] = self._cramped.pop(versions, 0) | found
         if len(self._cramped) > _REMEMBERED_VERSIONS:
             del self._cramped[next(iter(self._cramped))]
 
     def room_changed(self, host: MachineEntry) -> None:
-        for stocks, mask in self._cramped.items():
+        for versions, mask in self._cramped.items():
             if mask & host.bit:
-                self._cramped[stocks] = mask ^ host.bit
+                self._cramped[versions] = mask ^ host.bit

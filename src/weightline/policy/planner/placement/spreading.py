@@ -1,10 +1,10 @@
 """Which machines a start should prefer, even over a copy, so that starts do not crowd together."""
 
-from weightline.policy.planner.entities import Spread
-from weightline.policy.planner.filters import Need
-from weightline.policy.planner.fleet import Fleet
-from weightline.policy.planner.gpus import gpus_of
-from weightline.policy.planner.masks import Mask, shun, without
+from weightline.policy.planner.index.entities import Spread
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.gpus import gpus_of
+from weightline.policy.planner.index.masks import Mask, shun, without
+from weightline.policy.planner.placement.filters import Need
 from weightline.records.starts import Start, StartSpec, State
 
 GPULESS_LEAD = 8
@@ -48,7 +48,7 @@ class Spreading:
                 candidates = shun(candidates, spread.with_more_than(spread.total // 2))
         if need.gpus == 0:
             fewest = self._gpuless.fewest(candidates)
-            holders = candidates & need.stock.holders
+            holders = candidates & need.version.holders
             near = without(holders, self._gpuless.with_more_than(fewest + GPULESS_LEAD - 1))
             candidates = self._gpuless.emptiest(near or candidates)
         return candidates

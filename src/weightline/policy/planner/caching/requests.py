@@ -1,0 +1,148 @@
+"""Copies that must exist whatever the demand: asked for by an operator, or the last of a broken origin."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import chain, islice
+
+from weightline.policy.planner.caching.demand import HOUR_S
+from weightline.policy.planner.caching.warmer import Warmer
+from weightline.policy.planner.index.entities import Purpose, VersionState
+from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
+from weightline.records.units import format_bytes
+
+_LAST_COPIES = 3
+
+
+@dataclass(slots=True)
+class _Ask:
+    """One `warm` request. It is known by its time stamp, but timed by a clock that cannot be set."""
+
+    stamp: float
+    lapses_s: float
+    met: bool = False
+
+
+class Requests:
+    """Fetches and protects the copies that operators, rolls and a damaged origin call for."""
+
+    def __init__(self, warmer: Warmer, working_s: Callable[[], float]) -> None:
+        self._warmer = warmer
+        self._index, self._values, self._fleet = warmer.index, warmer.values, warmer.index.fleet
+        self._working_s = working_s
+        self._asks: dict[VersionState, _Ask] = {}
+        self.asked_on: dict[VersionState, Mask] = {}
+        self.in_force: dict[VersionState, None] = {}
+        """Versions with a request or a protection."""
+
+    def forget(self, machine: Mask) -> None:
+        self.asked_on = {version: without(mask, machine) for version, mask in self.asked_on.items()}
+
+    def version_changed(self, version: VersionState, now: float) -> None:
+        record, ask = version.record, self._asks.get(version)
+        if record and record.warm and (ask is None or ask.stamp != record.warm_requested_at):
+            # Only a controller that is loading its catalog has to go by the stamp, to tell old requests.
+            age_s = 0.0 if ask or self._index.leading else max(0.0, now - record.warm_requested_at)
+            lapse_s = max(HOUR_S, 20 * self._index.rates.fetch_s(version))
+            self._asks[version] = _Ask(record.warm_requested_at, self._working_s() + lapse_s - age_s)
+        if any(self._counts(version)):
+            self.in_force[version] = None
+
+    def protect_on_standby(self) -> None:
+        """A standby does not steer, so it works out the protected copies when they are asked for."""
+        for version in () if self._index.leading else list(self.in_force):
+            self._protect(version)
+
+    def notices(self) -> list[str]:
+        """Names some requests for more copies than there is room for."""
+        return list(islice(filter(None, map(self._shortage, self.in_force)), 10))
+
+    def _shortage(self, version: VersionState) -> str | None:
+        fleet, wanted = self._fleet, max(self._counts(version)[:2])
+        room = (version.holders & fleet.staying).bit_count()
+        others = without(fleet.staying & fleet.not_known_cramped((version,)), version.holders)
+        roomy = (i for i in members(others) if fleet.hosts[i].has_room((version,)))
+        if (room := room + len(list(islice(roomy, max(0, wanted - room))))) >= wanted:
+            return None
+        return (
+            f"copies of {version.name} ({format_bytes(version.room_bytes)}): {wanted} asked for, but there "
+            f"is room on {room} of {fleet.staying.bit_count()} machines; ask for fewer with "
+            "`weightline warm`, or keep fewer of other versions"
+        )
+
+    def steer(self, version: VersionState, now: float) -> bool:
+        """Returns whether copies are still missing."""
+        on_machines = version in self.asked_on and self._steer_machines(version, now)
+        return (version in self.in_force and self._steer_count(version, now)) or on_machines
+
+    def _steer_machines(self, version: VersionState, now: float) -> bool:
+        machines = self.asked_on[version] if version.startable else 0
+        for fetch in list(version.fetches.values()):
+            if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
+                self._warmer.call_off(fetch, now)
+        for index in islice(members(machines & self._warmer.lacking(version)), max(0, self._index.effort)):
+            self._warmer.fetch(version, 1 << index, Purpose.ROLL, now)
+        if not machines:
+            del self.asked_on[version]
+        return bool(without(machines, version.holders))
+
+    def _counts(self, version: VersionState) -> tuple[int, int, int]:
+        """How many copies are to be kept, are asked for, and are kept because the origin has lost it."""
+        record, ask = version.record, self._asks.get(version)
+        if record is None or record.purged:
+            return 0, 0, 0
+        asked = record.warm or 0 if ask and self._working_s() < ask.lapses_s else 0
+        last = _LAST_COPIES * record.origin_broken
+        return (0, 0, last) if record.retired else (record.keep, asked, last)
+
+    def _steer_count(self, version: VersionState, now: float) -> bool:
+        fleet, (keep, asked, last) = self._fleet, self._counts(version)
+        self._protect(version)
+        held = (version.holders & fleet.staying).bit_count()
+        if (version in self._values.asked) != bool(asked and held <= asked):
+            self._values.asked ^= {version}
+            self._index.dirty_machines |= dict.fromkeys([fleet.hosts[i] for i in members(version.holders)])
+        if asked:
+            self._asks[version].met |= held >= asked
+        rescued = (
+            min(last, fleet.staying.bit_count()) if version.startable and version.holders & fleet.alive else 0
+        )
+        wanted = max(keep, asked if asked and not self._asks[version].met else 0, rescued)
+        self._fetch(version, wanted - held - (version.incoming & fleet.staying).bit_count(), now)
+        if not (keep or asked or last):
+            del self.in_force[version]
+        return held < wanted
+
+    def _protect(self, version: VersionState) -> None:
+        """Copies on machines that are leaving count for nothing, unless they are among the last."""
+        fleet, (keep, _, last), protected = self._fleet, self._counts(version), version.protected
+        staying = version.holders & fleet.staying
+        leaving = without(version.holders, staying) if last or not staying else 0
+        groups = (staying, leaving & fleet.alive, without(leaving, fleet.alive))
+        # Those that are protected already stay so.
+        order = (part for group in groups for part in (group & protected, without(group, protected)))
+        chosen = sum(
+            1 << index for index in islice(chain.from_iterable(map(members, order)), max(keep, last))
+        )
+        for index in members(chosen ^ protected):
+            self._index.set_protected(fleet.hosts[index], version, bool(chosen >> index & 1))
+
+    def _fetch(self, version: VersionState, missing: int, now: float) -> None:
+        """Makes up the missing copies, across racks, or calls off those that are no longer asked for."""
+        fleet, warmer, racks_used = self._fleet, self._warmer, 0
+        idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
+        for fetch in idle[max(0, len(idle) + missing) :]:
+            warmer.call_off(fetch, now)
+        for _ in range(missing if missing > 0 and warmer.origin_has_room(version) else 0):
+            able = (
+                warmer.lacking(version)
+                & fleet.large_enough(version.room_bytes)
+                & fleet.not_known_cramped((version,))
+            )
+            best = fleet.emptiest(prefer(shun(able, fleet.slow_disks), warmer.suited(version)))
+            if not best or self._index.effort <= 0:
+                return
+            racks_used = racks_used if without(best, racks_used) else 0
+            if host := warmer.fetch(version, without(best, racks_used), Purpose.OPERATOR, now):
+                racks_used |= fleet.rack(host.rack)
+            else:
+                fleet.rule_out_cramped((version,), best)

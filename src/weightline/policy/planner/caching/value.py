@@ -1,0 +1,105 @@
+"""What a warm copy is worth. Loading, unloading, warming and placement all use this one measure.
+
+A value is about the number of starts an hour that the copy spares a wait. The wait and the room both grow
+with a copy's size, so it is also the gain for each byte.
+"""
+
+import math
+
+from weightline.policy.planner.caching.demand import HOUR_S, Histories
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.entities import MachineEntry, VersionState
+
+_WAVE_SHARE = 0.25
+"""Of the starts that are expected within a fetch time: how many will want a copy at the same moment."""
+_LEAST_VALUE = 0.01
+"""Any copy is taken to be worth this much more than its forecast, so that trifles do not keep disks busy."""
+_BLOCKED_SHARE = 0.1
+"""What is left of a copy's value while its machine has too few free GPUs for it."""
+_STRANDED_S = 50.0
+"""How long a version is taken to go without a copy that a start has left without GPUs."""
+
+
+class Values:
+    """Values copies, and picks the cheapest to give up for another."""
+
+    def __init__(self, index: CopyIndex, histories: Histories, enabled: bool) -> None:
+        self._index = index
+        self.histories = histories.of
+        self.enabled = enabled
+        self.asked: set[VersionState] = set()
+        """Versions with no more copies than an operator has asked for. Warming evicts none of them."""
+
+    def of_next(self, version: VersionState, now: float, own_slots: int = 0) -> float:
+        """Of one more copy. It falls steeply with the starts that fit beside the other warm copies."""
+        history = self.histories.get(version)
+        if history is None:
+            return 0.0
+        rate = history.rate(now)
+        wave = 1 + _WAVE_SHARE * history.minute / 60 * version.bytes / self._index.rates.link
+        return rate * (wave / (wave + version.slots - own_slots)) ** 3
+
+    def of_copy(self, host: MachineEntry, version: VersionState, now: float) -> float:
+        value = self.of_next(version, now, host.warm.get(version, 0))
+        return value if (host.level or 0) >= version.gpus else _BLOCKED_SHARE * value
+
+    def stranded_s(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> float:
+        """The wait that a start adds to later ones, by leaving other warm copies without GPUs."""
+        left, lost = (host.level or 0) - gpus, 0.0
+        for other, slots in host.warm.items() if self.enabled else ():
+            if slots and other.gpus > left and other is not version:
+                lost += self.of_next(other, now, slots) * other.bytes
+        return _STRANDED_S / HOUR_S * lost / self._index.rates.link
+
+    def unload_order(self, host: MachineEntry, now: float) -> list[VersionState]:
+        """The copies in its memory that no server uses, the least valuable first."""
+        idle = [v for v in map(self._index.version, host.report.resident) if v not in host.live]
+        return sorted(idle, key=lambda version: self.of_copy(host, version, now)) if self.enabled else idle
+
+    def memory_victims(
+        self, host: MachineEntry, order: list[VersionState], more_bytes: int = 0
+    ) -> list[VersionState] | None:
+        """What must leave its memory for the copies that are arriving, and for `more_bytes`."""
+        memory = self._index.memory_bytes(host)
+        used = sum([version.bytes for version in {*host.warm, *order} if version.bytes <= memory])
+        return _first_to_free(order, used + more_bytes - memory) if 0 < memory >= more_bytes else []
+
+    def disk_victims(
+        self, host: MachineEntry, version: VersionState, now: float, forced: bool
+    ) -> list[VersionState] | None:
+        """What a fetch that no start waits for should evict: the least started for each copy that it has."""
+        lack = (
+            version.room_bytes - version.bytes + self._index.missing_bytes(host, version) - host.free_bytes()
+        )
+        if lack <= 0:
+            return []
+
+        def starts_a_copy(other: VersionState) -> tuple[bool, float]:
+            history = self.histories.get(other)
+            return other in self.asked, history.rate(now) / other.holders.bit_count() if history else 0.0
+
+        idle = [
+            v
+            for v in host.held
+            if not (v in host.live or v in host.protected or (v in self.asked and not forced))
+        ]
+        return _first_to_free(sorted(idle, key=starts_a_copy), lack)
+
+    def loss(
+        self, host: MachineEntry, version: VersionState, evicted: list[VersionState], now: float
+    ) -> float:
+        """The value, for each byte of the version, that the machine gives up to make it warm."""
+        unloaded = self.memory_victims(host, self.unload_order(host, now), version.bytes)
+        victims = dict.fromkeys(evicted + (unloaded or []))
+        lost = sum([(self.of_copy(host, other, now) + _LEAST_VALUE) * other.bytes for other in victims])
+        return math.inf if unloaded is None else lost / max(1, version.bytes)
+
+
+def _first_to_free(order: list[VersionState], size: int) -> list[VersionState] | None:
+    """None if all of them would not free that much."""
+    victims = []
+    for version in order:
+        if size > 0:
+            victims.append(version)
+            size -= version.room_bytes
+    return victims if size <= 0 else None

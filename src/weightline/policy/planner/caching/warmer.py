@@ -1,0 +1,116 @@
+"""Begins and ends the fetches and loads that no start waits for."""
+
+import math
+from operator import itemgetter
+
+from weightline.policy.planner.caching.budget import Budget
+from weightline.policy.planner.caching.value import Values
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
+from weightline.policy.planner.index.masks import Mask, prefer, without
+from weightline.records.starts import StartSpec
+
+LEAST_LAG_S = 5.0
+"""A shorter delay is within the noise of reports."""
+
+
+class Warmer:
+    """Puts a copy on whichever of a few machines loses least by it."""
+
+    def __init__(self, index: CopyIndex, values: Values, budget: Budget) -> None:
+        self.index, self.values, self.budget = index, values, budget
+        self._fleet = index.fleet
+        self.latest_spec: dict[str, StartSpec] = {}
+        """By model: its next starts probably need the same labels and runtime."""
+        self.stalled: dict[VersionState, Mask] = {}
+        self._load_deadlines: dict[MachineEntry, float] = {}
+
+    def suited(self, version: VersionState) -> Mask:
+        spec = self.latest_spec.get(version.model)
+        # The machines that suited it may have gone since.
+        return (self._fleet.suited(spec) & self._fleet.alive if spec else 0) or self._fleet.registered
+
+    def lacking(self, version: VersionState) -> Mask:
+        """Machines that lack it and whose link is idle."""
+        return without(
+            self._fleet.usable, version.holders | self.index.fetching | self.stalled.get(version, 0)
+        )
+
+    def beside_gpus(self, version: VersionState) -> Mask:
+        """Healthy machines that could start it now."""
+        able = self._fleet.with_free_gpus(version.gpus) & self.suited(version)
+        return without(able, self._fleet.slow | self._fleet.slow_disks)
+
+    def load(
+        self, version: VersionState, holders: Mask, now: float, worth: float = math.inf
+    ) -> MachineEntry | None:
+        """Has one of the holders read it into memory, in place of copies that are worth less."""
+        offers = [(self.values.loss(host, version, [], now), host) for host in self.index.some_of(holders)]
+        loss, host = min(offers, key=itemgetter(0), default=(math.inf, None))
+        if host is None or loss >= worth:
+            return None
+        self.index.set_load(host, version)
+        self._load_deadlines[host] = now + 2 * (LEAST_LAG_S + self.index.rates.read_s(version))
+        return host
+
+    def fetch(
+        self, version: VersionState, others: Mask, why: Purpose, now: float, worth: float = math.inf
+    ) -> MachineEntry | None:
+        """Likewise, has one of the machines that lack it fetch it."""
+        index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
+        for relative, _ in index.shared_files.relatives(version):
+            others = prefer(others, relative.holders)
+        for host in index.some_of(others):
+            if (victims := self.values.disk_victims(host, version, now, asked)) is not None:
+                offers.append((self.values.loss(host, version, victims, now), host, victims))
+        if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:
+            return None
+        _, host, victims = best
+        self.make_way(host, now)
+        index.begin_fetch(host, version, why, now).victims = tuple(victims)
+        index.dirty_versions[version] = None
+        if not asked:
+            self.budget.guessed(host, version, index.missing_bytes(host, version))
+        return host
+
+    def call_off(self, fetch: Fetch, now: float) -> None:
+        left = max(0.0, fetch.ready_at - now) / self.index.rates.fetch_s(fetch.version)
+        self.budget.called_off(fetch.host, fetch.version, min(1.0, left))
+        self.index.end_fetch(fetch, now)
+
+    def call_off_hopeless(self, version: VersionState, now: float) -> None:
+        """Ends fetches that no start waits for and that are slow, stuck or unwanted."""
+        stall_s = 2 * max(LEAST_LAG_S, self.index.rates.fetch_s(version))
+        for fetch in [fetch for fetch in version.fetches.values() if not fetch.waiting]:
+            stalled = now - fetch.advanced_at > stall_s
+            if stalled:
+                self.stalled[version] = self.stalled.get(version, 0) | fetch.host.bit
+            slow = version.slow & fetch.host.bit and fetch.purpose in (Purpose.START, Purpose.BURST)
+            if stalled or slow or not version.startable:
+                self.call_off(fetch, now)
+
+    def call_off_late_loads(self, now: float) -> None:
+        """An agent may be unable to keep a copy in memory, and so never report that it does."""
+        for host, deadline in list(self._load_deadlines.items()):
+            if host.load is None or now > deadline:
+                del self._load_deadlines[host]
+                if host.load:
+                    self.index.set_load(host, None)
+
+    def make_way(self, host: MachineEntry, now: float) -> None:
+        """Gives the whole link to something more pressing."""
+        for fetch in [f for f in host.fetches.values() if not f.waiting and f.purpose is not Purpose.ADOPTED]:
+            self.index.dirty_versions[fetch.version] = None
+            self.call_off(fetch, now)
+
+    def origin_has_room(self, version: VersionState) -> bool:
+        """Whether warming this version would leave the origin able to feed a cold start at full speed."""
+        index = self.index
+        if version.holders & self._fleet.usable or version.fetches:
+            return True
+        if version.record is None or version.record.origin_broken:
+            # A machine that takes no starts still serves its peers.
+            return bool(version.holders & self._fleet.alive)
+        reading = sum(not other.holders for other in index.in_flight)
+        streams = index.rates.origin / index.rates.link
+        return reading == 0 or (math.isfinite(streams) and reading + 2 <= streams)

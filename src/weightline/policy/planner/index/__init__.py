@@ -1,0 +1,1 @@
+"""What is where: machines, versions, copies and fetches, indexed so that no start needs a scan."""

@@ -1,0 +1,281 @@
+"""What is where: copies, fetches and live starts, kept in step with the catalog and with reports."""
+
+import math
+from bisect import insort
+from collections import defaultdict
+from random import Random
+
+from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.masks import Mask, assign, sample, without
+from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
+from weightline.policy.planner.index.shared_files import SharedFiles
+from weightline.policy.state import CatalogState
+from weightline.records.reports import CopyWork, Phase, Report
+from weightline.records.starts import Start, State
+from weightline.records.versions import Version
+
+COMPARED_MACHINES = 4
+EFFORT_PER_CALL = 400
+"""In machines compared or told. It bounds how long one call holds up the leader, without reading a clock."""
+_PRIOR_SHARE = 0.15
+"""A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
+
+
+class CopyIndex:
+    """The state that all parts of the planner share, and the only place that changes it."""
+
+    def __init__(self, state: CatalogState, fleet: Fleet, rates: Rates, rng: Random) -> None:
+        self._state, self.rng = state, rng
+        self.rates = rates
+        self.fleet = fleet
+        self.shared_files = SharedFiles()
+        self.versions: dict[str, VersionState] = {}
+        self.leading = False
+        self.fetching: Mask = 0
+        self.reading: Mask = 0
+        self.pinning: Mask = 0
+        """Reading a copy that a start waits for. Any other read gives way to a start."""
+        self.effort = EFFORT_PER_CALL
+        """How many more machines may be compared before the planner's next call."""
+        self.caches: defaultdict[tuple[str | None, str], Mask] = defaultdict(int)
+        """By runtime and version: the machines that have its `{cache_dir}`."""
+        self.in_flight: dict[VersionState, None] = {}
+        self.dirty_machines: dict[MachineEntry, None] = {}
+        """Those whose agents may have to be told of a change."""
+        self.dirty_versions: dict[VersionState, None] = {}
+        """Those whose fetches should be looked at again."""
+
+    def version(self, name: str) -> VersionState:
+        version = self.versions.get(name)
+        if version is None:
+            version = self.versions[name] = VersionState(name, name.rpartition(":")[0])
+        return version
+
+    def some_of(self, machines: Mask) -> list[MachineEntry]:
+        """A few to compare. Only one once the call's effort is spent, since a start has to go somewhere."""
+        chosen = sample(machines, COMPARED_MACHINES if self.effort > 0 else 1, self.rng)
+        self.effort -= len(chosen)
+        return [self.fleet.hosts[index] for index in chosen]
+
+    def memory_bytes(self, host: MachineEntry) -> int:
+        """Its memory for copies. 0 if re-reads take no time to speak of, since its disk is then as good."""
+        return host.spec.memory_bytes if host.spec and self.rates.reads_matter else 0
+
+    def review_warm(self, host: MachineEntry) -> None:
+        """A copy is warm if it is in memory or on its way there. One too large for that is warm on disk."""
+        memory, resident, needed = self.memory_bytes(host), host.report.resident, {*host.live, *host.reads}
+        warm = [v for v in host.held if v.bytes > memory or v in needed or v.name in resident]
+        self.fleet.set_warm(host, [v for v in (*warm, *host.fetches) if v in needed or v not in host.leaving])
+
+    def set_version(self, version: VersionState, record: Version | None) -> None:
+        first, version.record, version.footprint = version.record is None, record, None
+        if record and first:
+            version.bytes, version.gpus = sum(version.files().values()), max(1, record.gpus)
+        self.shared_files.review(version)
+
+    def set_inventory(self, host: MachineEntry, names: tuple[str, ...], now: float) -> None:
+        before, host.held = host.held, dict.fromkeys(map(self.version, names))
+        for version in [v for v in host.held if v not in before] + [v for v in before if v not in host.held]:
+            version.holders ^= host.bit
+            self.shared_files.review(version)
+            version.footprint = version.footprint if version.holders else None
+            if version.fetches or (version.record and (version.record.keep or version.record.origin_broken)):
+                self.dirty_versions[version] = None
+            if version in host.held and version in host.fetches:
+                self.end_fetch(host.fetches[version], now)
+            for start in self._state.starts_on[host.name].values() if version in host.live else ():
+                if version.name in start.spec.versions:
+                    self._await_copy(host, version, start, now)
+        self.set_load(host, host.load if host.load in host.held else None)
+
+    def forget(self, host: MachineEntry, now: float) -> None:
+        """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""
+        for fetch in list(host.fetches.values()):
+            self.end_fetch(fetch, now)
+        self.hear(Report(host.name, 0, 0, 0, 0), now)
+        for version in list(host.protected):
+            self.set_protected(host, version, False)
+        for version in self.in_flight:
+            self.set_slow(version, without(version.slow, host.bit))
+        self.dirty_machines.pop(host, None)
+        self.fleet.freed.pop(host, None)
+        self.fleet.remove(host)
+
+    def set_start(self, old: Start | None, new: Start | None, now: float) -> None:
+        same_place = old and new and (old.machine, old.gpus, old.spec) == (new.machine, new.gpus, new.spec)
+        if new and new.machine:
+            host = self.fleet.host(new.machine)
+            if not same_place:
+                self._count_start(host, new, 1)
+            for name in new.spec.versions:
+                self._await_copy(host, self.version(name), new, now)
+        if old and old.machine:
+            host = self.fleet.host(old.machine)
+            if not same_place:
+                self._count_start(host, old, -1)
+            queued_here = new and new.machine == old.machine and new.state is State.QUEUED
+            awaited = new.spec.versions if new and queued_here else ()
+            for fetch in host.fetches.values():
+                if old.name in fetch.waiting and fetch.version.name not in awaited:
+                    del fetch.waiting[old.name]
+                    self._reindex_fetches(host)
+                    self.dirty_versions[fetch.version] = None
+
+    def _count_start(self, host: MachineEntry, start: Start, change: int) -> None:
+        for gpu in start.gpus:
+            users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
+            host.busy_gpus = assign(host.busy_gpus, 1 << gpu, users > 0)
+        if start.owner:
+            host.pod_gpus += change * (start.spec.gpus or 0)
+            host.busy_gpus = (1 << host.pod_gpus) - 1
+        self.fleet.reindex(host)
+        for version in map(self.version, start.spec.versions):
+            if (count := host.live.pop(version, 0) + change) > 0:
+                host.live[version] = count
+            if count <= 0 or count == change:
+                self.fleet.room_changed(host)
+            if version in host.held and (version not in host.warm or not version.verified & host.bit):
+                self.review_warm(host)
+                self.dirty_machines[host] = None
+            spread = version.spread or Spread()
+            spread.count(host.rack, self.fleet.rack(host.rack), change)
+            version.spread = spread if spread.total else None
+
+    def _await_copy(self, host: MachineEntry, version: VersionState, start: Start, now: float) -> None:
+        if start.state is State.QUEUED and version not in host.held:
+            fetch = host.fetches.get(version) or self.begin_fetch(host, version, Purpose.START, now)
+            if not fetch.waiting:
+                self.dirty_machines[host] = None
+            fetch.waiting[start.name] = start
+            self.fleet.awaited |= host.bit
+            self.dirty_versions[version] = None
+
+    def missing_bytes(self, host: MachineEntry, version: VersionState) -> int:
+        relatives = self.shared_files.relatives(version)
+        return version.bytes - max((size for other, size in relatives if other in host.held), default=0)
+
+    def begin_fetch(self, host: MachineEntry, version: VersionState, purpose: Purpose, now: float) -> Fetch:
+        fetch_s = self.rates.fetch_s(version)
+        ready_at = now + fetch_s * self.missing_bytes(host, version) / max(1, version.bytes)
+        fetch = host.fetches[version] = version.fetches[host] = Fetch(
+            host, version, purpose, now, ready_at, now
+        )
+        version.incoming |= host.bit
+        if version.cohorts and abs(version.cohorts[-1][0] - ready_at) <= NEGLIGIBLE_SHARE / 2 * fetch_s:
+            version.cohorts[-1] = version.cohorts[-1][0], version.cohorts[-1][1] | host.bit
+        else:
+            insort(version.cohorts, (ready_at, host.bit))
+        self.in_flight[version] = None
+        self._reindex_fetches(host)
+        return fetch
+
+    def end_fetch(self, fetch: Fetch, now: float) -> None:
+        host, version = fetch.host, fetch.version
+        del host.fetches[version], version.fetches[host]
+        version.incoming ^= host.bit
+        version.cohorts = [(at, left) for at, mask in version.cohorts if (left := mask & version.incoming)]
+        if not version.fetches:
+            del self.in_flight[version]
+            self.set_slow(version, 0)
+        if version not in host.held:
+            host.called_off.add(version.name)
+        self._reindex_fetches(host)
+
+    def _reindex_fetches(self, host: MachineEntry) -> None:
+        self.fetching = assign(self.fetching, host.bit, bool(host.fetches))
+        self.fleet.awaited = assign(
+            self.fleet.awaited, host.bit, any(f.waiting for f in host.fetches.values())
+        )
+        self.set_load(host, host.load)
+
+    def set_load(self, host: MachineEntry, version: VersionState | None) -> None:
+        reads = {*map(self.version, host.verifying), *([version] if version else [])}
+        for changed in reads ^ host.reads:
+            changed.loading ^= host.bit
+        host.load, host.reads = version, reads
+        self.reading = assign(self.reading, host.bit, bool(reads))
+        self.pinning = assign(self.pinning, host.bit, not reads.isdisjoint(host.live))
+        self.review_warm(host)
+        self.dirty_machines[host] = self.fleet.freed[host] = None
+
+    def set_slow(self, version: VersionState, slow: Mask) -> None:
+        self.fleet.slow = without(self.fleet.slow, version.slow) | slow
+        version.slow = slow
+
+    def set_protected(self, host: MachineEntry, version: VersionState, wanted: bool) -> None:
+        version.protected = assign(version.protected, host.bit, wanted)
+        host.protected = {v: None for v in (*host.protected, version) if v.protected & host.bit}
+        self.dirty_machines[host] = None
+        self.fleet.room_changed(host)
+
+    def hear(self, report: Report, now: float) -> None:
+        host = self.fleet.host(report.machine)
+        last, host.report = host.report, report
+        if report.slow_disk != last.slow_disk:
+            self.fleet.slow_disks ^= host.bit
+            self.dirty_versions |= dict.fromkeys(host.fetches)
+        if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
+            self.rates.saw_read(host.name, report.read_bytes_per_s)
+        if report.caches != last.caches:
+            for runtime, name in set(report.caches).symmetric_difference(last.caches):
+                default = host.spec is None or runtime == host.spec.default_runtime or not report.caches
+                for key in ((runtime, name), (None, name))[: 1 + default]:
+                    self.caches[key] = assign(self.caches[key], host.bit, (runtime, name) in report.caches)
+        if (report.fresh, report.resident) != (last.fresh, last.resident):
+            for name in {*report.fresh, *report.resident} ^ {*last.fresh, *last.resident}:
+                self.version(name).verified ^= host.bit
+        verifying = tuple([work.version for work in report.work if work.phase is Phase.VERIFYING])
+        if verifying != host.verifying or report.resident != last.resident:
+            host.verifying = verifying
+            self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
+        if report.work or host.fetches or host.called_off:
+            self._hear_of_fetches(host, {work.version: work for work in report.work}, now)
+
+    def _hear_of_fetches(self, host: MachineEntry, shown: dict[str, CopyWork], now: float) -> None:
+        fetching = [name for name, work in shown.items() if work.phase is Phase.FETCHING]
+        host.called_off.intersection_update(fetching)
+        for version in map(self.version, fetching):
+            if (
+                version not in host.fetches
+                and version not in host.held
+                and version.name not in host.called_off
+            ):
+                self.begin_fetch(host, version, Purpose.ADOPTED, now)
+                self.dirty_versions[version] = None
+        for version, fetch in list(host.fetches.items()):
+            work = shown.get(version.name)
+            if work is None:
+                if not fetch.waiting and (fetch.purpose is Purpose.ADOPTED or not self.leading):
+                    self.end_fetch(fetch, now)
+                    host.called_off.discard(version.name)
+            elif work.phase is Phase.FETCHING:
+                self._note_progress(fetch, work, now)
+            elif work.phase is Phase.VERIFYING and work.done_bytes != fetch.done_bytes:
+                # All its bytes have arrived, and are being written back.
+                fetch.done_bytes, fetch.advanced_at, fetch.ready_at = work.done_bytes, now, now
+            elif work.reason and not fetch.waiting:
+                # The agent has declined it, which counts as having stalled.
+                fetch.advanced_at, self.dirty_versions[version] = -math.inf, None
+
+    def _note_progress(self, fetch: Fetch, work: CopyWork, now: float) -> None:
+        version = fetch.version
+        if fetch.first_done_bytes is None:
+            fetch.first_done_bytes = work.done_bytes
+        if work.done_bytes != fetch.done_bytes:
+            fetch.done_bytes, fetch.advanced_at = work.done_bytes, now
+        fetch.blocked = work.reason is not None
+        received, elapsed_s = max(0, work.done_bytes - fetch.first_done_bytes), max(0.0, now - fetch.began_at)
+        if (
+            work.bytes_per_s
+            and len(fetch.host.fetches) == 1
+            and received >= NEGLIGIBLE_SHARE * work.total_bytes
+        ):
+            self.rates.saw_fetch(fetch.host.name, work.bytes_per_s)
+            if elapsed_s and received >= _PRIOR_SHARE * work.total_bytes:
+                sustained = min(work.bytes_per_s, received / elapsed_s)
+                version.fetch_bytes_per_s = max(version.fetch_bytes_per_s, sustained)
+        rate = (received + _PRIOR_SHARE * max(1, version.bytes)) / (
+            elapsed_s + _PRIOR_SHARE * self.rates.fetch_s(version)
+        )
+        fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate

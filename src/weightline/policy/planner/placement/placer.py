@@ -1,0 +1,102 @@
+"""Finds a machine for a new start, and a better one for a start that waits."""
+
+from collections.abc import Callable, Collection, Iterator
+
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.entities import VersionState
+from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick
+from weightline.policy.planner.index.masks import Mask, shun, without
+from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.soonest import Choice, Chooser
+from weightline.policy.planner.placement.spreading import Spreading
+from weightline.records.base import Data
+from weightline.records.starts import Start, StartSpec
+
+Avoid = Callable[[Start], Collection[str]]
+
+_COMPILE_S = 60.0
+"""What a server is taken to lose by starting with an empty `{cache_dir}`."""
+
+
+class Assignment(Data):
+    machine: str
+    gpus: tuple[int, ...]
+    fetch: bool
+    why: str
+
+
+class Placer:
+    """Applies the rules, then the preferences that spread starts, and lets the chooser pick from the rest."""
+
+    def __init__(self, index: CopyIndex, chooser: Chooser) -> None:
+        self._index = index
+        self._fleet = index.fleet
+        self._chooser = chooser
+        self.spreading = Spreading(index.fleet)
+
+    def choose(self, need: Need, within: Mask, now: float) -> Choice | None:
+        """The best of the machines that the start prefers and that are `within`."""
+        fleet = self._fleet
+        while candidates := filters.passing(fleet, need):
+            candidates = self.spreading.preferred(need, shun(candidates, fleet.slow_disks)) & within
+            if not candidates:
+                break
+            choice = self._soonest(need, candidates, now)
+            if fleet.has_room(choice.host, need.versions):
+                return choice
+            fleet.rule_out_cramped(need.versions, candidates)
+        return None
+
+    def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
+        """Each further version that a machine lacks adds to the wait, and so does an empty `{cache_dir}`."""
+        index, spec = self._index, need.spec
+        extras = [(version.holders, index.rates.fetch_s(version)) for version in need.versions[1:]]
+        if "cache" not in spec.with_versions and (cached := index.caches.get((spec.runtime, spec.version))):
+            extras.append((cached, _COMPILE_S))
+        groups = [(0.0, candidates)]
+        for having, lack_s in extras:
+            split = [(s, mask & having) for s, mask in groups] + [
+                (s + lack_s, without(mask, having)) for s, mask in groups
+            ]
+            groups = [group for group in split if group[1]]
+        choices = [(s, self._chooser.choose(need.version, need.gpus, mask, now)) for s, mask in groups]
+        extra_s, choice = min(choices, key=lambda each: each[0] + each[1].seconds)
+        return choice._replace(seconds=choice.seconds + extra_s) if extra_s else choice
+
+    def moves(self, version: VersionState, avoid: Avoid, now: float) -> Iterator[tuple[Start, Assignment]]:
+        """Starts that wait for the version and would be ready sooner elsewhere, the latest first."""
+        index, fleet = self._index, self._fleet
+        margin_s, slow_ones = NEGLIGIBLE_SHARE * index.rates.fetch_s(version), version.slow | fleet.slow_disks
+        awaited = [fetch for fetch in version.fetches.values() if fetch.waiting]
+        awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
+        settled: list[tuple[StartSpec, str | None]] = []
+        for fetch in awaited:
+            remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
+            # Only a start on a slow machine begins again from nothing.
+            within = without(
+                fleet.usable if slow else version.holders | version.incoming, slow_ones | fetch.host.bit
+            )
+            settled_here = settled.copy() if slow else settled
+            for start in list(fetch.waiting.values()):
+                if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
+                    continue
+                versions = tuple(map(index.version, start.spec.versions))
+                need = Need(versions, start.spec, gpus_of(start), start.deployment, fleet.mask(avoid(start)))
+                self.spreading.count(start, -1)
+                choice = self.choose(need, within, now)
+                self.spreading.count(start, 1)
+                # Both estimates are noisy, so one must be far ahead of the other.
+                if choice and choice.seconds * (1 if slow else 2) + margin_s < remaining_s:
+                    why = f"{choice.why}, so it should be ready before {fetch.host.name}"
+                    yield start, assignment(need, choice._replace(why=why))
+                elif not need.avoided:
+                    settled_here.append((start.spec, start.deployment))
+
+
+def assignment(need: Need, choice: Choice) -> Assignment:
+    host = choice.host
+    why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
+    gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus) if host.spec else ()
+    return Assignment(host.name, gpus, any(version not in host.held for version in need.versions), why)

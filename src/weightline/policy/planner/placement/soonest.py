@@ -1,0 +1,97 @@
+"""Chooses the machine on which a start costs least: its own wait, plus what it adds to later starts'."""
+
+import math
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, Protocol
+
+from weightline.policy.planner.caching.value import Values
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.masks import Mask, prefer, shun, without
+from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
+
+_LAST_IDLE_FETCHES = 3.0
+"""The cost of breaking up the last idle machine, the only one that can take a whole-machine replica."""
+_FETCH_TOLL = 0.25
+"""A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
+
+
+class Choice(NamedTuple):
+    host: MachineEntry
+    seconds: float
+    why: str
+
+
+class Chooser(Protocol):
+    """Picks one of the machines that pass every rule."""
+
+    def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice: ...
+
+
+ChooserFactory = Callable[[CopyIndex, Values], Chooser]
+
+
+class SoonestReady:
+    """Sorts machines into groups by their seconds to ready, and compares a few from each."""
+
+    def __init__(self, index: CopyIndex, values: Values) -> None:
+        self._index = index
+        self._fleet = index.fleet
+        self._values = values
+
+    def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
+        """Every candidate has enough free GPUs, and there is at least one."""
+        idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
+        best, least = [], (math.inf, 0.0)
+        for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
+            cost_s = seconds + (
+                0 if machines & (version.holders | version.incoming) else _FETCH_TOLL * fetch_s
+            )
+            for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
+                harm_s = self._values.stranded_s(host, version, gpus, now)
+                if idle & host.bit and gpus < host.gpus:
+                    harm_s += _LAST_IDLE_FETCHES * fetch_s / idle.bit_count()
+                # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
+                if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
+                    best, least = [Choice(host, seconds, why)], cost
+                if harm_s <= NEGLIGIBLE_SHARE**2 * fetch_s:
+                    break
+        fetch = best[0].host.fetches.get(version)
+        return best[0]._replace(seconds=fetch.remaining_s(now)) if fetch else best[0]
+
+    def _best_fits(self, version: VersionState, gpus: int, machines: Mask) -> Iterator[MachineEntry]:
+        """A few machines, the tightest fit first, from the racks with the fewest starts of the version."""
+        fleet, busy_links = self._fleet, without(self._index.fetching, version.incoming)
+        aligned = fleet.with_free_block(gpus) if gpus > 1 else machines
+        machines = prefer(without(machines, fleet.idle), aligned) | machines & fleet.idle
+        for level in fleet.by_free_gpus[gpus:]:
+            if level := shun(level & machines, busy_links):
+                yield from self._index.some_of(version.spread.emptiest(level) if version.spread else level)
+
+    def _groups(
+        self, version: VersionState, candidates: Mask, fetch_s: float, now: float
+    ) -> Iterator[tuple[float, Mask, str]]:
+        """Groups of machines, each with its seconds to ready. The first wins a tie."""
+        index, fleet = self._index, self._fleet
+        # Reading a copy never counts as worse than fetching another.
+        read_s, holders = min(index.rates.read_s(version), fetch_s), candidates & version.holders
+        verified = holders & version.verified if index.rates.reads_matter else holders
+        if verified:
+            yield 0.0, verified, "holds a verified copy" if index.rates.reads_matter else "holds a copy"
+        if unread := without(holders, verified):
+            yield read_s / 2, unread & version.loading, "holds a copy, which it is verifying"
+            yield read_s, without(unread, index.pinning), "holds a copy"
+            yield 2 * read_s, unread, "holds a copy, although its disk is busy"
+        arriving = without(candidates & version.incoming, version.slow)
+        for ready_at, cohort in version.cohorts if arriving else ():
+            if cohort & arriving:
+                yield min(max(0.0, ready_at - now), fetch_s), cohort & arriving, "is already fetching it"
+                break
+        clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
+        for other, shared in index.shared_files.relatives(version) if clear and not verified else ():
+            share = shared / version.bytes
+            seconds = fetch_s * (1 - share) + read_s * share
+            yield seconds, clear & other.holders, f"holds {share:.0%} of it in {other.name}"
+        yield fetch_s, clear, "fits best; no machine with free GPUs has a copy ready"
+        if not (clear or holders or arriving):
+            yield 2 * fetch_s, shun(candidates, version.slow), "has room, although its link is busy or slow"
