@@ -6,7 +6,7 @@ from itertools import islice
 from operator import itemgetter
 
 from weightline.policy.planner.caching.demand import HOUR_S
-from weightline.policy.planner.caching.warmer import Warmer
+from weightline.policy.planner.caching.warmer import PRICE, Warmer
 from weightline.policy.planner.index.copies import COMPARED_MACHINES
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, without
@@ -14,8 +14,6 @@ from weightline.policy.planner.settings import Feature, PlannerSettings
 
 _MARGIN = 1.5
 """A copy must be worth this many times what it displaces, so that the two do not swap back."""
-_PRICE = 0.3
-"""The least value for which a copy is fetched."""
 _PAUSE_S = 1.0
 _DISK_SHARE = 0.25
 """Loads use at most this share of a disk's time, even if the kernel keeps taking the memory back."""
@@ -85,12 +83,12 @@ class BackgroundWarmer:
 
     def _fetch(self, version: VersionState, worth: float, now: float) -> bool:
         warmer, fleet = self._warmer, self._fleet
-        if worth <= _PRICE or not (version.startable and self._values.histories[version].recurs):
+        if worth <= PRICE or not (version.startable and self._values.histories[version].recurs):
             return False
         room = self._index.fetching.bit_count() < self._share * fleet.size and warmer.origin_has_room(version)
         if room and warmer.budget.allows(version.bytes, now, in_burst=False):
             others = fleet.emptiest(self._quiet(version) & warmer.lacking(version))
-            if warmer.fetch(version, others, Purpose.BACKGROUND, now, (worth - _PRICE) / _MARGIN):
+            if warmer.fetch(version, others, Purpose.BACKGROUND, now, (worth - PRICE) / _MARGIN):
                 return True
         self._unmet[version] = None
         return False

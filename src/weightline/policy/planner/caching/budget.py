@@ -28,8 +28,9 @@ class Budget:
         self._at = -math.inf
         self._guesses: dict[tuple[MachineEntry, VersionState], int] = {}
 
-    def guessed(self, host: MachineEntry, version: VersionState, size: int) -> None:
-        self._guesses[host, version] = size
+    def guessed(self, host: MachineEntry, version: VersionState, size: int, harmless: bool) -> None:
+        """One that evicts a copy in demand may cause the next fetch, so it is never refunded."""
+        self._guesses[host, version] = size if harmless else 0
         self._pay(-size)
 
     def called_off(self, host: MachineEntry, version: VersionState, share_left: float) -> None:

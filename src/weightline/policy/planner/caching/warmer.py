@@ -10,6 +10,8 @@ from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpos
 from weightline.policy.planner.index.masks import Mask, prefer, without
 from weightline.records.starts import StartSpec
 
+PRICE = 1.0
+"""The least value for which a copy is fetched in the background."""
 LEAST_LAG_S = 5.0
 """A shorter delay is within the noise of reports."""
 
@@ -70,7 +72,10 @@ class Warmer:
         index.begin_fetch(host, version, why, now).victims = tuple(victims)
         index.dirty_versions[version] = None
         if not asked:
-            self.budget.guessed(host, version, index.missing_bytes(host, version))
+            harmless = why is Purpose.BURST or all(
+                self.values.of_next(v, now, v.slots) < PRICE for v in victims
+            )
+            self.budget.guessed(host, version, index.missing_bytes(host, version), harmless)
         return host
 
     def call_off(self, fetch: Fetch, now: float) -> None:

@@ -64,8 +64,8 @@ class CopyIndex:
 
     def review_warm(self, host: MachineEntry) -> None:
         """A copy is warm if it is in memory or on its way there. One too large for that is warm on disk."""
-        memory, resident, needed = self.memory_bytes(host), host.report.resident, {*host.live, *host.reads}
-        warm = [v for v in host.held if v.bytes > memory or v in needed or v.name in resident]
+        memory, needed = self.memory_bytes(host), {*host.live, *host.reads}
+        warm = [v for v in host.held if v.bytes > memory or v in needed or v.verified & host.bit]
         self.fleet.set_warm(host, [v for v in (*warm, *host.fetches) if v in needed or v not in host.leaving])
 
     def set_version(self, version: VersionState, record: Version | None) -> None:
@@ -222,11 +222,11 @@ class CopyIndex:
                 default = host.spec is None or runtime == host.spec.default_runtime or not report.caches
                 for key in ((runtime, name), (None, name))[: 1 + default]:
                     self.caches[key] = assign(self.caches[key], host.bit, (runtime, name) in report.caches)
-        if (report.fresh, report.resident) != (last.fresh, last.resident):
+        if reread := (report.fresh, report.resident) != (last.fresh, last.resident):
             for name in {*report.fresh, *report.resident} ^ {*last.fresh, *last.resident}:
                 self.version(name).verified ^= host.bit
         verifying = tuple([work.version for work in report.work if work.phase is Phase.VERIFYING])
-        if verifying != host.verifying or report.resident != last.resident:
+        if reread or verifying != host.verifying:
             host.verifying = verifying
             self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
         if report.work or host.fetches or host.called_off:
