@@ -81,8 +81,8 @@ SAFEGUARDS = {
         seconds=120,
     ),
     "last-copy": Sabotage(
-        "policy/planner/requests.py",
-        {"_LAST_COPIES * version.origin_broken": "0"},
+        "policy/planner/caching/requests.py",
+        {"_LAST_COPIES * record.origin_broken": "0"},
         ["lose_at_origin"],
         {"last_copy_lost"},
         seconds=120,

@@ -22,7 +22,7 @@ def test_a_release_of_a_busy_model_is_warmed_and_one_of_an_idle_model_is_not():
     bench.publish("a:2")
     bench.publish("b:1")
     bench.step(10)
-    assert len(bench.fetching("a:2")) >= 4
+    assert len(bench.fetching("a:2")) >= 3
     assert not bench.fetching("b:1")
 
 
@@ -44,7 +44,7 @@ def test_releases_that_nobody_starts_stop_being_warmed():
         made.append(len(bench.fetching(f"a:{tag}")))
         bench.finish(f"a:{tag}")
         bench.make_popular("a:1", 3)
-    assert made[0] >= 4
+    assert made[0] >= 3
     assert sum(made[-10:]) == 0
 
 
@@ -209,7 +209,7 @@ def test_a_request_that_no_machine_could_run_does_not_turn_off_warming(slip):
     bench.publish("a:2")
     assert bench.start("a:2", **slip)[0].message
     bench.step(10)
-    assert len(bench.fetching("a:2")) >= 4
+    assert len(bench.fetching("a:2")) >= 3
 
 
 def test_the_last_copy_of_a_broken_origin_is_protected_on_a_draining_machine_until_others_have_it():

@@ -59,4 +59,4 @@ class Budget:
         self._wear = min(daily / 4, self._wear + daily * days)
         self._credit -= max(0.0, self._credit) * days
         for_burst = max(_BURST_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100) if in_burst else 0
-        return self._credit > -max(_OVERDRAFT_COPIES * size, for_burst) and self._wear > -daily / 4
+        return self._credit > -max(_OVERDRAFT_COPIES * size, for_burst) and self._wear > -in_burst * daily / 4
