@@ -44,10 +44,13 @@ class Histories:
         self.of: dict[VersionState, History] = {}
         self._latest: dict[str, History] = {}
         """By model: that of the version that was started last."""
+        self._unstarted_releases = 0
 
     def record(self, version: VersionState, count: int, now: float) -> None:
         history = self.of.get(version) or self.of.setdefault(version, History(now, now, recurs=False))
         history.rate(now)
+        if history.first_at == -math.inf:
+            history.first_at, self._unstarted_releases = now, 0
         history.recurs |= now - history.first_at > self._index.rates.fetch_s(version)
         history.minute += count
         history.hour += count
@@ -55,9 +58,11 @@ class Histories:
         self._latest[version.model] = history
 
     def inherit(self, release: VersionState) -> None:
-        """A release is expected to take over its model's traffic."""
+        """A release is expected to take over its model's traffic, unless the last few were never started."""
         if (old := self._latest.get(release.model)) and old.recurs:
-            self.of.setdefault(release, History(old.at, hour=old.hour, day=old.day))
+            uptake = 0.5**self._unstarted_releases
+            self.of.setdefault(release, History(old.at, hour=uptake * old.hour, day=uptake * old.day))
+            self._unstarted_releases += 1
 
     def save(self, now: float) -> Demand:
         busiest = nlargest(_SAVED_VERSIONS, self.of.items(), key=lambda each: each[1].rate(now))
