@@ -4,7 +4,7 @@ import pytest
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent.events import CapRaised, Failed, Welcomed
+from weightline.policy.agent.events import CapChanged, Failed, Welcomed
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.footprint import Room, footprint
 from weightline.records.reasons import Code, Reason
@@ -220,7 +220,7 @@ def test_a_cap_that_rose_is_used_before_anything_is_evicted():
     scene = Scene(1000 * MB)
     scene.cache(model("old", 600))
     scene.agent.cap_bytes = 2000 * MB
-    scene.agent.tell(CapRaised(scene.agent.cap_bytes))
+    scene.agent.tell(CapChanged(scene.agent.cap_bytes))
     start = scene.queue(model("new", 1200))
     scene.settle()
     assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("new:1", "old:1"))

@@ -16,10 +16,7 @@ from weightline.agent.pods.mounts import mounted_versions
 from weightline.kubernetes import node
 from weightline.policy.agent.events import PodPin
 from weightline.records.names import check_name
-from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Owner, Start, StartSpec, State
-
-GB = 10**9
 
 
 @contextmanager
@@ -57,31 +54,9 @@ def test_a_torn_pin_file_is_dropped_and_the_others_are_kept(tmp_path: Path) -> N
     assert os.listdir(tmp_path) == ["uid"]
 
 
-@pytest.mark.parametrize(
-    ("kubelets_gb", "used_gb", "wanted_gb", "cap_gb"),
-    [
-        (100, 0, None, 950),
-        (100, 0, 400, 400),
-        (1000, 200, None, 550),
-        (1000, 200, 900, 550),
-        (1000, 800, 1, None),
-    ],
-)
-def test_the_store_stays_clear_of_the_kubelets_eviction(
-    tmp_path: Path,
-    monkeypatch: pytest.MonkeyPatch,
-    kubelets_gb: int,
-    used_gb: int,
-    wanted_gb: int,
-    cap_gb: int,
-) -> None:
-    usage, sizes = type(shutil.disk_usage(tmp_path)), {tmp_path: 1000, Path("/"): kubelets_gb}
-    monkeypatch.setattr(shutil, "disk_usage", lambda p: usage(sizes[p] * GB, 0, (sizes[p] - used_gb) * GB))
-    if cap_gb:
-        assert node.disk_cap(tmp_path, wanted_gb and wanted_gb * GB, (Path("/"),)) == cap_gb * GB
-    else:
-        with pytest.raises(WeightlineError, match="storePath"):
-            node.disk_cap(tmp_path, wanted_gb * GB, (Path("/"),))
+def test_a_disk_that_the_kubelet_also_uses_is_filled_less(tmp_path: Path) -> None:
+    assert node.disk_fill(tmp_path, (Path("/proc"), tmp_path.parent)) == node.SHARED_DISK_FILL < 0.85
+    assert node.disk_fill(tmp_path, (Path("/proc"),)) == node.OWN_DISK_FILL
 
 
 def test_long_node_names_stay_distinct_and_fit_a_label() -> None:

@@ -16,7 +16,7 @@ import yaml
 from lightkube.resources.core_v1 import Event, Pod
 
 from tests.support.clusters import eventually, sha256_of_files
-from tests.support.installed_chart import CHECK, STORE, Installation, installed_chart, report
+from tests.support.installed_chart import CHECK, DISK, STORE, Installation, installed_chart, report
 from tests.support.kubelet import IMAGE, NODE
 from weightline.client import State
 from weightline.kubernetes.csi import protocol
@@ -26,12 +26,13 @@ from weightline.records.reasons import WeightlineError
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 MB = 1_000_000
+STORE_BYTES = 200 * MB
 GUIDE = Path(__file__).parents[2] / "docs" / "kubernetes.md"
 
 
 @pytest.fixture(scope="module")
 def installation() -> Iterator[Installation]:
-    with installed_chart({"link": "10MB/s", "disk": "100MB"}, {"default": ["ok/*"]}) as site:
+    with installed_chart({"link": "10MB/s", "disk": "100MB"}, {"default": ["ok/*"]}, STORE_BYTES) as site:
         yield site
 
 
@@ -153,6 +154,19 @@ def test_a_pod_without_room_says_so_and_starts_once_there_is(site: Installation)
     site.delete("first")
     assert site.checked("patient") == under("v0", site.publish("ok/filler:1", 97 * MB))
     assert list(site.client.copies(version="ok/first:1")) == []
+
+
+def test_the_store_gives_way_when_other_files_fill_its_disk(site: Installation) -> None:
+    hashes = run_pod(site, "tenant", 5 * MB)
+    run_pod(site, "departed", 20 * MB)
+    site.delete("departed")
+    disk = site.node.box.path(DISK)
+    site.node.box.run("fallocate", f"--length={shutil.disk_usage(disk).free - MB}", f"{DISK}/images")
+    eventually(lambda: shutil.disk_usage(disk).free >= 0.05 * STORE_BYTES)
+    assert seen_by(site, "tenant") == hashes
+
+    site.node.box.run("rm", f"{DISK}/images")
+    eventually(lambda: site.client.get_machine(NODE).disk_bytes == 100 * MB)
 
 
 def test_the_pin_lasts_through_restarts_of_the_agent_the_driver_and_the_kubelet(site: Installation) -> None:

@@ -24,7 +24,8 @@ from weightline.etcd.supervisor.binary import find_etcd, install_once
 from weightline.kubernetes.pods import NOT_READY_TAINT
 
 CHART = Path(__file__).parents[2] / "deploy" / "helm" / "weightline"
-STORE = "/var/lib/weightline/store"
+DISK = "/var/lib/weightline"
+STORE = f"{DISK}/store"
 CHECK = "cd /models; find . -type f -exec sha256sum {} +; touch v0/new; echo checked"
 """What a test container does first. The attempt to write must fail."""
 
@@ -114,7 +115,7 @@ def installed_chart(
         box = stack.enter_context(sandbox(tools))
         for address in (f"{NODE_ADDRESS}/24", f"{_API_SERVICE[0]}/32"):
             box.run("ip", "address", "add", address, "dev", "lo")
-        box.run("mount", "--mkdir", "-t", "tmpfs", "-o", f"size={store_bytes},mode=700", "store", STORE)
+        box.run("mount", "--mkdir", "-t", "tmpfs", "-o", f"size={store_bytes},mode=700", "disk", DISK)
         stack.enter_context(box.network())
         cluster = _Cluster(folder, controllers=1)
         stack.callback(cluster.close)

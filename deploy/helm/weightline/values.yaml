@@ -20,6 +20,8 @@ node:
   kubeletDir: /var/lib/kubelet
   # The most that the store may hold, such as 3.5TB. Default: all that the kubelet's eviction leaves room for.
   disk: ""
+  # The most of the page cache that is counted on for verified copies, such as 500GB.
+  memory: ""
   # A cap on transfers each way, such as 10GB/s.
   link: ""
   # For transfers between nodes. The agent's metrics are on the next port, on loopback.

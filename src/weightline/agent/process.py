@@ -21,6 +21,7 @@ from weightline.agent.launcher.servers import Servers
 from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.sharing import SharedCap
 from weightline.agent.store.storage import Storage
 from weightline.common.config import AgentConfig
 from weightline.common.node import announce_ready, run_until_stopped
@@ -91,7 +92,10 @@ class Agent:
         tasks: asyncio.TaskGroup,
     ) -> None:
         root = home.root
-        self._cap = directory.Cap(root, config.disk_bytes)
+        fill = config.disk_fill
+        self._cap = (
+            SharedCap(root, config.disk_bytes, fill) if fill else directory.Cap(root, config.disk_bytes)
+        )
         self._config = config = replace(config, disk_bytes=self._cap.bytes)
         self._root = root
         self._watcher = watcher
@@ -255,8 +259,8 @@ class Agent:
         while True:
             await asyncio.sleep(LOOK_AT_DISK_EVERY_S)
             await self._storage.check_directory()
-            if self._cap.lowered and await in_thread("disk", self._cap.rose):
-                self._emit(events.CapRaised(self._cap.bytes))
+            if self._cap.may_move and await in_thread("disk", self._cap.moved):
+                self._emit(events.CapChanged(self._cap.bytes))
                 self._link.set_spec(self._spec())
 
     def _tick(self) -> None:

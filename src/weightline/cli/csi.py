@@ -36,6 +36,7 @@ def node_agent(
     host: str,
     port: int | None = None,
     disk: str | None = None,
+    memory: str | None = None,
     link: str | None = None,
     rack_label: str | None = None,
 ) -> None:
@@ -61,6 +62,8 @@ def node_agent(
         For transfers between machines (7410). Metrics are on the next one, on loopback.
     disk
         The most that the store may hold. Default: as much as the kubelet's eviction leaves room for.
+    memory
+        The most of the page cache that is counted on for verified copies, such as 500GB.
     link
         A cap on transfers each way, such as 10GB/s.
     rack_label
@@ -69,17 +72,20 @@ def node_agent(
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
-    from weightline.kubernetes.node import disk_cap, machine_name, rack_of
+    from weightline.kubernetes.node import disk_fill, machine_name, rack_of
 
     home, name = dir.absolute(), machine_name(node)
     logs.configure(name)
-    wanted_bytes = parse_quantity("--disk", "disk_bytes", disk, real=True) if disk else None
+    store.mkdir(mode=0o700, parents=True, exist_ok=True)
+    whole_disk = shutil.disk_usage(store).total
     given = {
         "name": name,
         "gpus": 0,
         "dir": str(store.absolute()),
         "pods_socket": str(socket.absolute()),
-        "disk_bytes": disk_cap(store, wanted_bytes, (Path("/"), socket.parent)),
+        "disk_bytes": parse_quantity("--disk", "disk_bytes", disk, real=True) if disk else whole_disk,
+        "disk_fill": disk_fill(store, (Path("/"), socket.parent)),
+        "memory_bytes": memory,
         "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
         "rack": rack_of(node, rack_label) if rack_label else "default",
     }

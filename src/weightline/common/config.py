@@ -135,6 +135,8 @@ class AgentConfig(Config, kw_only=True):
     rack_bytes_per_s: Size | None = None
     metrics_address: Address | None = None
     gate_file: FilePath | None = None
+    disk_fill: Annotated[float, Meta(gt=0, le=1)] | None = None
+    """The store shrinks to keep its file system within this share of its size, others' files included."""
     pods_socket: FilePath | None = None
     """On a Kubernetes node: the Unix socket on which the CSI driver asks for Pods' volumes."""
     import_dirs: tuple[FilePath, ...] = ()

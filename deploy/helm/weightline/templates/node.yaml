@@ -69,7 +69,7 @@ spec:
             {{- range .Values.controllers }}
             - {{ printf "--join=%s" . | quote }}
             {{- end }}
-            {{- range $option, $value := dict "disk" $node.disk "link" $node.link "rack-label" $node.rackLabel }}
+            {{- range $option, $value := dict "disk" $node.disk "memory" $node.memory "link" $node.link "rack-label" $node.rackLabel }}
             {{- if $value }}
             - {{ printf "--%s=%s" $option (kindIs "float64" $value | ternary (int64 $value) $value | toString) | quote }}
             {{- end }}

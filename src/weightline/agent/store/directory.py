@@ -94,12 +94,12 @@ class Cap:
             )
 
     @property
-    def lowered(self) -> bool:
+    def may_move(self) -> bool:
         return self.bytes < self._wanted_bytes
 
-    def rose(self) -> bool:
-        """Only by steps that are worth telling the catalog of."""
-        if not self.lowered:
+    def moved(self) -> bool:
+        """It only rises, and by steps that are worth telling the catalog of."""
+        if not self.may_move:
             return False
         try:
             found = self._measure()

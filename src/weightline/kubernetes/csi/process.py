@@ -10,6 +10,7 @@ import grpc
 from lightkube import AsyncClient
 
 from weightline.common.node import run_until_stopped
+from weightline.kubernetes.api import kube_config
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.driver import Driver
 from weightline.kubernetes.csi.progress import Progress
@@ -34,7 +35,7 @@ async def _serve(node: str, agent_socket: Path, endpoint: Path) -> None:
     if not endpoint.parent.is_dir():
         message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
         raise WeightlineError(Code.BAD_CONFIG, message)
-    client, server = AsyncClient(), grpc.aio.server()
+    client, server = AsyncClient(kube_config()), grpc.aio.server()
     async with asyncio.TaskGroup() as tasks:
         driver = Driver(str(agent_socket), client, Progress(client, node, tasks))
         service = _Service(driver, node, endpoint)

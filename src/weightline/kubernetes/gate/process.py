@@ -5,18 +5,18 @@ import logging
 from pathlib import Path
 
 from lightkube import ALL_NS, AsyncClient
-from lightkube.core.exceptions import ConfigError
 from lightkube.resources.core_v1 import Node, Pod
 
 from weightline.client import Client
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.api import kube_config
 from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
 from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.gate.watching import follow
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import WeightlineError
 
 RELOAD_S = 1.0
 
@@ -29,11 +29,7 @@ class GateController:
     def __init__(self, client: Client, settings_file: Path, lease_namespace: str | None) -> None:
         self._settings_file = settings_file
         self._settings = settings.load(settings_file)
-        try:
-            self._kube = kube = AsyncClient()
-        except ConfigError as error:
-            message = f"cannot find the Kubernetes API; run in a Pod or set KUBECONFIG ({error})"
-            raise WeightlineError(Code.BAD_CONFIG, message) from None
+        self._kube = kube = AsyncClient(kube_config())
         self._calls = KubernetesCalls(client)
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
         self._cluster = Cluster()

@@ -170,7 +170,7 @@ class InspectionFailed(Data):
     message: str
 
 
-class CapRaised(Data):
+class CapChanged(Data):
     cap_bytes: int
 
 
@@ -272,7 +272,7 @@ Event = (
     | MemoryLost
     | RuntimesLoaded
     | CachesFound
-    | CapRaised
+    | CapChanged
     | DamageSuspected
     | ServerLaunched
     | ServerReady

@@ -166,7 +166,7 @@ class AgentState:
                 self._loadings = event.loadings
             case events.CachesFound():
                 self._caches = event.caches
-            case events.CapRaised():
+            case events.CapChanged():
                 self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
                 self.store.ledger.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
