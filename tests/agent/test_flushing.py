@@ -42,3 +42,19 @@ def test_a_write_that_failed_on_its_way_to_the_disk_fails_the_flush(flush, monke
     monkeypatch.setattr(kernel.libc, "sync_file_range", lambda *_: ctypes.set_errno(errno.EIO) * 0 - 1)
     with pytest.raises(OSError, match="Input/output"):
         flush.run()
+
+
+@pytest.mark.parametrize(("dirty_bytes", "whole", "single"), [(0, 1, 1), (2**40, 0, 1 + flushing.MANY_FILES)])
+def test_many_small_files_share_one_sync_unless_others_have_much_to_write(
+    tmp_path, monkeypatch, dirty_bytes, whole, single
+):
+    disk, calls = Disk(Directory(str(tmp_path))), []
+    files = tuple(FileEntry(str(index), 1, "", 65_536, "") for index in range(flushing.MANY_FILES))
+    for file in files:
+        (tmp_path / "staging" / file.path).write_bytes(b"x")
+    monkeypatch.setattr(kernel, "dirty_bytes", lambda: dirty_bytes)
+    monkeypatch.setattr(kernel, "sync_file_system", lambda _: calls.append("whole"))
+    monkeypatch.setattr(os, "fsync", lambda _: calls.append("single"))
+    flush = flushing.Flush(disk, BeginFlush(1, "staging", files, ("staging",)))
+    flush.run()
+    assert (calls.count("whole"), calls.count("single"), flush.done_bytes) == (whole, single, len(files))

@@ -141,6 +141,16 @@ def check_write_back(descriptor: int) -> None:
     write_back(descriptor, 1 << 62, 1, _WAIT_FOR_WRITES)
 
 
+def sync_file_system(descriptor: int) -> None:
+    check("syncfs", libc.syncfs(descriptor))
+
+
+def dirty_bytes() -> int:
+    """What the whole machine has yet to write to its disks."""
+    with open("/proc/meminfo", "rb") as file:
+        return sum(int(line.split()[1]) << 10 for line in file if line.startswith((b"Dirty:", b"Writeback:")))
+
+
 def take_lease(descriptor: int, kind: int) -> None:
     """This process gets LEASE_SIGNAL when somebody wants it broken. Raises OSError."""
     # Otherwise the signal would go to this thread, which may have ended by then.

@@ -21,6 +21,11 @@ STEPS_AHEAD = 16
 """How many steps the disk is given, over all files, before the first is waited for."""
 THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
+MANY_FILES = 256
+BYTES_PER_SYNC = 128 * 1024
+"""A disk writes about so much in the time that the sync of one small file takes."""
+MAX_UNSEEN_BYTES = 512 * 1024 * 1024
+"""The most that is written in one call, which shows no progress."""
 _SYNCERS = WorkerPool("sync", THREADS - 1)
 
 
@@ -60,9 +65,12 @@ class Flush:
             with self._lock:
                 self._disk.delays.patiently(self._check_witnesses, lambda: self.cancelled)
             paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
-            # With every small file on its way, one commit of the journal serves all their syncs.
-            self._share(_begin_writing, [(path, size) for path, size in paths if size <= STEP_BYTES], 1)
-            self._share(self._sync, paths, THREADS)
+            small = [(path, size) for path, size in self._sizes.items() if size <= STEP_BYTES]
+            if len(small) < MANY_FILES:
+                self._share(self._sync, paths, THREADS)
+            else:
+                self._share(self._sync, paths[: -len(small)], THREADS)
+                self._sync_many(small)
             if self._order.read_back:
                 self._read_back()
             with self._lock:
@@ -130,11 +138,19 @@ class Flush:
             os.fsync(descriptor)
         self._written_bytes += size - len(steps) * STEP_BYTES
 
+    def _sync_many(self, small: list[tuple[str, int]]) -> None:
+        """One sync of the file system does for them all, but also waits for what others have written."""
+        if kernel.dirty_bytes() > min(len(small) * BYTES_PER_SYNC, MAX_UNSEEN_BYTES):
+            self._share(self._sync, small, THREADS)
+        else:
+            self._share(lambda descriptor, _: kernel.sync_file_system(descriptor), small[:1], 1)
+            self._share(self._confirm, small, 1)
+
+    def _confirm(self, descriptor: int, size: int) -> None:
+        kernel.check_write_back(descriptor)  # Before Linux 5.8, a sync of the file system reports nothing.
+        self._written_bytes += size
+
     def _read_back(self) -> None:
         entries = [(self._disk.path(f"{self._order.folder}/{f.path}"), f) for f in self._order.files]
         if len(self._reading.chunk_lists(entries)) < len(entries) and not self.cancelled:
             raise OSError(errno.EIO, "it did not read back as it was written")
-
-
-def _begin_writing(descriptor: int, size: int) -> None:
-    kernel.write_back(descriptor, 0, 0, kernel.START_WRITING)

@@ -29,7 +29,7 @@ def hash_span(span: Span, buffer: memoryview) -> bytes | int:
             # Dropping the cache is second best: the pages that a running server has mapped stay.
             if dropping := from_disk and not kernel.bypass_cache(descriptor):
                 os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
-            if not from_disk:
+            if not from_disk and stop - start > _CACHE_BYTES:
                 os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_SEQUENTIAL)
                 # Read-ahead begins with small pages and grows them slowly, so a span would get little else.
                 # A server then takes a quarter longer to read them, and ten times as long to map them.

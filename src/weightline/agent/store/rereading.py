@@ -26,7 +26,7 @@ from weightline.common.threads import WorkerPool, in_thread
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
 from weightline.policy.agent.events import Inspected
-from weightline.policy.footprint import stored_list_bytes
+from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
 
 _MIB = 1024 * 1024
@@ -134,7 +134,9 @@ class Pass:
         ]
         if work:
             workers = 0 if self._gently else min(WORKERS, total // BYTES_PER_WORKER)
-            threads = 1 if self._gently else min(THREADS, 1 + total // SPAN_BYTES[0] + len(work) // 64)
+            # For small files, threads only queue for the interpreter lock.
+            bulk = sum(stop - start for _, start, stop, *_ in work if stop - start > SMALL_FILE_BYTES)
+            threads = 1 if self._gently else min(THREADS, 1 + bulk // SPAN_BYTES[0])
             # This thread hashes too, so that the disk is busy while the workers start.
             hashers = chain([_in_thread], repeat(_in_worker if workers > threads else _in_thread))
             _READERS.share(

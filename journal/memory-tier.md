@@ -1,0 +1,86 @@
+# Memory as a tier
+
+## The problem
+
+Before a pin we re-read every byte that was not hashed in the last 60 s. On production traces that made our whole wait longer than that of a rival
+which verifies nothing: a disk is hardly faster than a link, and even a copy that lay in the page cache was hashed again before the server could read it.
+The 60 s were also a gap. Rot beneath the cache, or a write through a shared mapping, moves no time stamp and could pass inside them.
+
+We want to know that the pages which a server is about to read are the very ones that we hashed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `mlock` | A locked page can still be written, the lock fails in a user namespace, and servers cannot have the memory back |
+| `mincore` or `cachestat` | They count pages that were dropped and read again |
+| A lease and a mapping that is never touched | Chosen. It locks nothing, and a look costs milliseconds |
+
+## The proof
+
+The code is `agent/store/residency.py` (the rule), `mapper.py` (the child that holds leases and mappings) and `rereading.py` (the order of the steps).
+For each block of 2 MiB, in this order:
+
+| When | Step |
+|---|---|
+| t0 | The mapper opens the file, takes a read lease, and maps the file with `PROT_NONE` |
+| t1 | The agent forgets any hash of the block. The mapper makes just that range readable, populates it, and makes it `PROT_NONE` again |
+| t2 | The agent hashes the block with ordinary reads, and remembers the hashes |
+| t3 | Before a pin or a launch, the mapper lists the holes in the mapping, and after that checks the lease. The agent forgets the hashes of blocks with a hole, and all of them if the lease has gone |
+
+The file passes at t3 if the hashes of all its blocks, remembered or made anew, give the manifest's digest. The claim is that a block whose hashes were
+not forgotten holds at t3 the bytes that were hashed at t2.
+
+1. **No page enters the block's mapping after t1.** A page is mapped only by a fault, and a fault in a `PROT_NONE` range maps nothing. A fault elsewhere also maps
+   its neighbours, but only within its own memory area, which ends where the protection changes. Two neighbouring ranges may be readable at once, but each is
+   hashed only after it has been closed. A lock on the file keeps a second pass from opening a range that the first has hashed.
+2. **So a page that is mapped at t3 has been mapped since t1.** The kernel unmaps a page before it drops, truncates, invalidates or swaps it. Migration
+   copies the bytes, or leaves a hole.
+3. **So the read at t2 saw that page,** because a file has one page in the cache for each offset. Somebody else may read a dropped page in again, but that does not fill our hole.
+4. **The page has not been written since t0.** A read lease is refused while anybody has the file open for writing, which a writable shared mapping also counts as.
+   Any later open for writing, or truncation, marks the lease as broken before it proceeds. A broken lease is never renewed: the mapping and all its hashes go with it.
+5. **It is the same file.** The mapper reports the device and inode that it opened, and these, the size and the modification time must match the path at every check.
+   Hashes that were made while the path's change time moved are not kept, since a rename could have shown the reader another file.
+
+A long pass looks again when it has finished. It then hashes any skipped block that has left meanwhile, and the whole file if a writer came.
+
+**What it does not cover.**
+
+- The disk beneath the pages. The scrub and `verify` read that, and so does a pin for a runtime with `direct_io`.
+- What happens after the last check, as before. A page may leave between the launch and the server's read.
+- Bits that flip in memory without ECC. Before, a re-read from the cache would have found those. A peer that receives a bad chunk still ends the file's proof.
+- A debugger that forces pages into the mapper through `/proc/PID/mem`, and file systems mounted with DAX, whose pages are the medium itself.
+
+Wherever a step fails, the file is hashed in full, as before.
+
+## Copies that were just fetched
+
+A fetch hashes its buffers, and not the page cache. We weighed three ways to close that step:
+
+| Way | Why not, or why |
+|---|---|
+| Map each range just after it is written | The kernel may write it back, drop it and read it again in between. That is unlikely, which is no proof |
+| Map the empty file before it is written | Sound, but every page is zeroed first, on the path where CPU a byte decides the cold start |
+| Hash the cache once more, later | Chosen. It takes one core, begins 3 s after the flush, gives way to starts, and keeps its progress. The fetch needs no change |
+
+So a fetch's first servers still rely on the rule of 60 s, and each fetched byte costs a second hash.
+
+## Smaller decisions
+
+- **A child holds the mappings.** Mapped pages count towards a process's score for the OOM killer, and a lease must be released promptly whatever the agent's
+  interpreter is doing. It starts with the first resident file, so an agent with none has no child.
+- **An idle agent does not scan.** Every 3 s it reads the mapper's resident size, which the kernel keeps as a counter, and looks for holes only if that has moved.
+  This only informs the scheduler. A file that has lost a tenth of its pages is given up, and nothing is loaded ahead for 45 s, so that we do not fight a server for memory.
+- **A resident file gets no grace.** It is looked at before every pin and launch. Under heavy pressure a start can therefore hash the same block twice.
+- **`fault pause` spares the mapper.** A frozen holder of a lease keeps a writer waiting for 45 s. On a real frozen machine there is no such writer.
+
+## Tests
+
+`tests/agent/test_residency.py` runs against the kernel, on ext4 and XFS: four kinds of writer with the time stamps put back, a writer who was there first, one who comes behind the hash,
+and a memory cgroup at five limits with every page rotten beneath the cache. Swap was not tried. `test_real_memory.py` does the same with real agents and a restart, and
+`test_random_lives.py` mixes rot, reclaim and direct runtimes into its random faults.
+
+The random lives found one mistake. A pin for a direct runtime was satisfied by a recent read of the disk alone, and a cached start that shared the check with it then
+skipped its look at the mappings. Now such a check needs both.
+
+We also found that a lease's signal goes to the thread that took the lease, and is lost if that thread has ended. Leases now name the process as their owner.

@@ -1,0 +1,57 @@
+# A pin before the write-back
+
+## The problem
+
+On real machines the pin came 41 s after the last byte, because the copy had to reach the disk first. Where a link is faster than the disk, that
+wait is most of a cold start, although every byte is verified and in the page cache.
+
+## What can go wrong, and what answers it
+
+| Danger | Answer |
+|---|---|
+| Power is lost before the sync | The folder is still in `staging/`, so nothing is listed, and the server died with the machine |
+| A write fails. The kernel marks the page clean, may drop it, and then reads whatever the disk has | The keeper locks every page before it starts the server, and unlocks them only after its own sync has succeeded |
+| A page failed and was dropped before the lock | After locking, the keeper asks whether any write of the file has failed, and if so starts nothing. The kernel records a failure before the page can be dropped |
+| The kernel tells each open file of a failure once, and a file that is opened after another has been told is never told | A chain of open files covers the whole time: see below |
+| The agent dies | The keeper locks, syncs and kills by itself. It does so in the server's parent, whose death ends the server |
+| The next agent cannot know whether the last one was told of a failure | It takes up the flush, and hashes the disk's bytes before it lists the copy |
+| The folder is renamed under the server | The server has a bind mount, which follows. The keeper tries the staged path and then the final one. No check runs during the rename |
+| The flush fails while the server lives | The copy is withdrawn like a damaged one, stays untouched until it is unpinned, and lends no file to other copies |
+| The lock is refused | The keeper syncs first and starts the server afterwards |
+
+**The chain.** The fetch stops its write-back and raises any failure that it was told of. The flush then opens each file once more, as a witness, before it
+waits for any write, so a failure that nobody has been told of reaches the witness. For a launch, the agent opens the files again, checks the witnesses *after* that,
+and lets a new keeper inherit the new descriptors. A failure before that check fails the launch, and one after it reaches the keeper.
+
+Our first design had the keeper open the files itself. The flush could then have been told of a failure just before, and the keeper's sync would have succeeded. Only the
+agent's kill would have protected the server, and the agent may die. Sharing one descriptor between keepers fails too, since only one of them would be told.
+The price is a keeper's start-up, about 20 ms, as the prepared one cannot inherit anything.
+
+## When it is used
+
+Only if the disk has at least 64 MiB and half a second of work left. A running start whose copy is not yet listed is new to programs that read `/v1/copies`, and with less
+there is little to gain. Pods, daemons and the `pin` runtime read the copy by its final path and have no keeper over the reader, so they wait.
+
+We considered renaming the folder first and marking it whole later, which would keep every path stable. But then `copies/` could hold a torn folder after a loss of power.
+
+The kernel still slows a writer whose dirty pages pass `vm.dirty_ratio`, 20% of the available memory by default. The part of a copy beyond that arrives at the disk's rate.
+
+## Many small files
+
+5,000 files of 4 kB on ext4, on a busy machine, two runs each:
+
+| Way to sync them | Seconds |
+|---|---|
+| `fsync`, 16 threads | 0.59, 0.76 |
+| Start every file's write first, then the same | 0.66, 0.94 |
+| The same with 64 threads | 0.86, 1.06 |
+| One `syncfs`, then ask each file for errors | 0.10, 0.11 |
+
+We had guessed that starting the writes first would let one journal commit serve them all. It gained nothing. `syncfs` is used from 256 small files on, unless the machine
+has so much else to write that it would take longer. Such a version is also read again before its pin, since only 256 files get a lease during the fetch.
+That took 1.02 s in four threads and 0.27 s in one, so small files no longer count towards the number of threads.
+
+## Tests
+
+`tests/agent/test_real_memory.py` runs real agents on a loop device whose writes fail or whose power is lost, and shows that after a failed write the bytes
+stay right with the lock and do not without it. `test_memory.py` loses power at every step of the flush on the fake disk.
