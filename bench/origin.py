@@ -43,7 +43,6 @@ from weightline.origin.layout import data_key
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
 from weightline.records.units import parse_bytes
-from weightline.transfer.meter import Meter
 from weightline.transfer.origin_reader import OriginReader, start_origin_client
 from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.requests import MAX_WINDOW_PIECES, MIN_WINDOW_CHUNKS, REFILL_AT
@@ -133,9 +132,9 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
         for chunk in range(*bounds[digest][stripe : stripe + 2]):
             size = min(entry.chunk_bytes, entry.bytes - chunk * entry.chunk_bytes)
             unasked.append(Piece(0, stripe, file, chunk, size))
-    source, meter, asked, chunk_bytes = OriginSource(reader), Meter(), deque(), unasked[0].size
+    source, asked, chunk_bytes = OriginSource(reader), deque(), unasked[0].size
     while unasked or asked:
-        window = source.window_bytes(meter.read(time.monotonic()).plain_bytes_per_s)
+        window = source.window_bytes(0.0)
         pieces = min(max(round(window / chunk_bytes), MIN_WINDOW_CHUNKS), MAX_WINDOW_PIECES)
         if len(asked) <= REFILL_AT * pieces:
             new = [unasked.popleft() for _ in range(min(pieces - len(asked), len(unasked)))]
@@ -148,7 +147,6 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
                 blake3(answer.data).digest()
                 == chunk_lists[piece.file.entry.digest].result()[at : at + HASH_BYTES]
             )
-            meter.add(time.monotonic(), piece.size, piece.size, 0.0)
     source.close()
 
 

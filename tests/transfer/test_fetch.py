@@ -17,7 +17,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Route, stripe_count
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
-from weightline.transfer.origin_source import AHEAD_S, FIRST_RATE_S
+from weightline.transfer.origin_source import AHEAD_ANSWERS, LEAST_SPAN_S
 from weightline.transfer.requests import MIN_WINDOW_CHUNKS
 
 ORIGIN = FetchPlan()
@@ -35,12 +35,13 @@ async def test_reads_of_the_origin_run_ahead_only_in_proportion_to_what_has_arri
 ) -> None:
     machine = await rig.machine()
     origin = machine.transfers.context.origin
-    read, asked, arrived, excess = origin.read, 0, 0, 0
+    read, asked, arrived, excess, growth = origin.read, 0, 0, 0, 0.0
 
     async def counted(file: FileEntry, offset: int, length: int, at_once: bool) -> AsyncIterator[Buffer]:
-        nonlocal asked, arrived, excess
+        nonlocal asked, arrived, excess, growth
         asked += length
-        excess = max(excess, asked - (1 + AHEAD_S[0] / FIRST_RATE_S[0]) * arrived)
+        growth = max(growth, AHEAD_ANSWERS * origin.bucket.answer_s / LEAST_SPAN_S)
+        excess = max(excess, asked - (1 + growth) * arrived)
         async for part in read(file, offset, length, at_once):
             arrived += len(part)
             yield part

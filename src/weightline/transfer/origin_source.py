@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from itertools import chain
+from typing import NamedTuple
 
 from weightline.common.chunks import Buffer
 from weightline.origin.tasks import together
@@ -20,11 +21,12 @@ from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
 RANGE_BYTES = 8 * 1024 * 1024
 """Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
-AHEAD_S = (0.4, 2.0)
-AHEAD_ANSWERS = 4
+AHEAD_S = (0.25, 2.0)
+AHEAD_ANSWERS = 6
 """It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
-FIRST_RATE_S = (0.05, 0.8)
-"""The least and the most time over which the rate is taken from the first bytes."""
+LEAST_SPAN_S = 0.05
+PEAK_S = 1.0
+"""The least time over which a rate is taken, and how long the best one counts."""
 PART_S = 0.06
 LEAST_PART_BYTES = 64 * 1024
 """A paced request is for this much of the rate. Its answer comes in a burst, which has to fit in a queue."""
@@ -32,6 +34,15 @@ LONGEST_PAUSE_S = 0.5
 """A very low rate may come from a stall that waiting will not cure."""
 LOST_S = 30.0
 """The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives."""
+
+
+class _Read(NamedTuple):
+    """A run of pieces that has been asked for."""
+
+    outcome: Future[memoryview]
+    booked_bytes: int
+    sent_at: float
+    received_before: int
 
 
 class OriginSource:
@@ -44,13 +55,13 @@ class OriginSource:
     def __init__(self, reader: OriginReader) -> None:
         self._reader = reader
         self._unsent: deque[list[Piece]] = deque()
-        self._reads: deque[tuple[Future[memoryview], int]] = deque()
-        """Each with the bytes that it has booked, oldest first."""
+        self._reads: deque[_Read] = deque()
         self._unread = memoryview(b"")
         self._unread_booked = self._received_bytes = 0
         self._arrived_bytes = self._reported_bytes = 0
         """What the reader's thread has read so far, and how much of that has been in a delivery."""
         self._first_bytes_at = math.inf
+        self._peak_bytes_per_s = self._peak_at = 0.0
         self._ahead_bytes = 0.0
         """What the link carries in the time that it reads ahead, whether or not there is room for it."""
         self._paced_bytes_per_s = math.inf
@@ -60,11 +71,9 @@ class OriginSource:
         reader.join(self)
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        # The first ranges end together, so that over a short span they look far faster than the link.
-        if (span_s := time.monotonic() - self._first_bytes_at) < FIRST_RATE_S[1]:
-            bytes_per_s = self._received_bytes / max(span_s, FIRST_RATE_S[0])
+        """It goes by its own measure of the rate, which follows a rise within one request."""
         answers_s = AHEAD_ANSWERS * self._reader.origin.bucket.answer_s
-        self._ahead_bytes = bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
+        self._ahead_bytes = self._peak_bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
         return min(self._ahead_bytes, self._reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
@@ -78,11 +87,13 @@ class OriginSource:
             self._drop_unread()
         self._send_reads()
         if not self._unread:
-            if not self._reads[0][0].done():
-                wait((self._reads[0][0], self._aborted), KEEPALIVE_S, FIRST_COMPLETED)
-            if self._reads[0][0].done():
-                read, self._unread_booked = self._reads.popleft()
-                self._unread = read.result()
+            if not self._reads[0].outcome.done():
+                wait((self._reads[0].outcome, self._aborted), KEEPALIVE_S, FIRST_COMPLETED)
+            if self._reads[0].outcome.done():
+                read = self._reads.popleft()
+                self._unread_booked = read.booked_bytes
+                self._unread = read.outcome.result()
+                self._measure(read)
         answers: list[Answer] = []
         for piece in asked:
             run_bytes -= piece.size
@@ -101,10 +112,18 @@ class OriginSource:
     def close(self) -> None:
         self._drop_unread()
         while self._reads:
-            read, booked = self._reads.popleft()
-            read.cancel()
-            self._reader.release(booked)
+            read = self._reads.popleft()
+            read.outcome.cancel()
+            self._reader.release(read.booked_bytes)
         self._reader.leave(self)
+
+    def _measure(self, read: _Read) -> None:
+        """What was delivered while that read was out. Ranges that end together do not inflate this rate."""
+        now = time.monotonic()
+        span_s = max(now - max(read.sent_at, self._first_bytes_at), LEAST_SPAN_S)
+        bytes_per_s = (self._received_bytes + len(self._unread) - read.received_before) / span_s
+        if bytes_per_s > self._peak_bytes_per_s or now > self._peak_at + PEAK_S:
+            self._peak_bytes_per_s, self._peak_at = bytes_per_s, now
 
     def _drop_unread(self) -> None:
         self._reader.release(self._unread_booked)
@@ -121,7 +140,8 @@ class OriginSource:
             if not booked and len(run) > 1:
                 self._unsent.appendleft(run[1:])
                 run = run[:1]
-            self._reads.append((self._reader.submit(self._read(run)), booked))
+            outcome = self._reader.submit(self._read(run))
+            self._reads.append(_Read(outcome, booked, time.monotonic(), self._received_bytes))
 
     async def _read(self, run: list[Piece]) -> memoryview:
         file = run[0].file.entry
