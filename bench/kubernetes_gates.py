@@ -17,12 +17,14 @@ from pathlib import Path
 
 import psutil
 import uvloop
+from lightkube import KubeConfig
 from lightkube.resources.core_v1 import Pod
 
 from bench.control_plane.fleet import Fleet, light_fleet
 from tests.support.gates import running_gates
 from tests.support.kubernetes import ControlPlane, control_plane, node, pod
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.gate.transport import fast_client
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.pods import GATE
 from weightline.lab.workloads.summary import percentile
@@ -36,7 +38,7 @@ class Traffic:
 
     def __init__(self, fleet: Fleet, plane: ControlPlane) -> None:
         self._fleet = fleet
-        self._kube = plane.async_client()
+        self._kube = fast_client(KubeConfig.from_file(plane.kubeconfig))
         self._calls = asyncio.Semaphore(24)
         self._sent_at: dict[str, float] = {}
         self._creations: dict[str, float] = {}
@@ -66,6 +68,7 @@ class Traffic:
             await asyncio.sleep(0.1)
         for task in (watch, *lives):
             task.cancel()
+        await self._kube.close()
         times = sorted(seconds for seconds, _ in self._answers.values())
         return {
             "pods": len(lives),

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from lightkube import ALL_NS, AsyncClient
+from lightkube import ALL_NS
 from lightkube.resources.core_v1 import Node, Pod
 
 from weightline.client import Client
@@ -14,6 +14,7 @@ from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
 from weightline.kubernetes.gate.steering import Steering
+from weightline.kubernetes.gate.transport import fast_client
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.gate.watching import follow
 from weightline.records.reasons import WeightlineError
@@ -29,7 +30,7 @@ class GateController:
     def __init__(self, client: Client, settings_file: Path, lease_namespace: str | None) -> None:
         self._settings_file = settings_file
         self._settings = settings.load(settings_file)
-        self._kube = kube = AsyncClient(kube_config())
+        self._kube = kube = fast_client(kube_config())
         self._calls = KubernetesCalls(client)
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
         self._cluster = Cluster()
@@ -37,7 +38,7 @@ class GateController:
 
     async def run(self) -> None:
         kube, nodes, pods = self._kube, asyncio.Event(), asyncio.Event()
-        async with asyncio.TaskGroup() as tasks:
+        async with kube, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reload_settings())
             tasks.create_task(follow(kube, Node, self._cluster.set_node, self._remove_node, nodes))
             tasks.create_task(follow(kube, Pod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS))

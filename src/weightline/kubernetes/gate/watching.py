@@ -7,6 +7,7 @@ from typing import Any
 
 from httpx2 import HTTPError
 from lightkube import AsyncClient
+from msgspec import DecodeError
 
 RETRY_S = 1.0
 PAGE = 1_000
@@ -52,6 +53,6 @@ async def follow(
                     put(each)
         except TimeoutError:
             continue
-        except HTTPError as error:
+        except (HTTPError, DecodeError) as error:
             log.warning("cannot follow %ss, and will list them again: %r", kind.__name__, error)
             await asyncio.sleep(RETRY_S)
