@@ -35,7 +35,7 @@ from weightline.lab.blueprint import options_of_fleet
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import roomy_folder, scratch_folder
 from weightline.lab.synthetic import write_models
-from weightline.lab.workloads.model import Event, PublishEvent, RetireEvent, StartEvent, Workload
+from weightline.lab.workloads.model import Event, PublishEvent, RetireEvent, StartEvent, Workload, load
 from weightline.lab.workloads.named import generate
 from weightline.lab.workloads.summary import floor_s, percentile
 
@@ -242,13 +242,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("workload", help="a name that `weightline workload` knows")
+    parser.add_argument("workload", help="a file, or a name that `weightline workload` knows")
     parser.add_argument("--machines", type=int)
     parser.add_argument("--days", type=float)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--no-gate", action="store_true")
     options = parser.parse_args()
-    workload = generate(options.workload, options.seed, options.machines, options.days)
+    if Path(options.workload).is_file():
+        workload = load(options.workload)
+    else:
+        workload = generate(options.workload, options.seed, options.machines, options.days)
     with scratch_folder(roomy_folder(workload.fleet.machines * workload.fleet.disk_bytes, say)) as folder:
         cluster = LocalCluster(folder)
         cluster.up(**options_of_fleet(workload.fleet))

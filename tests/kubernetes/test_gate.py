@@ -1,9 +1,11 @@
 """The gate controller with the real API server and scheduler, and real agents. No kubelet runs."""
 
+import asyncio
 import signal
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -15,12 +17,13 @@ from lightkube.types import PatchType
 
 from tests.conftest import Up
 from tests.support.clusters import eventually, publish
-from tests.support.gates import Gates, join_kubernetes, running_gates
+from tests.support.gates import Gates, join_kubernetes, pods_socket, running_gates
 from tests.support.kubernetes import ControlPlane, control_plane, node, pod
 from weightline.client import Client, State
 from weightline.client.kubernetes import KubernetesCalls
-from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT
+from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT, owner_of, spec_of
 from weightline.lab.cluster import LocalCluster
+from weightline.protocol import volumes
 from weightline.records.views import StartView
 
 LINK_BYTES_PER_S = 1_000_000
@@ -235,6 +238,31 @@ def test_a_gate_is_lifted_with_a_reason_once_the_catalog_has_been_away_too_long(
     finally:
         scene.cluster.fault("resume", "c0", "c1", "c2")
     scene.cluster.up()
+
+
+async def test_a_pod_whose_copy_is_found_damaged_is_evicted(scene: Scene) -> None:
+    publish(scene.cluster, "rots:1", 50_000, warm=0)
+    for name, version in (("harmed", "rots:1"), ("sound", "small:1")):
+        bound = scene.kube.create(pod(name, version, gpus=1, gated=False, nodeName="m0"))
+        reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
+        volumes.send(writer, volumes.Acquire(name, version, owner_of(bound), spec_of(bound)))
+        while not isinstance(await volumes.receive(reader, volumes.Reply), volumes.Granted):
+            pass
+        volumes.send(writer, volumes.Mounted(name))
+        await volumes.receive(reader, volumes.Done)
+    (copy,) = eventually(lambda: list(scene.client.copies(version="rots:1")))
+    Path(copy.path, "a.bin").chmod(0o644)
+    with Path(copy.path, "a.bin").open("r+b") as file:
+        file.write(b"rot")
+    scene.client.verify(["m0"])
+    eventually(lambda: [each.metadata.name for each in scene.kube.list(Pod)] == ["sound"])
+
+    # The Pod has left the API, but only its node may end the pin.
+    assert scene.start_of("harmed").state is State.RUNNING
+    for name in ("harmed", "sound"):
+        reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
+        volumes.send(writer, volumes.Release(name))
+        await volumes.receive(reader, volumes.Done)
 
 
 def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scene) -> None:
