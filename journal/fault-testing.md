@@ -338,6 +338,9 @@ The other ten were caught at once. All runs shared 32 cores with other work, at 
 | 151, five controllers, slow kinds only | 45 | 3,720 | **`slow_minority`:** a stop on a well controller took 3.3 s while the scheduler's leader lost 10% of its packets, and kept the lead |
 | 152, `loss` and `delay` only | 39 | 3,761 | Clean; the longest of 3,199 waits was 1.5 s |
 | 161, `--hosts --disasters` | 84 | 4,896 | **`purge_undone`:** `accept-loss` undid a retirement and a purge that the survivor had never seen |
+| 171, `--overlaps` | 141 | 4,485 | Clean |
+| 181, `accept_loss` only, which now always loses a retirement | 2 | 908 | **`retirement_ignored`,** the same fault. Clean after its fix |
+| 191, `--hosts` | 50 | 2,381 | Clean |
 
 ## Not covered
 
