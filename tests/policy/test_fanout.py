@@ -1,6 +1,7 @@
 """The plans that the fan-out planner makes, checked from the outside."""
 
 from collections import Counter
+from itertools import product
 from random import Random
 
 import pytest
@@ -234,10 +235,24 @@ def test_spares_count_as_awaited_only_while_a_start_waits() -> None:
     assert {name for name, plan in world.plan().items() if not plan.awaited} == set(names)
 
 
+@pytest.mark.parametrize("stripes", [3, 6, 8, 13, 24])
+def test_any_number_of_stripes_fits_any_small_fleet(stripes: int) -> None:
+    for racks, count, holders in product(range(1, 12), [*range(1, 14), 50], [0, 1, 3]):
+        world = World(racks, fanout=Fanout(LINK, stripes_for=lambda *_: stripes), stripes=stripes)
+        world.add(holders, holders=True)
+        world.add(count)
+        world.plan()
+        assert world.check() <= 8
+
+
+@pytest.mark.parametrize("stripes", [2, 4, 24])
 @pytest.mark.parametrize("seed", range(40))
-def test_plans_stay_sound_under_any_churn(seed: int) -> None:
+def test_plans_stay_sound_under_any_churn(seed: int, stripes: int) -> None:
+    def elect(link: int | None) -> Fanout:
+        return Fanout(link, stripes_for=lambda *_: stripes)
+
     rng = Random(seed)
-    world = World(rng.choice([1, 3, 10]), version_of(30 * 10**6))
+    world = World(rng.choice([1, 3, 10]), version_of(30 * 10**6), elect(LINK), stripes)
     for _ in range(60):
         match rng.randrange(12):
             case 0 | 1:
@@ -249,7 +264,7 @@ def test_plans_stay_sound_under_any_churn(seed: int) -> None:
                 name = rng.choice(list(world.lacking))
                 world.up[name] = world.down[name] = LINK * rng.choice([0.1, 0.25, 0.6])
             case 4 if rng.random() < 0.3:
-                world.fanout = Fanout(rng.choice([LINK, None]))
+                world.fanout = elect(rng.choice([LINK, None]))
         world.plan()
         world.check()
         world.step()

@@ -99,7 +99,9 @@ class Repair:
                 child, stripe = edge
                 parent = self._choose(edge, (racks[child.peer.rack], self._free, members), slack_bytes)
                 if parent is None and readers[stripe]:
-                    parent = self._cheapest(edge, members, slack_bytes)
+                    # The free slots all hang from it. Whoever it displaces may be able to use them.
+                    hosts = (each for each in members if not self._placed.issuperset(each.children))
+                    parent = self._cheapest(edge, hosts, slack_bytes) or readers[stripe][0]
                 del self._loose[edge]
                 self._placed.add(edge)
                 child.attach(stripe, parent)

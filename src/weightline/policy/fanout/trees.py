@@ -110,14 +110,13 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
         for rack, members in racks.items()
     }
     for stripe, share in enumerate(shares):
-        slots = deque(entries[stripe])
-        if len(slots) <= len(racks):
-            keeper = [rack for rack in islice(share, 3) if share[rack]][-1]
-            exports[keeper][stripe].pop()
-        for rack in share:
+        slots, kept = deque(entries[stripe]), None
+        for number, rack in enumerate(share):
             head = next(member for member in racks[rack] if member.parents[stripe] is None)
             head.attach(stripe, slots.popleft())
             slots += exports[rack][stripe]
+            if kept is None and number >= 2 and share[rack] and len(slots) > 1:
+                kept = slots.pop()
 
 
 def _build_rack(
@@ -149,13 +148,11 @@ def _share_out(
     left, needs = dict.fromkeys(owners, len(needs)), list(needs)
     shares = [dict.fromkeys(sorted(owners, key=lambda owner: rank(owner, stripe)), 0) for stripe in stripes]
     # The stripes take turns, so that each gets the owners that are furthest ahead in it.
-    unused = [(owner for owner in share if left[owner] == len(stripes)) for share in shares]
+    candidates = [(owner for owner in share if left[owner]) for share in shares]
     while any(need > 0 for need in needs):
         for stripe in (stripe for stripe in stripes if needs[stripe] > 0):
-            owner = next(unused[stripe], None)
-            owner = max(left, key=left.__getitem__) if owner is None else owner
-            count = min(left[owner], needs[stripe])
-            shares[stripe][owner] += count
+            owner = next(candidates[stripe])
+            shares[stripe][owner] = count = min(left[owner], needs[stripe])
             left[owner] -= count
             needs[stripe] -= count
     return [dict(sorted(share.items(), key=lambda item: -item[1])) for share in shares]
