@@ -12,6 +12,7 @@ import tomli_w
 
 from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
+from weightline.agent import kernel
 from weightline.agent.launcher.unsynced import UnsyncedFiles
 from weightline.agent.store.mapper import PROCESS_NAME
 from weightline.client import State
@@ -201,3 +202,15 @@ def test_after_a_failed_write_back_only_the_lock_keeps_the_right_bytes(tmp_path,
                 read = path.read_bytes()
             assert (read == content) is locked
             unsynced.unlock()
+
+
+def test_a_keeper_that_may_not_lock_syncs_before_it_goes_on(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise PermissionError
+
+    synced = []
+    monkeypatch.setattr(kernel, "lock_pages", refuse)
+    monkeypatch.setattr(os, "fsync", synced.append)
+    (tmp_path / "weights").write_bytes(b"weights")
+    UnsyncedFiles((descriptor := os.open(tmp_path / "weights", os.O_RDONLY),)).secure()
+    assert synced == [descriptor]

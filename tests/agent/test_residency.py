@@ -14,6 +14,7 @@ import pytest
 from tests.support.clusters import eventually
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, own_cgroup, page_out
 from weightline.agent import kernel
+from weightline.agent.store import residency
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.rereading import Pass, _inspect
@@ -53,6 +54,11 @@ class Subject:
         found = _inspect(self.disk, order, reading or Pass(RateLimiter(None)), {PATH: self.mapped})
         assert not found.unmappable
         return PATH in found.sound, found.read_bytes
+
+
+@pytest.fixture(autouse=True)
+def looks_in_parts(monkeypatch):
+    monkeypatch.setattr(residency, "LOOK_BYTES", BLOCK_BYTES)
 
 
 @pytest.fixture

@@ -121,7 +121,13 @@ def lock_pages(address: int, size: int) -> None:
 
 def may_lock(size: int) -> bool:
     """Whether this process is allowed to lock so much memory. It locks none."""
-    address = libc.mmap(None, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    import resource
+
+    limit = resource.getrlimit(resource.RLIMIT_MEMLOCK)[0]
+    if limit == resource.RLIM_INFINITY or limit >= size:
+        return True
+    size = limit + mmap.PAGESIZE  # Whoever may pass the limit by a page may lock any amount.
+    address = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
     allowed = libc.mlock2(ctypes.c_void_p(address), ctypes.c_size_t(size), _MLOCK_ONFAULT) == 0
     libc.munmap(address, size)
     return bool(allowed)

@@ -13,6 +13,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+_LOCK_BYTES, _LOCKING_THREADS = 64 * 1024 * 1024, 4
 _STEP_BYTES = 8 * 1024 * 1024
 """A process cannot end while it waits for the disk, so it waits for little at a time."""
 
@@ -32,8 +33,8 @@ class UnsyncedFiles:
             for descriptor, size in self._sizes.items():
                 if size:
                     self._locked.append((kernel.map_file(descriptor, size, readable=True), size))
-                    kernel.lock_pages(*self._locked[-1])
-        except OSError:
+            self._lock()
+        except (OSError, RuntimeError):
             self._sync()
         # A page that had been dropped and was read again for the lock is right only if its write succeeded.
         for descriptor in self._sizes:
@@ -57,6 +58,32 @@ class UnsyncedFiles:
     def unlock(self) -> None:
         while self._locked:
             kernel.unmap(*self._locked.pop())
+
+    def _lock(self) -> None:
+        """In several threads, since one locks about 20 GB a second and the server waits for it."""
+        mapped, step = self._locked, _LOCK_BYTES
+        parts = [(at + n, min(step, size - n)) for at, size in mapped for n in range(0, size, step)]
+        queue, failures, busy = iter(parts), [], []
+
+        def work(done: _thread.LockType) -> None:
+            try:
+                for address, size in queue:
+                    kernel.lock_pages(address, size)
+            except OSError as error:
+                failures.append(error)
+            finally:
+                done.release()
+
+        try:
+            for _ in parts[:_LOCKING_THREADS]:
+                (done := _thread.allocate_lock()).acquire()
+                _thread.start_new_thread(work, (done,))
+                busy.append(done)
+        finally:
+            for done in busy:
+                done.acquire()
+        if failures:
+            raise failures[0]
 
     def _sync(self) -> None:
         for descriptor, size in self._sizes.items():

@@ -60,9 +60,9 @@ class _MappedFile:
     def fill(self, start: int, stop: int) -> None:
         kernel.fill_mapping(self._address + start, stop - start)
 
-    def holes(self) -> list[tuple[int, int]] | None:
-        holes = kernel.holes_in_mapping(self._address, self.status.st_size)
-        return holes if self.leased else None
+    def holes(self, start: int, stop: int) -> list[tuple[int, int]] | None:
+        holes = kernel.holes_in_mapping(self._address + start, stop - start)
+        return [(start + first, start + end) for first, end in holes] if self.leased else None
 
 
 _files: dict[int, _MappedFile] = {}
@@ -82,9 +82,9 @@ def _fill(number: int, start: int, stop: int) -> None:
         file.fill(start, stop)
 
 
-def _holes(number: int) -> list[tuple[int, int]] | None:
+def _holes(number: int, start: int, stop: int) -> list[tuple[int, int]] | None:
     file = _files.get(number)
-    return file.holes() if file else None
+    return file.holes(start, stop) if file else None
 
 
 def _unmap(number: int, uncache: bool) -> None:

@@ -18,7 +18,7 @@ from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
-from weightline.agent.store.residency import BLOCK_BYTES, BlockHashes, MappedFile
+from weightline.agent.store.residency import BLOCK_BYTES, LOOK_BYTES, BlockHashes, MappedFile
 from weightline.common.chunks import digest_of
 from weightline.common.light_python import light_python
 from weightline.common.rate_limiter import RateLimiter
@@ -221,7 +221,7 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
         if order.from_disk:
             _uncover(disk, usable)
             usable = {}
-        opened = {disk.path(path): file for path, file in usable.items() if file.open(disk.path(path))}
+        opened = _open({disk.path(path): file for path, file in usable.items()})
         lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()], opened)
         for path, stamp in (dict.fromkeys(usable) | disk.stamps(usable)).items():
             # Files are hashed by their paths, so a proof holds only if the path led to one file throughout.
@@ -251,6 +251,19 @@ def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, Mappe
             locks.callback(file.lock.release)
             locked[path] = file
     return locked
+
+
+def _open(mapped: Mapping[str, MappedFile]) -> dict[str, MappedFile]:
+    opened = {}
+
+    def drain(paths: Iterator[str]) -> None:
+        for path in paths:
+            if mapped[path].open(path):
+                opened[path] = mapped[path]
+
+    total = sum(file.proven.entry.bytes for file in mapped.values())
+    _READERS.share(drain, mapped, min(THREADS, 1 + total // LOOK_BYTES))
+    return opened
 
 
 def _uncover(disk: Disk, mapped: Mapping[str, MappedFile]) -> None:

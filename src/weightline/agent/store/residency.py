@@ -37,6 +37,9 @@ ANSWER_WAIT_S = 30.0
 """A mapper that takes longer is killed, which costs only re-reads."""
 LOST_SHARE = 0.1
 """A file no longer counts as resident once the kernel has taken this much of it."""
+LOOK_BYTES = 512 * 1024 * 1024
+LOOKS_AT_ONCE = 4
+"""The search for holes takes up to 4 ms a GB, so a large file is searched in parts."""
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -77,14 +80,20 @@ class _Mapper:
             self._process.kill()
             self._listen()
 
-    def call(self, *request: Any) -> Any:
-        """Blocks, and raises OSError."""
+    def call(self, *requests: tuple[Any, ...]) -> list[Any]:
+        """They are carried out side by side. It blocks, and raises OSError."""
+        return list(map(self._await, [self._ask(request) for request in requests]))
+
+    def _ask(self, request: tuple[Any, ...]) -> Future[tuple[int, Any]]:
         reply: Future[tuple[int, Any]] = Future()
         with self._lock:
             if not self.alive:
                 raise OSError(errno.ECHILD, "the mapper has died")
             self._waiting[ticket := next(self._tickets)] = reply
             os.write(cast(IO[bytes], self._process.stdin).fileno(), marshal.dumps((ticket, *request)))
+        return reply
+
+    def _await(self, reply: Future[tuple[int, Any]]) -> Any:
         try:
             error, result = reply.result(ANSWER_WAIT_S)
         except TimeoutError:
@@ -141,7 +150,7 @@ class MappedFile:
             self.drop()
             self._identity, (mapper, number) = identity, self._residency.new_place()
             self._held = mapper, number
-            if mapper.call("map", number, path) == identity[:2] and not self._closed:
+            if mapper.call(("map", number, path)) == [identity[:2]] and not self._closed:
                 self.unmappable = False
                 return True
             self._unmap(mapper, number, False)
@@ -154,10 +163,13 @@ class MappedFile:
 
     def refresh(self) -> bool:
         """Forgets the blocks that have a hole. Returns False, and forgets them all, if the lease has gone."""
-        holes = self._call("holes")
-        if holes is None:
+        size = self.proven.entry.bytes
+        step = max(LOOK_BYTES, -(-size // (LOOKS_AT_ONCE * BLOCK_BYTES)) * BLOCK_BYTES)
+        answers = self._call("holes", *((start, min(start + step, size)) for start in range(0, size, step)))
+        if not answers or None in answers:
             self.drop()
             return False
+        holes = [hole for answer in answers for hole in answer]
         for start, stop in holes:
             self.proven.forget(start, stop)
         self.lost_bytes = sum(stop - start for start, stop in holes)
@@ -166,7 +178,7 @@ class MappedFile:
     def fill(self, start: int, stop: int) -> None:
         """Maps whole blocks, from the disk if need be. They are proven once hashed after this."""
         self.proven.forget(start, stop)
-        self._call("fill", start, stop)
+        self._call("fill", (start, stop))
 
     def drop(self, uncache: bool = False) -> None:
         """Ends the proof. A later `open` begins a new one."""
@@ -181,20 +193,20 @@ class MappedFile:
         if held := self._held:
             self._unmap(*held, uncache)
 
-    def _call(self, call: str, *arguments: object) -> Any:
+    def _call(self, call: str, *spans: tuple[int, int]) -> list[Any]:
         if held := self._held:
             try:
-                return held[0].call(call, held[1], *arguments)
+                return held[0].call(*((call, held[1], *span) for span in spans))
             except OSError as error:
                 self.unmappable = True
                 self._residency.explain(self.proven.entry.path, error)
                 self.drop()
-        return None
+        return []
 
     @staticmethod
     def _unmap(mapper: _Mapper, number: int, uncache: bool) -> None:
         with suppress(OSError):
-            mapper.call("unmap", number, uncache)
+            mapper.call(("unmap", number, uncache))
 
 
 class Residency:
