@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from weightline.origin.hedging import EXTRA_SHARE, FIRST_CREDIT, Hedger
+from weightline.origin.hedging import EXTRA_SHARE, FIRST_CREDIT_BYTES, LEAST_BYTES, Hedger
 from weightline.origin.tasks import SharedCalls
 
 
@@ -28,8 +28,21 @@ async def test_an_origin_that_is_slow_for_everybody_gets_few_repeats():
         await asyncio.sleep(0.05)
 
     await asyncio.gather(*(hedger.first(request) for _ in range(100)))
-    assert 100 < len(asked) <= 100 * (1 + EXTRA_SHARE) + FIRST_CREDIT
+    assert 100 < len(asked) <= 100 * (1 + EXTRA_SHARE) + FIRST_CREDIT_BYTES / LEAST_BYTES
     assert hedger.usual_s > 0.04
+
+
+async def test_small_requests_earn_no_repeat_of_a_large_one():
+    hedger, asked = Hedger(1, 0.001, 0.001), []
+
+    async def request():
+        asked.append(None)
+        await asyncio.sleep(0.05)
+
+    for _ in range(100):
+        await hedger.first(lambda: asyncio.sleep(0))
+    await hedger.first(request, 8 * 2**20)
+    assert len(asked) == 1
 
 
 async def test_a_shared_call_outlives_one_caller_but_not_the_last():

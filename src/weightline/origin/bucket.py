@@ -81,9 +81,9 @@ class Bucket:
         """How long a node usually waits for the head of a reply."""
         return self._hedger.usual_s
 
-    async def hedged(self, request: Callable[[], Awaitable[T]]) -> T:
-        """For a request that changes nothing, and has a short reply. A node repeats it if it is late."""
-        return await (request() if self._gate is None else self._hedger.first(request))
+    async def hedged(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
+        """For a request that changes nothing. A node repeats it if it is late."""
+        return await (request() if self._gate is None else self._hedger.first(request, reply_bytes))
 
     async def get(self, key: str) -> bytes:
         async def get() -> bytes:
@@ -219,7 +219,8 @@ class Bucket:
 
     async def _request(self, key: str, options: "GetOptions") -> "GetResult":
         store = await self._open()
-        return await self.hedged(lambda: store.get_async(key, options=options))
+        start, end = asked if isinstance(asked := options.get("range"), tuple) else (0, 0)
+        return await self.hedged(lambda: store.get_async(key, options=options), end - start)
 
     async def _pass_gate(self) -> None:
         deadline = time.monotonic() + _NODE_SILENCE_S

@@ -12,9 +12,11 @@ from typing import TypeVar
 T = TypeVar("T")
 
 EXTRA_SHARE = 0.04
-"""Of all requests, so many may be repeats. An origin that is slow for everybody gets little more to do."""
-FIRST_CREDIT = 3.0
-MOST_CREDIT = 10.0
+"""Of the bytes asked for, so many may be asked for again. An origin that is slow for all gets little more."""
+LEAST_BYTES = 64 * 1024
+"""What a smaller request counts as."""
+FIRST_CREDIT_BYTES = 8 * LEAST_BYTES
+MOST_CREDIT_BYTES = 80 * 1024 * 1024
 MOST_ATTEMPTS = 3
 _SAMPLES = 100
 _LEAST_SAMPLES = 10
@@ -30,11 +32,12 @@ class Hedger:
         self._least_s = least_s
         self._took_s: deque[float] = deque(maxlen=_SAMPLES)
         self._answered = 0
-        self._credit = FIRST_CREDIT
+        self._credit_bytes: float = FIRST_CREDIT_BYTES
 
-    async def first(self, request: Callable[[], Awaitable[T]]) -> T:
+    async def first(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
         """The first attempt to end decides, also if it fails. The others are cancelled."""
-        self._credit = min(self._credit + EXTRA_SHARE, MOST_CREDIT)
+        cost = max(reply_bytes, LEAST_BYTES)
+        self._credit_bytes = min(self._credit_bytes + EXTRA_SHARE * cost, MOST_CREDIT_BYTES)
         attempts = [asyncio.create_task(self._timed(request))]
         try:
             while True:
@@ -42,8 +45,8 @@ class Hedger:
                 ended, _ = await asyncio.wait(attempts, timeout=late_s, return_when=asyncio.FIRST_COMPLETED)
                 if ended:
                     return ended.pop().result()
-                if len(attempts) < MOST_ATTEMPTS and self._credit >= 1:
-                    self._credit -= 1
+                if len(attempts) < MOST_ATTEMPTS and self._credit_bytes >= cost:
+                    self._credit_bytes -= cost
                     attempts.append(asyncio.create_task(self._timed(request)))
         finally:
             for attempt in attempts:

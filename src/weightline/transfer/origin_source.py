@@ -182,7 +182,7 @@ class OriginSource:
                 part.cancel()
 
     async def _read_range(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
-        return await self._reader.bodies.first(partial(self._request, file, offset, length))
+        return await self._reader.bodies.first(partial(self._request, file, offset, length), length)
 
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
         buffers = []
