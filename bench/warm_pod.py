@@ -22,12 +22,12 @@ KINDS = {"no volume": ((), False), "volume": ((VERSION,), False), "volume and ga
 def time_pod(
     site: Installation, name: str, versions: tuple[str, ...], gated: bool, hashes: set[str]
 ) -> float:
+    script = f"echo running; {CHECK if versions else 'echo checked'}; exit"
     began = time.time()
-    site.create(name, *versions, gated=gated, script=f"echo running; {CHECK if versions else 'echo checked'}")
+    site.create(name, *versions, gated=gated, script=script, restartPolicy="Never")
     assert set(site.checked(name).values()) == (hashes if versions else set())
     (log,) = site.node.box.path("/var/log/pods").glob(f"*_{name}_*/*/*.log")
     seconds = datetime.fromisoformat(log.read_text().split()[0]).timestamp() - began
-    site.delete(name)
     eventually(lambda: not site.pins(VERSION))
     return seconds
 
@@ -39,7 +39,7 @@ def main() -> None:
     parser.add_argument("--idle", type=float, default=0.0)
     options = parser.parse_args()
     waits: dict[str, list[float]] = {kind: [] for kind in KINDS}
-    with installed_chart({}, {"default": ["*"]}, store_bytes=2 * options.size) as site:
+    with installed_chart({}, {"default": ["*"]}) as site:
         hashes = set(site.publish(VERSION, options.size).values())
         time_pod(site, "cold", (VERSION,), False, hashes)
         for round_ in range(options.rounds):

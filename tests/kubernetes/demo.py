@@ -37,7 +37,7 @@ def main() -> None:
     if os.geteuid() != 0:
         sys.exit("run this as root, which it needs in order to confine the kubelet in a user namespace")
     print("Starting Weightline and Kubernetes, and installing the chart. A first run downloads tools.")
-    with installed_chart({"link": "20MB/s"}, {"default": ["llama:*"]}) as site:
+    with installed_chart({"link": "20MB/s"}, {"default": ["llama:*"]}, 2 * SIZE) as site:
         print(site.plane.kubectl("get", "pods", "--namespace=weightline"))
         hashes = site.publish(VERSION, SIZE)
         print(f"Published {VERSION}, 200 MB. A Pod names it in a volume, on a node with a link of 20 MB/s:")

@@ -274,7 +274,7 @@ def test_a_pod_on_a_damaged_copy_is_evicted_and_its_successor_reads_good_bytes(s
     owner["uid"] = site.plane.kubectl("get", "node", NODE, "--output=jsonpath={.metadata.uid}")
     hashes = run_pod(site, "victim")
     site.api.patch(Pod, "victim", {"metadata": {"ownerReferences": [owner]}})
-    with site.node.box.path(f"{STORE}/copies/ok+victim@1/shards/weights.bin").open("r+b") as file:
+    with site.node.box.path(f"{STORE}/copies/ok+victim@1/shards/0.bin").open("r+b") as file:
         file.write(b"rot")
     site.client.verify([NODE])
 

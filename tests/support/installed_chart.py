@@ -1,6 +1,7 @@
 """The steps of docs/kubernetes.md on one machine: the chart's own Pods run on a real kubelet."""
 
 import json
+import os
 import socket
 import subprocess
 import tempfile
@@ -18,7 +19,7 @@ from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.kubelet import IMAGE, NODE, NODE_ADDRESS, Kubelet, kubelet, node_tools
 from tests.support.kubernetes import ControlPlane, control_plane, kubectl_program, pod_spec, server_program
 from tests.support.real_cluster import RealCluster
-from tests.support.sandbox import sandbox
+from tests.support.sandbox import FIRST_HOST_ID, sandbox
 from weightline.client import Client
 from weightline.etcd.supervisor.binary import find_etcd, install_once
 from weightline.kubernetes.pods import NOT_READY_TAINT
@@ -29,6 +30,7 @@ STORE = f"{DISK}/store"
 CHECK = "cd /models; find . -type f -exec sha256sum {} +; touch v0/new; echo checked"
 """What a test container does first. The attempt to write must fail."""
 
+_SHARD_BYTES = 250_000_000
 _API_SERVICE = "198.51.100.1", 443
 
 
@@ -60,7 +62,8 @@ class Installation:
 
     def publish(self, version: str, size: int = 1_000_000) -> dict[str, str]:
         """Returns each file's SHA-256."""
-        sizes = {"shards/weights.bin": size, "config.json": 100}
+        shards = [min(_SHARD_BYTES, size - offset) for offset in range(0, size, _SHARD_BYTES)]
+        sizes = {f"shards/{index}.bin": each for index, each in enumerate(shards)} | {"config.json": 100}
         source = write_model(self.cluster.root / "sources" / version.replace("/", "+"), sizes, version)
         self.client.publish(version, str(source), warm=0)
         return sha256_of_files(source)
@@ -105,17 +108,20 @@ def container_pod(
 
 @contextmanager
 def installed_chart(
-    node_values: Mapping[str, object], allowed: Mapping[str, list[str]], store_bytes: int = 500_000_000
+    node_values: Mapping[str, object], allowed: Mapping[str, list[str]], store_bytes: int | None = None
 ) -> Iterator[Installation]:
-    """The caller is on the sandbox's network meanwhile. The store has a file system of its own."""
+    """The caller is on the sandbox's network meanwhile. The store is a tmpfs if it has a size."""
     tools = node_tools()
     find_etcd(None), helm_program(), kubectl_program(), server_program("kube-apiserver")
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="weightline-test-")))
+        disk = stack.enter_context(tempfile.TemporaryDirectory(prefix="weightline-test-", dir="/var/tmp"))
+        os.chown(disk, FIRST_HOST_ID, FIRST_HOST_ID)
         box = stack.enter_context(sandbox(tools))
         for address in (f"{NODE_ADDRESS}/24", f"{_API_SERVICE[0]}/32"):
             box.run("ip", "address", "add", address, "dev", "lo")
-        box.run("mount", "--mkdir", "-t", "tmpfs", "-o", f"size={store_bytes},mode=700", "disk", DISK)
+        source = ("-t", "tmpfs", "-o", f"size={store_bytes}", "disk") if store_bytes else ("--bind", disk)
+        box.run("mount", "--mkdir", *source, DISK)
         stack.enter_context(box.network())
         cluster = _Cluster(folder, controllers=1)
         stack.callback(cluster.close)

@@ -102,6 +102,10 @@ class Kubelet:
         files = ["--config=/run/node/kubelet.json", "--kubeconfig=/run/node/kubeconfig"]
         self.spawn("kubelet", *files, f"--node-ip={NODE_ADDRESS}", f"--hostname-override={NODE}", *flags)
 
+    def is_running(self) -> bool:
+        assert self._programs["kubelet"].poll() is None, (self._folder / "kubelet.log").read_text()[-2000:]
+        return True
+
     def kill(self) -> None:
         """Its containers keep running."""
         outer = self._programs["kubelet"]
@@ -149,7 +153,7 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
     image = _image(box.path("/mnt/debian/bin/busybox").read_bytes())
     box.run(ctr, "--namespace=k8s.io", "images", "import", "--snapshotter=native", "-", stdin=image)
     node.start(*flags)
-    plane.kubectl("wait", "--for=create", f"node/{NODE}", "--timeout=90s")
+    eventually(lambda: node.is_running() and plane.answers("get", "node", NODE))
     yield node
 
 

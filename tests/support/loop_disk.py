@@ -113,7 +113,9 @@ def own_cgroup(controller: str) -> Iterator[Path]:
     groups = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
     name = controller if controller in groups else ""
     parent = Path(f"/sys/fs/cgroup/{name}{groups[name]}")
-    group = Path(tempfile.mkdtemp(prefix="weightline-", dir=parent))
+    group = parent / f"weightline-{os.urandom(4).hex()}"
+    # The kubelet of another test lists every cgroup as an ordinary user, and exits if it cannot.
+    group.mkdir(0o755)
     try:
         yield group
     finally:
