@@ -4,6 +4,8 @@
 and meant to take late chunks from a second source. The loss was somewhere else: nearly all of it fell on the hop from the origin's
 reader to its children.
 
+The throttle and the probe that this entry arrives at were later replaced by [paced requests](origin-reader.md).
+
 Unless marked, figures are the p99 of starts over the floor from `bench/fanout.py --namespaces` (transfer only, no rate given), one run
 each, on a shared 32-core machine. Settings in one row ran side by side. Knobs and the number of stripes were scratch patches.
 "Full scale" is 100 Mbit/s, an MTU of 60,000, 512 KiB chunks and a floor of 21.6 s (16 s for 200 MB, with 256 KiB chunks). "An eighth" divides
