@@ -6,7 +6,8 @@
 
 Times run from the request to the last byte being verified and written. All are checked again afterwards.
 A burst that arrives at once also fetches on a tenth more machines, as the scheduler would, and its starts go
-to those that finish first. `healthy` figures leave out the slow and the killed, and count all the others.
+to those that finish first. `healthy` figures leave out the slow and the killed, and count all the others, among
+them the spares that read the origin and so finish late.
 """
 
 import argparse
@@ -193,8 +194,9 @@ class Conductor:
             self.groups.append((min(event.replicas, count), chosen))
         for index, name in enumerate(chosen):
             self.asked_at[name] = at
-            self.receivers[event.version][name] = Receiver(self.fleet.peers[name], index < event.replicas)
-            self.tell(name, "fetch", self.versions[event.version].manifest, None, index < event.replicas)
+            urgent = index < event.replicas
+            self.receivers[event.version][name] = Receiver(self.fleet.peers[name], urgent, None, True)
+            self.tell(name, "fetch", self.versions[event.version].manifest, None, urgent)
 
     def strike(self, event: FaultEvent) -> None:
         kind, _, index = event.target.partition(":")
@@ -229,7 +231,7 @@ class Conductor:
         match pipe.recv():
             case ("work", work):
                 old = self.receivers[work.version][name]
-                self.receivers[work.version][name] = Receiver(old.peer, old.urgent, work)
+                self.receivers[work.version][name] = Receiver(old.peer, old.urgent, work, True)
             case ("done", version, at):
                 self.holders[version][name] = self.receivers[version].pop(name).peer
                 self.waits[name] = at - self.asked_at[name]

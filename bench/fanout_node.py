@@ -17,6 +17,8 @@ from weightline.common.chunks import digest_of, hash_chunks
 from weightline.net.partition_switch import PartitionSwitch
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
+from weightline.transfer.codec import FloatCodec
+from weightline.transfer.service import Transfers
 
 REPORT_S = 0.5
 
@@ -31,7 +33,8 @@ class Node:
     """The conductor calls its methods by sending (name, *arguments)."""
 
     def __init__(self, settings: config.AgentConfig, engine: str, pipe: Connection) -> None:
-        self.transfers = pkgutil.resolve_name(engine)(settings, PartitionSwitch(settings.gate_file))
+        make, switch = pkgutil.resolve_name(engine), PartitionSwitch(settings.gate_file)
+        self.transfers = make(settings, switch, FloatCodec()) if make is Transfers else make(settings, switch)
         self.folder = Path(settings.dir)
         self.pipe = pipe
         self.fetches = {}

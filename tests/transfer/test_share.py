@@ -4,7 +4,8 @@ from itertools import count
 
 import pytest
 
-from weightline.records.plans import StripeState
+from weightline.records.plans import Peer, StripeState
+from weightline.transfer import routing
 from weightline.transfer.share import (
     FORWARDING,
     LEAST_FROM_ORIGIN,
@@ -12,23 +13,26 @@ from weightline.transfer.share import (
     MOST_FROM_PEER,
     LinkShare,
 )
+from weightline.transfer.stripe_events import Observed
 
 Ask = Callable[[LinkShare, Sequence[StripeState], float], float]
-PEER, ORIGIN = LinkShare.from_peer, LinkShare.from_origin
+PEER: Ask = LinkShare.from_peer
+ORIGIN: Ask = lambda share, stripes, _: share.from_origin(stripes)  # noqa: E731
 
 
 class Link:
     """Its first stripe asks. A rate of 0 is a stripe that has not begun."""
 
-    def __init__(self, ask: Ask) -> None:
+    def __init__(self, ask: Ask, ticks_a_chunk: int = 1) -> None:
         self._ask, self._share, self._ticks = ask, LinkShare(0), count(1)
+        self._ticks_a_chunk = ticks_a_chunk
 
     def run(self, *rates: int, times: int = 1, measured_s: float = 0.8, waited_for: bool = False) -> float:
         stripes = [StripeState(10**9, "a", rate, 0.0, rate and measured_s) for rate in rates]
         for _ in range(times):
-            now = next(self._ticks) / 10
-            if waited_for:
-                self._share.waited_for_at = now
+            now = (tick := next(self._ticks)) / 10
+            if tick % self._ticks_a_chunk == 0:
+                self._share.kept(waited_for, now)
             bytes_per_s = self._ask(self._share, stripes, now + 0.01)
         return bytes_per_s
 
@@ -80,3 +84,25 @@ def test_a_lull_in_the_other_stripes_leaves_a_reader_an_even_share_of_the_link()
     link = Link(ORIGIN)
     link.run(1000, 1000)
     assert link.run(1000, 10, times=100) == pytest.approx(1000 * LEAST_FROM_ORIGIN)
+
+
+def test_a_reader_whose_peers_wait_does_not_ease_off_between_two_chunks() -> None:
+    link = Link(ORIGIN, ticks_a_chunk=4)
+    assert link.run(1000, 1000, times=101, waited_for=True) == 1000 * MOST_FROM_ORIGIN
+
+
+@pytest.mark.parametrize("stripes", [2, 4, 24])
+def test_a_spare_leaves_room_on_its_link_for_the_plain_bytes_of_the_origin(stripes: int) -> None:
+    choices = [routing.ORIGIN, *[Peer("a", "r", "a:1")] * (stripes - 1)]
+    share, lacking, spare = LinkShare(1), [10**6] * stripes, Observed(choices=choices, spare=True)
+    for _ in range(500):
+        while share.allowance(lacking, spare, 0.0) > 0:
+            lacking[1] -= 100
+        lacking[0] -= 1000
+    from_origin, from_each_peer = 10**6 - lacking[0], 10**6 - lacking[1]
+    packed = 0.67
+    assert 0 < from_origin + (stripes - 1) * from_each_peer * packed <= stripes * from_origin * packed
+
+    assert share.allowance(lacking, Observed(choices=choices), 0.0) == math.inf
+    share.kept(True, 0.0)
+    assert share.allowance(lacking, spare, 0.0) == math.inf

@@ -213,6 +213,7 @@ class Fetch:
             self._context.inbound.share_bytes_per_s(now),
             bool(self._context.config.link_bytes_per_s),
             self._rank < 2 and any(other._takes_link_from(self._rank, now) for other in tuple(self._others)),
+            self._rank == 1,
         )
 
     def _takes_link_from(self, rank: int, now: float) -> bool:

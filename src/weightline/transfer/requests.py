@@ -31,13 +31,15 @@ class Requests:
         self._help_at = -math.inf
         self._help_window = 1
 
-    def top_up(self, window_bytes: float, others: Observed | None, now: float) -> tuple[list[Piece], float]:
+    def top_up(
+        self, window_bytes: float, others: Observed | None, now: float, limit_bytes: float = math.inf
+    ) -> tuple[list[Piece], float]:
         """Returns the new pieces and the window. It helps other stripes only if told how they stand."""
         window = max(window_bytes, MIN_WINDOW_CHUNKS * self._chunk_bytes, 1)
         pieces: list[Piece] = []
         if self.asked_bytes > REFILL_AT * window:
             return pieces, window
-        while self.asked_bytes < window and len(self.asked) < MAX_WINDOW_PIECES:
+        while self.asked_bytes < min(window, limit_bytes) and len(self.asked) < MAX_WINDOW_PIECES:
             piece = self._stripes.claim(self._stripe) or (self._claim_other(others, now) if others else None)
             if piece is None:
                 break

@@ -8,6 +8,8 @@ import math
 from collections.abc import Sequence
 
 from weightline.records.plans import StripeState
+from weightline.transfer.routing import ORIGIN
+from weightline.transfer.stripe_events import Observed
 
 MIN_MEASURED_S = 0.3
 SURE_S = 0.7
@@ -20,8 +22,10 @@ PEER_PACE = 0.9
 """A stripe below this part of its share reaches for more. Nearer to 1, all stripes of a full link would."""
 MOST_FROM_PEER = 1.4
 LEAST_FROM_ORIGIN = 1.1
-MOST_FROM_ORIGIN = 2.0
 """Over 1, or a share that the origin's own delays have set too low would never rise."""
+MOST_FROM_ORIGIN = 2.0
+ROOM_FOR_ORIGIN = 0.8
+"""In even shares. BF16 needs 0.5, and the rest keeps the queue short."""
 FAST_BYTES_PER_S = 100e6
 """Above this share peers' windows are not limited, so a queue at the reader does not starve them."""
 
@@ -30,28 +34,57 @@ class LinkShare:
     """Ask it about ten times a second. It gives 0 until some stripe has been measured."""
 
     def __init__(self, stripe: int) -> None:
-        self.waited_for_at = -math.inf
+        self._waited_for_at = -math.inf
         """When a peer was last waiting for the chunk that came."""
         self._stripe = stripe
-        self._asked_at = -math.inf
+        self._is_waited_for = False
+        """A peer was waiting for the last chunk. That holds until the next, which may be long in coming."""
+        self._yielding_since: tuple[int, int, int] | None = None
+        """The origin's stripe, and what that one and this one lacked."""
+        self._part = 1.0
+        """Of the pace of the origin's stripe, while this one yields to it."""
         self._gain = 1.0
         self._origin_gain = MOST_FROM_ORIGIN
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
+    def kept(self, waited_for: bool, now: float) -> None:
+        """A chunk has come."""
+        self._is_waited_for = waited_for
+        if waited_for:
+            self._waited_for_at = now
+
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
-        even = self._even(stripes)
+        even = self._even(stripes) * self._part
         late = stripes[self._stripe].bytes_per_s < PEER_PACE * even
         self._gain = min(max(self._gain * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
-        return even * self._gain * (FORWARDING if now < self.waited_for_at + FORWARDING_S else 1)
+        return even * self._gain * (FORWARDING if self._forwards(now) else 1)
 
-    def from_origin(self, stripes: Sequence[StripeState], now: float) -> float:
+    def from_origin(self, stripes: Sequence[StripeState]) -> float:
         """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead."""
         even = self._even(stripes)
-        waited_for, self._asked_at = self.waited_for_at > self._asked_at, now
-        gain = self._origin_gain * (STEP if waited_for or not even else 1 / STEP)
+        gain = self._origin_gain * (STEP if self._is_waited_for or not even else 1 / STEP)
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
         return even * self._origin_gain if even < FAST_BYTES_PER_S else math.inf
+
+    def allowance(self, lacking: Sequence[int], around: Observed, now: float) -> float:
+        """How many bytes the stripe may have asked for. It is limited only on a spare that reads the origin.
+
+        The origin sends plain bytes, which take more of a link than packed ones, and a whole tree is as slow
+        as its reader. So there the stripes that nobody waits for fall behind, to leave room for that one.
+        """
+        first = around.choices.index(ORIGIN) if around.spare and ORIGIN in around.choices else self._stripe
+        if first == self._stripe or around.choices[self._stripe] == ORIGIN or self._forwards(now):
+            self._yielding_since, self._part = None, 1.0
+            return math.inf
+        if not self._yielding_since or self._yielding_since[0] != first:
+            self._yielding_since = first, lacking[first], lacking[self._stripe]
+        _, first_lacked, lacked = self._yielding_since
+        self._part = 1 - ROOM_FOR_ORIGIN / (len(lacking) - 1)
+        return self._part * (first_lacked - lacking[first]) - (lacked - lacking[self._stripe]) + 1
+
+    def _forwards(self, now: float) -> bool:
+        return now < self._waited_for_at + FORWARDING_S
 
     def _even(self, stripes: Sequence[StripeState]) -> float:
         """A share for each stripe that flows."""

@@ -37,7 +37,6 @@ MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
-_NEAR_S = 0.002
 _NOTHING = memoryview(b"")
 _TLS_RECORD = 0x17
 """The first byte of an encrypted TLS alert. No frame is of that kind."""
@@ -156,19 +155,20 @@ class Stream:
             self._transport.send(*self._outgoing.pop(0), self.timeout_s)
 
     def avoid_bbr(self) -> None:
-        """Takes CUBIC instead of BBR on a short path, if the kernel allows, since BBR's timers are costly."""
+        """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
         algorithm = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
-        if algorithm.startswith(b"bbr") and self._round_trip_s() < _NEAR_S:
+        if algorithm.startswith(b"bbr"):
             with suppress(OSError):
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
 
     def limit_in_flight(self, bytes_per_s: float) -> None:
-        """Lets the peer fill the path at twice that rate, but put only QUEUE_S of it into queues.
+        """Lets the peer have QUEUE_S of that rate in flight, or two round trips if that is more.
 
         A machine's senders would otherwise overflow its link's queue together, and each loss holds up a whole
-        subtree. The kernel widens the window again by itself, so this must be repeated.
+        subtree. The two are not added, since a connection that is made under load never sees a round trip
+        without the queues. The kernel widens the window again by itself, so this must be repeated.
         """
-        window = max(round(bytes_per_s * (2 * self._round_trip_s() + QUEUE_S)), MIN_IN_FLIGHT_BYTES)
+        window = max(round(bytes_per_s * max(2 * self._round_trip_s(), QUEUE_S)), MIN_IN_FLIGHT_BYTES)
         was_limited, self._limited = self._limited, window < MAX_IN_FLIGHT_BYTES
         if self._limited or was_limited:
             clamp = window if self._limited else _NO_CLAMP

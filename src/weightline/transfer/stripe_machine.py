@@ -148,8 +148,9 @@ class StripeMachine:
             return events.Open(choice, self._connect_timeout_s(now))
         bytes_per_s = self.meter.read(now).plain_bytes_per_s
         may_help = self.reading != ORIGIN
+        limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, now)
         new, window = self._requests.top_up(
-            window_bytes(bytes_per_s), self._around if may_help else None, now
+            window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
         if self._requests.asked:
             return events.Read(new, self._requests.asked, window, min(round(bytes_per_s * RUN_S), RUN_BYTES))
@@ -175,7 +176,7 @@ class StripeMachine:
         if self.reading != ORIGIN:
             share = self._share.from_peer(around.stripes, now)
         elif any(isinstance(choice, Peer) for choice in around.choices):
-            share = self._share.from_origin(around.stripes, now)
+            share = self._share.from_origin(around.stripes)
         else:
             share = math.inf
         self._actions.append(events.Pace(share))
@@ -187,9 +188,8 @@ class StripeMachine:
         self._has_part_of_piece = bool(event.arrived_bytes) and not (event.kept or event.keepalive)
         plain_bytes = sum(piece.size for piece in pieces)
         self.meter.add(now, event.wire_bytes, plain_bytes, event.starved_s)
-        if event.forwarded:
-            self._share.waited_for_at = now
         if pieces:
+            self._share.kept(event.forwarded, now)
             chunks = sum(piece.chunk != CHUNK_LIST for piece in pieces)
             self.chunks_kept += chunks
             self._advanced_at, self.reason, self.last_fault = now, None, None
