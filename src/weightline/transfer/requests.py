@@ -17,8 +17,6 @@ REFILL_AT = 0.7
 """Asking in batches saves messages and makes long ranges."""
 HELP_MARGIN_S = 0.1
 HELP_PAUSE_S = 0.05
-BORROW_CHUNKS = 4
-BORROW_PAUSE_S = 3.0
 
 
 class Requests:
@@ -32,8 +30,6 @@ class Requests:
         self._chunk_bytes = 0
         self._help_at = -math.inf
         self._help_window = 1
-        self.borrows = False
-        self._borrow_at = -math.inf
 
     def top_up(
         self, window_bytes: float, others: Observed | None, now: float, limit_bytes: float = math.inf
@@ -44,9 +40,7 @@ class Requests:
         if self.asked_bytes > REFILL_AT * window:
             return pieces, window
         while self.asked_bytes < min(window, limit_bytes) and len(self.asked) < MAX_WINDOW_PIECES:
-            piece = self._borrow(others, now) if others and self.borrows else None
-            piece = piece or self._stripes.claim(self._stripe)
-            piece = piece or (self._claim_other(others, now) if others else None)
+            piece = self._stripes.claim(self._stripe) or (self._claim_other(others, now) if others else None)
             if piece is None:
                 break
             file, new = piece.file, [piece]
@@ -74,23 +68,11 @@ class Requests:
             else:
                 self._give_back(piece)
                 self._help_at, self._help_window = now + HELP_PAUSE_S, 1
-                self._borrow_at = now + BORROW_PAUSE_S
         return pieces
 
     def give_back_all(self) -> None:
         while self.asked:
             self._give_back(self._take_oldest())
-
-    def _borrow(self, others: Observed, now: float) -> Piece | None:
-        """A chunk of a stripe that lags although its source has chunks ready."""
-        if now < self._borrow_at or any(piece.stripe != self._stripe for piece in self.asked):
-            return None
-        lacking = self._stripes.lacking_bytes
-        limit = lacking[self._stripe] + BORROW_CHUNKS * self._chunk_bytes
-        for stripe, state in enumerate(others.stripes):
-            if lacking[stripe] > limit and state.source and state.measured_s and state.starved < 0.05:
-                return self._stripes.claim_ahead(stripe, 1)
-        return None
 
     def _claim_other(self, others: Observed, now: float) -> Piece | None:
         if (

@@ -148,7 +148,6 @@ class StripeMachine:
             return events.Open(choice, self._connect_timeout_s(now))
         bytes_per_s = self.meter.read(now).plain_bytes_per_s
         may_help = self.reading != ORIGIN
-        self._requests.borrows = not self._share._forwards(now)
         limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, now)
         new, window = self._requests.top_up(
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes

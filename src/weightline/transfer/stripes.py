@@ -98,18 +98,6 @@ class Stripes:
                     return piece
             return None
 
-    def claim_ahead(self, number: int, skipped: int) -> Piece | None:
-        """For another stripe's fetcher: a chunk that this stripe's own will want after `skipped` others."""
-        stripe = self._stripes[number]
-        with self._lock:
-            for order in range(stripe.front + skipped, len(stripe.claimed)):
-                if piece := stripe.unclaimed(order):
-                    if piece.file.chunk_list is None:
-                        return None
-                    stripe.claimed[order] = True
-                    return piece
-            return None
-
     def claim_last(self, number: int, helper: int, margin_bytes: float) -> Piece | None:
         """For the fetcher of a stripe that is done: the last chunk of its lane in a stripe that is not.
 
