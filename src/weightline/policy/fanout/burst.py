@@ -9,6 +9,7 @@ data are repaired in place, and are built again only if they overload a rack's u
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
+from itertools import count
 
 from weightline.policy.fanout.members import NO_TIER, Member, Receiver, Tier
 from weightline.policy.fanout.repair import Repair
@@ -58,7 +59,7 @@ class Burst:
         self._routes: dict[Member, tuple[Route, ...]] = {}
         self._unsent: set[Member] = set()
         self._awaited = self._crowded = self._holders_grew = False
-        self._last_order = 0
+        self._orders = count()
         self._reviewed_at = self._regrouped_at = -math.inf
 
     def observe(
@@ -95,16 +96,12 @@ class Burst:
         self._paused = paused
 
     def arrange(self, link_bytes_per_s: float, now: float) -> None:
-        newcomers = self._adopt([member for member in self._receivers if not member.is_placed], now)
+        newcomers = self._adopt([member for member in self._receivers if not member.is_placed])
         regrouped = self._review(link_bytes_per_s, now) if now >= self._reviewed_at + REVIEW_EVERY_S else []
         if newcomers or regrouped:
-            self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))], now)
+            self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])
         if self._repair.touched or self.unrouted:
-            before = {member: tuple(member.parents) for member in self._receivers}
-            self._repair.finish(self._can_feed, max(self._tier_bytes / self.stripes / 2, 1))
-            for member, parents in before.items():
-                if tuple(member.parents) != parents:
-                    member.placed_at = now
+            self._repair.finish(self._can_feed, self._tier_bytes / self.stripes / 2)
         if self._repair.touched:
             # A repair changes the stand-ins of everything around it.
             self.unrouted += self._receivers
@@ -119,10 +116,12 @@ class Burst:
             member.peer.name: FetchPlan(self._routes[member], awaited, self.stripes) for member in changed
         }
 
-    def route(self, members: Iterable[Member]) -> None:
+    def route(self, members: Iterable[Member], now: float) -> None:
         holders = [member for member in self.members.values() if member.holder]
         for member, routes in routes_for(members, holders).items():
-            if routes != self._routes.get(member):
+            if routes != (old := self._routes.get(member, ())):
+                if [route.peers[:1] for route in routes] != [route.peers[:1] for route in old]:
+                    member.placed_at = now
                 self._routes[member] = routes
                 self._unsent.add(member)
 
@@ -147,7 +146,7 @@ class Burst:
     def _can_feed(self, member: Member) -> bool:
         return not (member.holder and self.stragglers.is_slow(member.peer.name))
 
-    def _adopt(self, unplaced: list[Member], now: float) -> list[Member]:
+    def _adopt(self, unplaced: list[Member]) -> list[Member]:
         """Keeps the connections that machines have already, as after a change of leader. Returns the rest."""
         in_use = {feed.source for member in unplaced for feed in member.stripes}
         running = [
@@ -156,7 +155,9 @@ class Burst:
             if member.stripes and (member.peer.name in in_use or any(feed.source for feed in member.stripes))
         ]
         for group in self._groups(running):
-            self._assign(group, self._next_tier(group), now)
+            tier = self._next_tier(group)
+            for member in group:
+                member.tier = tier
         self._repair.adopt(running)
         return [member for member in unplaced if not member.is_placed]
 
@@ -204,7 +205,7 @@ class Burst:
             ahead = [member for member in fit if member.tier >= first and lacking[member] < limit]
             for member in ahead:
                 self._repair.take_out(member)
-            self._build(ahead, now, first)
+            self._build(ahead, first)
 
     def _tiers_to_merge(self, joining: int) -> list[Member]:
         """The last tiers, if they have barely begun. Starts that trickle in would otherwise form a chain.
@@ -237,7 +238,7 @@ class Burst:
             for tiers in entering.values()
         )
 
-    def _build(self, members: list[Member], now: float, before: Tier | None = None) -> None:
+    def _build(self, members: list[Member], before: Tier | None = None) -> None:
         """Gives them new trees, after all the tiers of their fitness or else `before` one."""
         for member in members:
             self._repair.forget(member)
@@ -249,16 +250,12 @@ class Burst:
             tier = Tier(0, before.order - (len(groups) - number) / 1024) if before else self._next_tier(group)
             uplink_slots = round(self._uplink_links / 2 * self.stripes)
             build_trees(group, self._free_slots(tier), self.stripes, uplink_slots)
-            self._assign(group, tier, now)
+            for member in group:
+                member.tier = tier
         self.unrouted += members
 
     def _next_tier(self, group: list[Member]) -> Tier:
-        self._last_order += 1
-        return Tier(self._demotion(group[0]), self._last_order)
-
-    def _assign(self, group: list[Member], tier: Tier, now: float) -> None:
-        for member in group:
-            member.tier, member.placed_at = tier, now
+        return Tier(self._demotion(group[0]), next(self._orders))
 
     def _groups(self, members: Iterable[Member]) -> list[list[Member]]:
         """Machines of the same fitness that are about equally far along, the first to finish first."""

@@ -45,6 +45,7 @@ class Member:
     urgent: bool = False
     tier: Tier = NO_TIER
     placed_at: float = 0.0
+    """When its plan last named another source."""
     stripes: tuple[StripeState, ...] = ()
     reported_at: float = 0.0
     disk_bytes_per_s: int = 0

@@ -78,7 +78,7 @@ class Fanout:
         for first in range(0, len(unrouted), at_once):
             if len(receivers) > at_once:
                 yield None
-            burst.route(unrouted[first : first + at_once])
+            burst.route(unrouted[first : first + at_once], now)
         yield burst.new_plans()
 
     def end(self, version_name: str) -> None:

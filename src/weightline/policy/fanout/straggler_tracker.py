@@ -38,6 +38,8 @@ FORGIVE_S = 60.0
 
 @dataclass(slots=True)
 class Verdict:
+    """That a machine is slow: its share of a healthy link, how often it was found so, and when last."""
+
     pace: float
     strikes: int
     at: float
