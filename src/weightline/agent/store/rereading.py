@@ -222,11 +222,15 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
             _uncover(disk, usable)
             usable = {}
         opened = _open({disk.path(path): file for path, file in usable.items()})
-        lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()], opened)
-        for path, stamp in (dict.fromkeys(usable) | disk.stamps(usable)).items():
+        after = {}
+        try:
+            lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()], opened)
+            after = disk.stamps(usable)
+        finally:
             # Files are hashed by their paths, so a proof holds only if the path led to one file throughout.
-            if stamp != before[path] and disk.path(path) in reading.hashed:
-                usable[path].proven.forget()
+            for path, mapping in usable.items():
+                if disk.path(path) in reading.hashed and after.get(path) != before[path]:
+                    mapping.proven.forget()
     sound = {path: before[path] for path in sized if disk.path(path) in lists}
     for path in sound:
         if stored_list_bytes(sized[path]) and disk.path(path) in reading.hashed:

@@ -90,7 +90,7 @@ class Stages:
         self.ledger.abandon(copy)
         self.offer(offered)
         self.end_job(copy)
-        self.unmap(file for file in copy.files.values() if not file.holders)
+        self.unmap(file for file in copy.files.values() if not file.saved)
         name = copy_folder(copy.version)
         steps = [] if copy.staged else durable.uncommit(name)
         listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}

@@ -83,6 +83,10 @@ class Verifier:
         if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
             self._store.unmap(files)
             self._crowded_until = now + RENEW_S
+            for versions, running in list(self._running.items()):
+                # It may have hashed them before their pages left.
+                if not running.order.from_disk and any(file in running.files for file in files):
+                    self._cancel(versions)
 
     def suspect(self, digest: str) -> None:
         """A peer got wrong bytes under this digest, from any of the files that have it."""
@@ -178,6 +182,8 @@ class Verifier:
             copies = self._whole_copies(versions, loading)
             if len(copies) == len(versions) and versions not in self._running:
                 if loading is Loading.DIRECT and not _disk_is_fresh(copies, now):
+                    # Otherwise their mappings would have to be checked too, and a long check would go stale.
+                    self._store.unmap(file for copy in copies for file in copy.files.values())
                     self._inspect(copies, self._aging(copies, True, now), now, from_disk=True)
                 else:
                     self._inspect(copies, self._due_files(copies, now), now)
@@ -221,9 +227,8 @@ class Verifier:
             return False
         if loading is Loading.DIRECT and not _disk_is_fresh(done.copies, now):
             return False
-        return all(
-            file in done.files for copy in done.copies for file in copy.files.values() if file.resident
-        )
+        looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
+        return all(f.mapping in looked_at for copy in done.copies for f in copy.files.values() if f.resident)
 
     def _whole_copies(self, versions: Versions, loading: Loading) -> list[Copy]:
         """Only a pin's main version, the first, may be one that is still being flushed."""
