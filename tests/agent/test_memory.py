@@ -7,8 +7,9 @@ import pytest
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
+from weightline.policy.agent import events
 from weightline.policy.agent.stages import LOAD_AFTER_S
-from weightline.policy.agent.verifier import FRESH_S
+from weightline.policy.agent.verifier import FRESH_S, MEND_AFTER_S
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
 
@@ -57,6 +58,16 @@ def test_rot_beneath_pages_that_left_is_found_however_recent_the_last_check(scen
     assert scene.report.resident == (() if noticed else ("m:1",))
     scene.run(MODEL)
     assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "b", "b"]
+
+
+def test_a_few_holes_are_hashed_before_a_start_has_to_wait_for_them(scene):
+    scene.agent.squeeze()
+    scene.agent.tell(events.MemoryLost((), holed=tuple(scene.agent.mapped)))
+    scene.wait(MEND_AFTER_S)
+    scene.settle()
+    assert scene.agent.hashed == ["a", "b"]
+    scene.run(MODEL)
+    assert scene.agent.hashed == ["a", "b"]
 
 
 def test_a_runtime_with_direct_reads_gets_a_copy_that_was_read_from_the_disk(scene):

@@ -128,7 +128,7 @@ def test_a_write_behind_the_hash_is_caught_in_the_same_check(subject):
 def test_a_mapper_that_died_is_noticed_and_costs_one_read(subject):
     subject.check()
     os.kill(subject.mapper, signal.SIGKILL)
-    assert eventually(subject.residency.lost) == (1,)
+    assert eventually(lambda: subject.residency.lost().numbers) == (1,)
     assert subject.check() == (True, SIZE) and subject.check()[1] < SIZE / 2
 
 

@@ -27,6 +27,7 @@ from typing import IO, Any, cast
 from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES
 from weightline.common.light_python import light_python
 from weightline.common.threads import try_to_start
+from weightline.policy.agent.events import MemoryLost
 from weightline.records.manifests import FileEntry
 
 log = logging.getLogger(__name__)
@@ -240,12 +241,12 @@ class Residency:
         changed, self._mapped_bytes = now != self._mapped_bytes, now
         return changed
 
-    def lost(self) -> tuple[int, ...]:
-        """The files that have been written, or much of which has left memory. It blocks.
+    def lost(self) -> MemoryLost:
+        """The files that have been written, or some of which has left memory. It blocks.
 
         This only keeps the scheduler informed. Each pin looks for itself.
         """
-        lost = []
+        lost, holed = [], []
         for number, file in self.files.copy().items():
             if not file.lock.acquire(blocking=False):
                 self._mapped_bytes = -1
@@ -253,9 +254,11 @@ class Residency:
             try:
                 if not file.refresh() or file.lost_bytes > LOST_SHARE * file.proven.entry.bytes:
                     lost.append(number)
+                elif file.lost_bytes:
+                    holed.append(number)
             finally:
                 file.lock.release()
-        return tuple(lost)
+        return MemoryLost(tuple(lost), tuple(holed))
 
     def explain(self, path: str, error: OSError) -> None:
         if error.errno not in self._explained:

@@ -104,8 +104,8 @@ class Storage:
     async def watch_memory(self) -> NoReturn:
         while True:
             await asyncio.sleep(LOOK_AT_MEMORY_EVERY_S)
-            if self._residency.may_have_lost() and (lost := await in_thread("memory", self._residency.lost)):
-                self._emit(events.MemoryLost(lost))
+            if self._residency.may_have_lost():
+                self._emit(await in_thread("memory", self._residency.lost))
 
     def flush_of(self, job: int) -> Flush:
         return self._flushes[job]

@@ -115,6 +115,8 @@ class Copy:
     all_resident: bool | None = None
     load_at: float = inf
     """When to prove that the pages which its fetch left are in memory."""
+    mend_at: float = inf
+    """When to hash the holes in its mappings, so that the next pin need not."""
     disk_is_behind: bool = False
     """Its last fetch left the disk much to write."""
     early: bool = False

@@ -161,6 +161,8 @@ class MemoryLost(Data):
     """These mapped files, by their numbers, have been opened for writing or have largely left memory."""
 
     numbers: tuple[int, ...]
+    holed: tuple[int, ...] = ()
+    """These have lost only a few pages, as when the kernel compacts its memory."""
 
 
 class InspectionFailed(Data):

@@ -162,6 +162,7 @@ class AgentState:
                 self.verifier.failed(event, now)
             case events.MemoryLost():
                 self.verifier.lost(event.numbers, now)
+                self.verifier.holed(event.holed, now)
             case events.RuntimesLoaded():
                 self._loadings = event.loadings
             case events.CachesFound():

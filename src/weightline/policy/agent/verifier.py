@@ -17,6 +17,7 @@ FRESH_S = 60.0
 RENEW_S = 45.0
 """A file this old is read along with those that must be."""
 RETRY_S = 5.0
+MEND_AFTER_S = 2.0
 ALWAYS_READ = (256, 8 * 1024 * 1024)
 """Up to so many files that are too small to be mapped, of so many bytes in all, are hashed at every check."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
@@ -87,6 +88,11 @@ class Verifier:
                 # It may have hashed them before their pages left.
                 if not running.order.from_disk and any(file in running.files for file in files):
                     self._cancel(versions)
+
+    def holed(self, numbers: Collection[int], now: float) -> None:
+        for file in filter(None, map(self._store.ledger.mapped.get, numbers)):
+            for copy in file.holders if file.resident else ():
+                copy.mend_at = min(copy.mend_at, now + MEND_AFTER_S)
 
     def suspect(self, digest: str) -> None:
         """A peer got wrong bytes under this digest, from any of the files that have it."""
@@ -274,6 +280,9 @@ class Verifier:
         for copy in copies if self._memory.capacity_bytes else ():
             if copy.load_at <= now and all(running.order.from_disk for running in self._running.values()):
                 self._load_fetched(copy, expected, now)
+            elif max(copy.mend_at, self._crowded_until) <= now and not self._running:
+                copy.mend_at = inf
+                self._inspect([copy], [f for f in copy.files.values() if f.resident], now, gently=True)
         if self._scrubbed_at is None or not copies:
             self._scrubbed_at = now
         elif not self._running and now - self._scrubbed_at >= self._scrub_period_s / len(copies):
