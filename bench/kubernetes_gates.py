@@ -12,7 +12,7 @@ import gc
 import json
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import psutil
@@ -24,13 +24,14 @@ from bench.control_plane.fleet import Fleet, light_fleet
 from tests.support.gates import running_gates
 from tests.support.kubernetes import ControlPlane, control_plane, node, pod
 from weightline.client.kubernetes import KubernetesCalls
-from weightline.kubernetes.gate.transport import fast_client
+from weightline.kubernetes.gate.transport import Connection, WatchedPod
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.pods import GATE
 from weightline.lab.workloads.summary import percentile
 
 HOLD_S = 15.0
 SETTLE_S = 10.0
+PERIOD_S = 2.0
 
 
 class Traffic:
@@ -38,7 +39,7 @@ class Traffic:
 
     def __init__(self, fleet: Fleet, plane: ControlPlane) -> None:
         self._fleet = fleet
-        self._kube = fast_client(KubeConfig.from_file(plane.kubeconfig))
+        self._kube = Connection(KubeConfig.from_file(plane.kubeconfig)).client
         self._calls = asyncio.Semaphore(24)
         self._sent_at: dict[str, float] = {}
         self._creations: dict[str, float] = {}
@@ -55,7 +56,7 @@ class Traffic:
 
     async def run(self, rate: float, seconds: float) -> dict[str, object]:
         listed, rng = asyncio.Event(), self._fleet.rng
-        watch = asyncio.create_task(follow(self._kube, Pod, self._see, lambda *_: None, listed))
+        watch = asyncio.create_task(follow(self._kube, WatchedPod, self._see, lambda *_: None, listed))
         await listed.wait()
         lives, due = [], time.monotonic()
         for index in range(round(rate * seconds)):
@@ -70,7 +71,11 @@ class Traffic:
             task.cancel()
         await self._kube.close()
         times = sorted(seconds for seconds, _ in self._answers.values())
+        began, by_period = min(self._sent_at.values()), defaultdict(list)
+        for name, (seconds, _) in self._answers.items():
+            by_period[int((self._sent_at[name] - began) / PERIOD_S)].append(seconds)
         return {
+            "worst_ms_by_period": [round(1000 * max(by_period[period])) for period in sorted(by_period)],
             "pods": len(lives),
             "unanswered": len(lives) - len(times),
             "answers": dict(Counter(reason for _, reason in self._answers.values())),

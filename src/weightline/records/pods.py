@@ -12,7 +12,7 @@ from weightline.records.starts import Owner, StartSpec
 from weightline.records.views import Body, Names, StartView, View
 
 MAX_PODS_A_CALL = 500
-MAX_NODES_A_CALL = 500
+MAX_NODES_A_CALL = 1_000
 POD_RUNTIME = "(pod)"
 """The runtime in a Pod's start. Only Kubernetes nodes have it, and they have no other."""
 NOT_ALLOWED = "namespace_not_allowed"

@@ -1,7 +1,9 @@
 """The gate controller's parts, wired together."""
 
 import asyncio
+import gc
 import logging
+import sys
 from pathlib import Path
 
 from lightkube import ALL_NS
@@ -14,7 +16,7 @@ from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
 from weightline.kubernetes.gate.steering import Steering
-from weightline.kubernetes.gate.transport import fast_client
+from weightline.kubernetes.gate.transport import Connection, WatchedPod
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.gate.watching import follow
 from weightline.records.reasons import WeightlineError
@@ -30,18 +32,25 @@ class GateController:
     def __init__(self, client: Client, settings_file: Path, lease_namespace: str | None) -> None:
         self._settings_file = settings_file
         self._settings = settings.load(settings_file)
-        self._kube = kube = fast_client(kube_config())
+        connection = Connection(kube_config())
+        self._kube = kube = connection.client
         self._calls = KubernetesCalls(client)
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
         self._cluster = Cluster()
-        self._steering = Steering(kube, self._calls, self._cluster, lambda: self._settings)
+        self._steering = Steering(connection, self._calls, self._cluster, lambda: self._settings)
 
     async def run(self) -> None:
+        gc.freeze()
+        gc.set_threshold(50_000, 20, 100)
+        # Calls to the controllers run on threads, which would wait 5 ms for the interpreter at each step.
+        sys.setswitchinterval(0.0005)
         kube, nodes, pods = self._kube, asyncio.Event(), asyncio.Event()
         async with kube, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reload_settings())
             tasks.create_task(follow(kube, Node, self._cluster.set_node, self._remove_node, nodes))
-            tasks.create_task(follow(kube, Pod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS))
+            tasks.create_task(
+                follow(kube, WatchedPod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS)
+            )
             # With half a list, it would forget machines and cancel starts.
             await nodes.wait()
             await pods.wait()

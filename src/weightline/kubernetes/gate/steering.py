@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from httpx2 import HTTPError
-from lightkube import ApiError, AsyncClient
 from lightkube.resources.core_v1 import Pod
 from msgspec.structs import replace
 
@@ -18,6 +17,7 @@ from weightline.kubernetes.gate import verdicts
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.constraints import Constraints
 from weightline.kubernetes.gate.settings import Settings
+from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
 from weightline.kubernetes.pods import GATE, owner_of, spec_of
 from weightline.records.pods import MAX_PODS_A_CALL, PodRequest, PodStarts
@@ -31,7 +31,7 @@ MOST_PAUSE_S = 30.0
 EXPLAIN_AFTER_S = 4.0
 PROGRESS_EVERY_S = 5.0
 PREFERRED_HOLDERS = 32
-URGENT_PATCHES = 24
+URGENT_PATCHES = 48
 PROGRESS_PATCHES = 4
 """How many of each may be under way. They are apart so that a burst's progress holds up no Pod."""
 
@@ -66,9 +66,13 @@ class Steering:
     """Every replica follows the gated Pods, and the one that leads calls `run`."""
 
     def __init__(
-        self, kube: AsyncClient, calls: KubernetesCalls, cluster: Cluster, settings: Callable[[], Settings]
+        self,
+        connection: Connection,
+        calls: KubernetesCalls,
+        cluster: Cluster,
+        settings: Callable[[], Settings],
     ) -> None:
-        self._kube = kube
+        self._connection = connection
         self._calls = calls
         self._cluster = cluster
         self._settings = settings
@@ -227,8 +231,7 @@ class Steering:
                 async with self._urgent if _is_urgent(gated) else self._routine:
                     await self._show(gated)
             except HTTPError as error:
-                if not (isinstance(error, ApiError) and error.status.code == 404):
-                    log.warning("cannot patch Pod %s/%s: %r", owner.namespace, owner.name, error)
+                log.warning("cannot patch Pod %s/%s: %r", owner.namespace, owner.name, error)
                 await asyncio.sleep(RETRY_S)
         gated.patching = False
 
@@ -238,10 +241,10 @@ class Steering:
         assert verdict
         node = self._cluster.nodes.get(verdict.machine or "")
         status = verdicts.status_patch(gated.pod, verdict, node.name if node else None)
-        await self._kube.patch(Pod.Status, owner.name, status, namespace=owner.namespace)
+        await self._connection.patch_pod(owner, status, "/status")
         if verdict.lift:
             lift = verdicts.lift_patch(gated.pod, self._preferred(gated), self._settings().strict)
-            await self._kube.patch(Pod, owner.name, lift, namespace=owner.namespace)
+            await self._connection.patch_pod(owner, lift)
         gated.shown, gated.shown_at = verdict, time.monotonic()
 
     def _preferred(self, gated: _Gated) -> list[str]:

@@ -1,36 +1,67 @@
-"""Sends lightkube's requests with aiohttp.
+"""The gate controller's connection to the API server: lightkube, with aiohttp beneath it.
 
-lightkube's own transport is pure Python, and at 200 Pods a second it took most of a core.
+lightkube's own transport is pure Python, and at 200 Pods a second it would take most of a core.
 journal/steering-pods.md has the measurements.
 """
 
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
-from ssl import SSLContext
+from functools import cached_property
 
 import aiohttp
 import httpx2
 from lightkube import AsyncClient, KubeConfig
 from lightkube.config.client_adapter import verify_cluster
+from lightkube.models.meta_v1 import ObjectMeta
+from lightkube.resources.core_v1 import Pod
+from lightkube.types import PatchType
+from msgspec import Raw, json
 from yarl import URL
 
+from weightline.records.starts import Owner
 
-def fast_client(config: KubeConfig) -> AsyncClient:
-    """Its user must close it."""
-    chosen = config.get()
-    assert chosen and chosen.user
-    tls = verify_cluster(chosen.cluster, chosen.user, chosen.abs_file)
-    return AsyncClient(chosen, transport=_Transport(tls))
+PATCH_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
-class _Transport(httpx2.AsyncBaseTransport):
-    def __init__(self, tls: SSLContext) -> None:
-        self._tls = tls
-        self._session: aiohttp.ClientSession | None = None
+class _Metadata(ObjectMeta):
+    managedFields: Raw = Raw()  # type: ignore[assignment]
+
+
+class WatchedPod(Pod):
+    """A Pod whose `managedFields`, the costliest part to decode, are skipped."""
+
+    metadata: _Metadata | None = None
+
+
+class Connection(httpx2.AsyncBaseTransport):
+    """`client` makes any call. Its user must close it. All failures are httpx2.HTTPError."""
+
+    def __init__(self, config: KubeConfig) -> None:
+        chosen = config.get()
+        assert chosen and chosen.user
+        self._server = chosen.cluster.server.rstrip("/")
+        self._tls = verify_cluster(chosen.cluster, chosen.user, chosen.abs_file)
+        self._credentials: dict[str, str] = {}
+        self.client = AsyncClient(chosen, transport=self)
+
+    async def patch_pod(self, pod: Owner, patch: object, subresource: str = "") -> None:
+        """A strategic merge that skips the client's layers. A Pod that has gone is no error.
+
+        It uses the credentials of the client's latest call, which the Lease's renewals keep fresh.
+        """
+        url = f"{self._server}/api/v1/namespaces/{pod.namespace}/pods/{pod.name}{subresource}"
+        headers = self._credentials | {"Content-Type": PatchType.STRATEGIC.value}
+        with _as_httpx_errors():
+            async with self._session.patch(
+                url, data=json.encode(patch), headers=headers, ssl=self._tls, timeout=PATCH_TIMEOUT
+            ) as reply:
+                body = await reply.read()
+        if reply.status not in (200, 404):
+            raise httpx2.HTTPError(f"{reply.status} {body[:500].decode(errors='replace')}")
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(auto_decompress=False)
+        if "Authorization" in request.headers:
+            self._credentials = {"Authorization": request.headers["Authorization"]}
         limits = request.extensions["timeout"]
         with _as_httpx_errors():
             reply = await self._session.request(
@@ -45,8 +76,12 @@ class _Transport(httpx2.AsyncBaseTransport):
         return httpx2.Response(reply.status, headers=reply.raw_headers, stream=_Body(reply))
 
     async def aclose(self) -> None:
-        if self._session:
-            await self._session.close()
+        await self._session.close()
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        """Made late, since it needs the running loop."""
+        return aiohttp.ClientSession(auto_decompress=False, skip_auto_headers=["Accept-Encoding"])
 
 
 class _Body(httpx2.AsyncByteStream):

@@ -7,6 +7,7 @@ from typing import Any
 
 from httpx2 import HTTPError
 from lightkube import AsyncClient
+from lightkube.core.resource import api_info
 from msgspec import DecodeError
 
 RETRY_S = 1.0
@@ -54,5 +55,5 @@ async def follow(
         except TimeoutError:
             continue
         except (HTTPError, DecodeError) as error:
-            log.warning("cannot follow %ss, and will list them again: %r", kind.__name__, error)
+            log.warning("cannot follow %s, and will list them again: %r", api_info(kind).plural, error)
             await asyncio.sleep(RETRY_S)
