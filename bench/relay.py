@@ -466,7 +466,7 @@ def main() -> None:
             name, _, mib = way.partition(":")
             if (values := "bf16" if name == "bf16" else "random") != written:
                 if values not in blocks:
-                    blocks[values] = [block_of(values) for _ in range(256)]
+                    blocks[values] = [block_of(values) for _ in range(16)]
                 write_files(folder / "source/model", file_bytes, partial(random.choice, blocks[values]))
                 cut_into, written = cache(partial(Model, options, folder, file_bytes)), values
                 (folder / "torrent").unlink(missing_ok=True)
