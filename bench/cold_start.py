@@ -158,7 +158,10 @@ def measure(folder: Path, options: argparse.Namespace) -> dict[str, float]:
             start_s(client, options.holders, "listed", options.holders)
             client.manage("uncordon", names[options.holders :])
         os.sync()
-        figures = {"bare_s": bare_copy_s(paths, folder / "bare", options.replicas, options.until != "pin")}
+        # The first touch of a virtual machine's memory is slow, and would count against the bare copy alone.
+        synced = options.until != "pin"
+        copies = [bare_copy_s(paths, folder / "bare", options.replicas, synced) for _ in range(2)]
+        figures = {"bare_s": min(copies)}
         shutil.rmtree(folder / "source")
         os.sync()
         neighbours, peak = Neighbours(options.neighbours), [0.0]

@@ -13,8 +13,8 @@ from tests.support.transfer import Machine, Model, Rig, until, via
 from tests.transfer.test_packing import Zlib
 from weightline.common.chunks import Buffer
 from weightline.records.plans import FetchPlan, Route
-from weightline.transfer import buffers, files, peer_source, ring
-from weightline.transfer.cores import CoreBudget
+from weightline.transfer import buffers, files, link, ring
+from weightline.transfer.cores import STEP_BYTES, CoreBudget
 from weightline.transfer.fetch import Fetch
 
 NO_SOURCE = FetchPlan((Route(origin_after_s=600.0),))
@@ -31,7 +31,7 @@ class Counting(Zlib):
 @pytest.fixture
 async def model(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> Model:
     """Every other chunk packs, and frames join several."""
-    monkeypatch.setattr(peer_source, "RUNS_IN_WINDOW", 1)
+    monkeypatch.setattr(link, "RUNS_PER_S", 5)
     return await rig.publish({"w": b"".join(noise(65536, n) + bytes([n]) * 65536 for n in range(60))})
 
 
@@ -126,7 +126,7 @@ def test_threads_together_keep_to_their_cores() -> None:
         for step in range(1, 21):
             while time.thread_time() < step * 0.002:
                 pass
-            budget.charge()
+            budget.charge(STEP_BYTES)
 
     began = time.monotonic()
     with ThreadPoolExecutor(4) as threads:

@@ -128,6 +128,7 @@ async def test_a_slow_disk_holds_up_no_peer_and_is_named(rig: Rig, monkeypatch: 
     await machine.get(model, via(relay))
     await until(lambda: fetch.work().reason)
     assert (fetch.backlog(), fetch.work().reason.cause) == ((model.manifest.bytes, 0), "slow_disk")
+    assert fetch.work().detail.disk_bytes_per_s == 1
     disk.release()  # The fetch waits only for the call that is under way.
     await relay.finish(fetch, model)
 

@@ -17,7 +17,7 @@ SMALL_BYTES = 16 * 1024
 HEADROOM_BYTES = 4096
 """Blocks are a power of two and this much, which leaves room for a frame's header and tag."""
 HUGE_PAGE_BYTES = 2 * 1024 * 1024
-MAX_SPARE_BYTES = 64 * 1024 * 1024
+MAX_SPARE_BYTES = 256 * 1024 * 1024
 """Of each size."""
 
 

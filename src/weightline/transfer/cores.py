@@ -8,6 +8,12 @@ from weightline.common.rate_limiter import RateLimiter
 
 LEAST_CORES = 4
 SHARE_OF_MACHINE = 0.25
+STEP_BYTES = 1024 * 1024
+"""A thread reads its clock only after moving this much, since that is a system call."""
+
+
+class _Account(threading.local):
+    paid_ns = moved_bytes = 0
 
 
 class CoreBudget:
@@ -19,11 +25,15 @@ class CoreBudget:
     def __init__(self, cores: float | None) -> None:
         self.cores = cores or max(LEAST_CORES, (os.cpu_count() or 1) * SHARE_OF_MACHINE)
         self._nanoseconds = RateLimiter(self.cores * 1e9)
-        self._thread = threading.local()
+        self._thread = _Account()
 
-    def charge(self) -> None:
+    def charge(self, moved_bytes: int) -> None:
         """Pays for what this thread has used since it last did, and sleeps if the budget is overdrawn."""
-        paid_ns = getattr(self._thread, "paid_ns", 0)
-        self._thread.paid_ns = used_ns = time.thread_time_ns()
+        account = self._thread
+        account.moved_bytes += moved_bytes
+        if account.moved_bytes < STEP_BYTES:
+            return
+        paid_ns, used_ns = account.paid_ns, time.thread_time_ns()
+        account.paid_ns, account.moved_bytes = used_ns, 0
         if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
             time.sleep(delay)

@@ -33,6 +33,7 @@ PLAN_WAIT_S = (3.0, 6.0)
 """With no plan: longer than a failover, and spread so that the origin sees no spike."""
 REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
+LAGGING_S = 0.5
 MAX_UNREACHABLE = 8
 """So many are reported, which keeps a report small."""
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
@@ -105,7 +106,10 @@ class Fetch:
             float(round(bytes_per_s)),
             self._stall_reason(sources, now),
             FetchDetail(
-                sources, tuple(machine.state(now) for machine in machines), unreachable[:MAX_UNREACHABLE]
+                sources,
+                tuple(machine.state(now) for machine in machines),
+                unreachable[:MAX_UNREACHABLE],
+                self._lagging_disk_bytes_per_s(now),
             ),
         )
 
@@ -227,6 +231,14 @@ class Fetch:
         fetchers = self._fetchers
         keepalive = fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
         return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))
+
+    def _lagging_disk_bytes_per_s(self, now: float) -> int:
+        """The planner hears of a slow disk while the page cache still hides it from this machine's peers."""
+        busy_since = self._write_back.busy_since
+        if busy_since is None or now < busy_since + LAGGING_S:
+            return 0
+        unwritten_bytes, bytes_per_s = self.backlog()
+        return max(round(bytes_per_s), 1) if unwritten_bytes > bytes_per_s * LAGGING_S else 0
 
     def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
         if now <= self._copy.advanced_at + REASON_AFTER_S:

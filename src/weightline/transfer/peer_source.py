@@ -5,7 +5,7 @@ from itertools import islice
 
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import MAX_TABLE_BYTES, RUN_BYTES, Frame, Kind, ProtocolError
+from weightline.transfer.frames import MAX_TABLE_BYTES, Frame, Kind, ProtocolError
 from weightline.transfer.packing import unpack
 from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
@@ -21,9 +21,8 @@ from weightline.transfer.wire import (
 )
 
 WINDOW_S = 0.05
-MAX_WINDOW_BYTES = 64 * 1024 * 1024
-RUNS_IN_WINDOW = 3
-"""No chunk of a frame is forwarded before all have come, so it joins only what arrives in 16 ms."""
+MAX_WINDOW_BYTES = 96 * 1024 * 1024
+RUNS_IN_WINDOW = 4
 
 
 class PeerSource:
@@ -39,6 +38,8 @@ class PeerSource:
     ) -> None:
         self._stripe = stripe
         self._codec = context.codec
+        self._inbound = context.inbound
+        self._run_bytes = 0
         self._most_bytes = MAX_MESSAGE_BYTES
         """The longest run that the peer has been allowed."""
         self._stream = context.streams.connect(peer, timeout_s, cancelled)
@@ -53,15 +54,16 @@ class PeerSource:
             raise
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        return min(bytes_per_s * WINDOW_S, MAX_WINDOW_BYTES)
+        """It also sizes the next runs by that rate."""
+        self._run_bytes = self._inbound.run_bytes(bytes_per_s)
+        return min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * self._run_bytes), MAX_WINDOW_BYTES)
 
     def expect(self, bytes_per_s: float) -> None:
         if bytes_per_s:
             self._stream.limit_in_flight(bytes_per_s)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        run_bytes = min(int(window_bytes / RUNS_IN_WINDOW), RUN_BYTES)
-        frames = []
+        run_bytes, frames = self._run_bytes, []
         for run in runs(pieces, window_bytes):
             file, first = run[0].file.entry, run[0]
             # This peer was chosen for one stripe. For others it may be waiting on us, so they must not block.

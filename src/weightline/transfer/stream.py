@@ -149,10 +149,15 @@ class Stream:
             self._sealer.seal(head, body, sealed[start:at])
         self._outgoing.append((b"", sealed))
 
-    def flush(self) -> None:
+    def flush(self) -> int:
+        """Sends what is queued, and returns about how many bytes that was."""
         self._pass_gate(sending=True)
+        count = 0
         while self._outgoing:
-            self._transport.send(*self._outgoing.pop(0), self.timeout_s)
+            head, body = self._outgoing.pop(0)
+            self._transport.send(head, body, self.timeout_s)
+            count += len(body)
+        return count
 
     def avoid_bbr(self) -> None:
         """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""

@@ -56,6 +56,7 @@ class StripeFetcher:
         self._source: Source | None = None
         self._interrupted = False
         self._observe_at = 0.0
+        self._run_bytes = 0
         self._turn_s = TURN_S[0]
 
     def steer(self, route: Route) -> None:
@@ -91,7 +92,6 @@ class StripeFetcher:
                 action = self.machine.next_action(self._window_bytes, now)
                 if outcome := self._perform(action):
                     self.machine.handle(outcome, time.monotonic())
-                self._context.cores.charge()
                 if self._context.pool.wanted:
                     is_barren = self.machine.chunks_kept == kept
                     if isinstance(action, events.Wait) and not self._source:
@@ -108,6 +108,7 @@ class StripeFetcher:
         self._wake.set()
 
     def _window_bytes(self, bytes_per_s: float) -> float:
+        self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
         return self._source.window_bytes(bytes_per_s) if self._source else 0.0
 
     def _perform(self, action: events.Action) -> events.Event | None:
@@ -164,13 +165,14 @@ class StripeFetcher:
             if action.new:
                 source.ask(action.new, action.window_bytes, self.awaited)
             began_at = time.monotonic()
-            delivery = source.receive(action.asked, action.run_bytes)
+            delivery = source.receive(action.asked, self._run_bytes)
         except WeightlineError as error:
             return events.OriginFailed(error.reason)
         except OSError as error:
             if not isinstance(reading, Peer) and not is_shortage(error):
                 raise
             return self._failure(error)
+        self._context.cores.charge(delivery.arrived_bytes)
         rack = reading.rack if isinstance(reading, Peer) else None
         try:
             return self._mover.store(delivery, action.asked, rack, time.monotonic() - began_at)

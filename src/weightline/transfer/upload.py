@@ -20,7 +20,7 @@ from weightline.transfer import buffers
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import StoredFile
-from weightline.transfer.frames import MAX_PIECES, RUN_BYTES, Frame, Kind, ProtocolError
+from weightline.transfer.frames import ALL_RUNS_BYTES, MAX_PIECES, RUN_BYTES, Frame, Kind, ProtocolError
 from weightline.transfer.packing import Packer
 from weightline.transfer.stream import Stream
 from weightline.transfer.wire import (
@@ -63,6 +63,11 @@ class Uploads:
         self._slots = threading.BoundedSemaphore(MAX_CONNECTIONS)
         self._streams: set[Stream] = set()
         self._accepting: asyncio.Task[None] | None = None
+
+    @property
+    def run_bytes(self) -> int:
+        """The longest run that one connection may send."""
+        return min(RUN_BYTES, ALL_RUNS_BYTES // max(len(self._streams), 1))
 
     def listen(self, address: str) -> None:
         try:
@@ -163,7 +168,9 @@ class Upload:
         while index < request.first + request.count:
             self._keepalive_at = time.monotonic() + KEEPALIVE_S
             if file := self._wait_for(request, index):
-                run_chunks = min(min(request.run_bytes, RUN_BYTES) // file.entry.chunk_bytes, MAX_PIECES)
+                run_chunks = min(
+                    min(request.run_bytes, self._uploads.run_bytes) // file.entry.chunk_bytes, MAX_PIECES
+                )
                 if index + run_chunks > request.first + request.count:
                     request = self._extended(request)
                 end = min(index + max(run_chunks, 1), request.first + request.count, file.chunk_count)
@@ -171,8 +178,7 @@ class Upload:
             else:
                 self._stream.queue([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
                 index += 1
-            self._stream.flush()
-            self._context.cores.charge()
+            self._context.cores.charge(self._stream.flush())
 
     def _extended(self, request: ChunkRequest) -> ChunkRequest:
         """Joins the next request to it, if that has come and continues it.
