@@ -86,7 +86,7 @@ class BackgroundWarmer:
         if worth <= PRICE or not (version.startable and self._values.histories[version].recurs):
             return False
         room = self._index.fetching.bit_count() < self._share * fleet.size and warmer.origin_has_room(version)
-        if room and warmer.budget.allows(version.bytes, now, in_burst=False):
+        if room and warmer.budget.allows(version.bytes, now, worth):
             others = fleet.emptiest(self._quiet(version) & warmer.lacking(version))
             if warmer.fetch(version, others, Purpose.BACKGROUND, now, (worth - PRICE) / _MARGIN):
                 return True

@@ -7,9 +7,9 @@ from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import Fleet
 
 _CREDIT_SHARE = 0.7
-_OVERDRAFT_COPIES = 4
-_BURST_OVERDRAFT_SHARE = 0.3
-"""A burst may overdraw by a copy for this share of the machines."""
+_OVERDRAFT_SHARE = 0.3
+"""A burst may overdraw by a copy for this share of the machines, and background warming by half as much."""
+_HALF_OVERDRAFT_VALUE = 10.0
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 
@@ -51,12 +51,13 @@ class Budget:
     def _pay(self, size: float) -> None:
         self._credit, self._wear = self._credit + size, self._wear + size
 
-    def allows(self, size: int, now: float, in_burst: bool) -> bool:
-        """A burst under way is the best forecast there is, so it may overdraw further."""
+    def allows(self, size: int, now: float, worth: float = math.inf) -> bool:
+        """The more a copy is worth, the further it may overdraw. A burst under way is worth the most."""
         fleet = self._fleet
         daily = self._writes_per_day * max(fleet.disk_bytes, fleet.size * _LEAST_DRIVE_BYTES)
         days, self._at = min(1.0, max(0.0, now - self._at) / HOUR_S / 24), now
         self._wear = min(daily / 4, self._wear + daily * days)
         self._credit -= max(0.0, self._credit) * days
-        for_burst = max(_BURST_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100) if in_burst else 0
-        return self._credit > -max(_OVERDRAFT_COPIES * size, for_burst) and self._wear > -in_burst * daily / 4
+        most = max(_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100)
+        share = 1.0 if worth == math.inf else worth / (worth + _HALF_OVERDRAFT_VALUE) / 2
+        return self._credit > -share * most and self._wear > -share * daily / 4

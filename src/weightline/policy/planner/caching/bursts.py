@@ -78,7 +78,7 @@ class BurstPrefetcher:
             usable = without(warmer.beside_gpus(version), version.warm | version.incoming | fleet.awaited)
             # Idle machines give the most slots for a copy.
             host = warmer.load(version, fleet.emptiest(without(usable & version.holders, index.reading)), now)
-            if host is None and warmer.budget.allows(version.bytes, now, in_burst=True):
+            if host is None and warmer.budget.allows(version.bytes, now):
                 host = warmer.fetch(
                     version, fleet.emptiest(usable & warmer.lacking(version)), Purpose.BURST, now
                 )

@@ -16,7 +16,7 @@ _LEAST_VALUE = 0.01
 """Any copy is taken to be worth this much more than its forecast, so that trifles do not keep disks busy."""
 _BLOCKED_SHARE = 0.1
 """What is left of a copy's value while its machine has too few free GPUs for it."""
-_STRANDED_S = 50.0
+_STRANDED_S = 100.0
 """How long a version is taken to go without a copy that a start has left without GPUs."""
 
 
@@ -46,7 +46,8 @@ class Values:
     def stranded_s(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> float:
         """The wait that a start adds to later ones, by leaving other warm copies without GPUs."""
         left, lost = (host.level or 0) - gpus, 0.0
-        for other, slots in host.warm.items() if self.enabled else ():
+        self._index.effort -= len(host.warm) // 10
+        for other, slots in host.warm.items() if self.enabled and self._index.effort > 0 else ():
             if slots and other.gpus > left and other is not version:
                 lost += self.of_next(other, now, slots) * other.bytes
         return _STRANDED_S / HOUR_S * lost / self._index.rates.link
@@ -73,17 +74,13 @@ class Values:
         )
         if lack <= 0:
             return []
+        spared = {*host.live, *host.protected, *(() if forced else self.asked)}
+        idle = [other for other in host.held if other not in spared]
+        return _first_to_free(sorted(idle, key=lambda v: (v in self.asked, self.starts_a_copy(v, now))), lack)
 
-        def starts_a_copy(other: VersionState) -> tuple[bool, float]:
-            history = self.histories.get(other)
-            return other in self.asked, history.rate(now) / other.holders.bit_count() if history else 0.0
-
-        idle = [
-            v
-            for v in host.held
-            if not (v in host.live or v in host.protected or (v in self.asked and not forced))
-        ]
-        return _first_to_free(sorted(idle, key=starts_a_copy), lack)
+    def starts_a_copy(self, version: VersionState, now: float) -> float:
+        history = self.histories.get(version)
+        return history.rate(now) / max(1, version.holders.bit_count()) if history else 0.0
 
     def loss(
         self, host: MachineEntry, version: VersionState, evicted: list[VersionState], now: float

@@ -72,9 +72,7 @@ class Warmer:
         index.begin_fetch(host, version, why, now).victims = tuple(victims)
         index.dirty_versions[version] = None
         if not asked:
-            harmless = why is Purpose.BURST or all(
-                self.values.of_next(v, now, v.slots) < PRICE for v in victims
-            )
+            harmless = why is Purpose.BURST or all(self.values.starts_a_copy(v, now) < PRICE for v in victims)
             self.budget.guessed(host, version, index.missing_bytes(host, version), harmless)
         return host
 

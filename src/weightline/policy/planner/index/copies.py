@@ -135,7 +135,8 @@ class CopyIndex:
                 host.live[version] = count
             if count <= 0 or count == change:
                 self.fleet.room_changed(host)
-            if version in host.held and (version not in host.warm or not version.verified & host.bit):
+            unread = self.memory_bytes(host) and not version.verified & host.bit
+            if version in host.held and (unread or version not in host.warm):
                 self.review_warm(host)
                 self.dirty_machines[host] = None
             spread = version.spread or Spread()

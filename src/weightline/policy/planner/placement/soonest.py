@@ -56,6 +56,8 @@ class SoonestReady:
                     best, least = [Choice(host, seconds, why)], cost
                 if harm_s <= NEGLIGIBLE_SHARE**2 * fetch_s:
                     break
+            if least[0] <= NEGLIGIBLE_SHARE * fetch_s:
+                break
         fetch = best[0].host.fetches.get(version)
         return best[0]._replace(seconds=fetch.remaining_s(now)) if fetch else best[0]
 
