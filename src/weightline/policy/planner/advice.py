@@ -26,23 +26,17 @@ class Advisor:
 
     def _wants(self, host: MachineEntry, now: float) -> Wants:
         values = self._values
-        victims = [
-            version for fetch in host.fetches.values() if not fetch.waiting for version in fetch.victims
-        ]
+        victims = [other for fetch in host.fetches.values() if not fetch.waiting for other in fetch.victims]
         evict = dict.fromkeys([v for v in host.held if v.record and v.record.retired] + victims)
         for_warming = len(evict) if victims else 0
         if not values.asked.isdisjoint(host.held):
             # An agent evicts what is listed before anything else, so this puts asked-for copies last.
             evict |= dict.fromkeys([version for version in host.held if version not in values.asked])
-        arriving = host.fetches or any(
-            version.name not in host.report.resident for version in (*host.live, host.load) if version
-        )
+        arriving = host.fetches or host.load or any(v.name not in host.report.resident for v in host.live)
         unload = values.unload_order(host, now) if arriving and host.report.resident else []
         # They count as gone already. Otherwise all the machines of a burst would give up the same version.
-        leaving = (*(values.memory_victims(host, unload) or () if unload else ()), *victims)
-        if leaving != host.leaving:
-            host.leaving = leaving
-            self._index.review_warm(host)
+        host.leaving = (*(values.memory_victims(host, unload) or () if unload else ()), *victims)
+        self._index.review_warm(host)
         return Wants(
             fetch=tuple([version.name for version in host.fetches]),
             reread=(host.load.name,) if host.load else (),

@@ -91,9 +91,7 @@ class Planner:
             self._requests.version_changed(version, now)
             if not version.startable:
                 self._histories.of.pop(version, None)
-                index.dirty_machines |= dict.fromkeys(
-                    [self._fleet.hosts[i] for i in members(version.holders)]
-                )
+                index.dirty_machines |= {self._fleet.hosts[i]: None for i in members(version.holders)}
             elif old is None and record.warm is None and now - record.published_at < _NEWS_S:
                 self._histories.inherit(version)
                 self._fleet.thinned[version] = None

@@ -9,7 +9,8 @@ from weightline.policy.planner.index.fleet import Fleet
 _CREDIT_SHARE = 0.7
 _OVERDRAFT_SHARE = 0.3
 """A burst may overdraw by a copy for this share of the machines, and background warming by half as much."""
-_HALF_OVERDRAFT_VALUE = 10.0
+_HALF_OVERDRAFT_VALUE = 20.0
+"""A copy of this value may use half of what background warming may overdraw."""
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 
@@ -28,9 +29,9 @@ class Budget:
         self._at = -math.inf
         self._guesses: dict[tuple[MachineEntry, VersionState], int] = {}
 
-    def guessed(self, host: MachineEntry, version: VersionState, size: int, harmless: bool) -> None:
-        """One that evicts a copy in demand may cause the next fetch, so it is never refunded."""
-        self._guesses[host, version] = size if harmless else 0
+    def guessed(self, host: MachineEntry, version: VersionState, size: int, refundable: bool) -> None:
+        """One is not refundable if a disk could have served, or if it evicts a copy that is in demand."""
+        self._guesses[host, version] = size if refundable else 0
         self._pay(-size)
 
     def called_off(self, host: MachineEntry, version: VersionState, share_left: float) -> None:
@@ -44,9 +45,7 @@ class Budget:
 
     def forget(self) -> None:
         """Drops the guesses whose copies have gone."""
-        self._guesses = {
-            (h, v): size for (h, v), size in self._guesses.items() if v in h.held or v in h.fetches
-        }
+        self._guesses = {(h, v): n for (h, v), n in self._guesses.items() if v in h.held or v in h.fetches}
 
     def _pay(self, size: float) -> None:
         self._credit, self._wear = self._credit + size, self._wear + size

@@ -100,7 +100,7 @@ class Requests:
         held = (version.holders & fleet.staying).bit_count()
         if (version in self._values.asked) != bool(asked and held <= asked):
             self._values.asked ^= {version}
-            self._index.dirty_machines |= dict.fromkeys([fleet.hosts[i] for i in members(version.holders)])
+            self._index.dirty_machines |= {fleet.hosts[i]: None for i in members(version.holders)}
         if asked:
             self._asks[version].met |= held >= asked
         rescued = (

@@ -62,8 +62,8 @@ class Values:
     ) -> list[VersionState] | None:
         """What must leave its memory for the copies that are arriving, and for `more_bytes`."""
         memory = self._index.memory_bytes(host)
-        used = sum([version.bytes for version in {*host.warm, *order} if version.bytes <= memory])
-        return _first_to_free(order, used + more_bytes - memory) if 0 < memory >= more_bytes else []
+        used = sum([version.bytes for version in {*host.warm, *order} if version.bytes < memory])
+        return _first_to_free(order, used + more_bytes - memory) if memory > more_bytes else []
 
     def disk_victims(
         self, host: MachineEntry, version: VersionState, now: float, forced: bool

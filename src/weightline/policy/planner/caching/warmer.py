@@ -72,8 +72,11 @@ class Warmer:
         index.begin_fetch(host, version, why, now).victims = tuple(victims)
         index.dirty_versions[version] = None
         if not asked:
-            harmless = why is Purpose.BURST or all(self.values.starts_a_copy(v, now) < PRICE for v in victims)
-            self.budget.guessed(host, version, index.missing_bytes(host, version), harmless)
+            refundable = why is Purpose.BURST or not (
+                without(version.holders, version.warm) & self.beside_gpus(version)
+                or any(self.values.starts_a_copy(victim, now) >= PRICE for victim in victims)
+            )
+            self.budget.guessed(host, version, index.missing_bytes(host, version), refundable)
         return host
 
     def call_off(self, fetch: Fetch, now: float) -> None:

@@ -65,7 +65,7 @@ class CopyIndex:
     def review_warm(self, host: MachineEntry) -> None:
         """A copy is warm if it is in memory or on its way there. One too large for that is warm on disk."""
         memory, needed = self.memory_bytes(host), {*host.live, *host.reads}
-        warm = [v for v in host.held if v.bytes > memory or v in needed or v.verified & host.bit]
+        warm = [v for v in host.held if v.bytes >= memory or v in needed or v.verified & host.bit]
         self.fleet.set_warm(host, [v for v in (*warm, *host.fetches) if v in needed or v not in host.leaving])
 
     def set_version(self, version: VersionState, record: Version | None) -> None:
@@ -217,7 +217,10 @@ class CopyIndex:
             self.fleet.slow_disks ^= host.bit
             self.dirty_versions |= dict.fromkeys(host.fetches)
         if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
+            mattered = self.rates.reads_matter
             self.rates.saw_read(host.name, report.read_bytes_per_s)
+            if mattered != self.rates.reads_matter:
+                self.dirty_machines |= dict.fromkeys(self.fleet.by_name.values())
         if report.caches != last.caches:
             for runtime, name in set(report.caches).symmetric_difference(last.caches):
                 default = host.spec is None or runtime == host.spec.default_runtime or not report.caches
