@@ -1,7 +1,7 @@
 """Seeded figures that guard the planner's tuning: each lever must keep its gain, and the whole its lead.
 
-A run repeats exactly, so these fail only when the policy changes. Each limit is about a tenth looser than the
-figure that the policy had when it was set.
+A run repeats exactly, so these fail only when the policy changes. Each limit is a little looser than the
+figure that the policy had when it was set. Spares and fetching ahead are guarded in `test_simulator.py`.
 """
 
 from dataclasses import replace
@@ -42,9 +42,22 @@ def played(traffic: str, settings: PlannerSettings) -> Summary:
     return simulate(structs.replace(workload, fleet=fleet), settings).summary
 
 
-if __name__ == "__main__":
-    import sys
-    t = sys.argv[1]
-    for n, s in {**POLICIES, **{l: PlannerSettings(without=frozenset({l})) for l in sys.argv[2:]}}.items():
-        x = played(t, s)
-        print(t, n, x.starts, x.refused, round(x.wait_mean_s, 3), x.fetched_bytes // 10**9, flush=True)
+@pytest.mark.parametrize(
+    ("traffic", "wait_share", "bytes_share"),
+    [("lone starts", 0.63, 2.7), ("small disks", 0.78, 1.05), ("bursts", 0.67, 1.85)],
+)
+def test_the_whole_wait_stays_below_both_rivals(traffic, wait_share, bytes_share):
+    ours, kubernetes, serverless = (played(traffic, settings) for settings in POLICIES.values())
+    assert ours.wait_mean_s < wait_share * kubernetes.wait_mean_s
+    assert ours.wait_mean_s < 0.88 * serverless.wait_mean_s
+    assert ours.fetched_bytes < bytes_share * kubernetes.fetched_bytes
+    assert ours.refused <= kubernetes.refused + 0.003 * ours.starts
+
+
+@pytest.mark.parametrize(
+    ("lever", "traffic", "loss"),
+    [("value", "lone starts", 1.03), ("reread", "lone starts", 1.18), ("standing", "small disks", 1.08)],
+)
+def test_the_wait_rises_without_a_lever(lever, traffic, loss):
+    without = played(traffic, PlannerSettings(without=frozenset({lever})))
+    assert without.wait_mean_s > loss * played(traffic, PlannerSettings()).wait_mean_s

@@ -130,7 +130,7 @@ def test_the_warm_up_fills_every_disk():
 @pytest.mark.parametrize("seed", range(3))
 def test_a_ramp_waits_little_and_a_stopped_one_wastes_little(seed):
     ramp = simulate(generate("ramp", seed), OURS).summary
-    assert ramp.wait_mean_s < 0.25 * ramp.floor_s
+    assert ramp.wait_mean_s < 0.15 * ramp.floor_s
     stopped = simulate(generate("stopped-ramp", seed), OURS)
     assert stopped.summary.starts == 20 and stopped.unused_copies <= 100
 

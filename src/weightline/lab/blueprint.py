@@ -40,6 +40,7 @@ def options_of_fleet(fleet: Fleet) -> dict[str, object]:
     return {
         **{name: getattr(fleet, name) for name in ("machines", "racks", "gpus", "disk_bytes", "far_origin")},
         **{name: round(rate) for name in rates if (rate := getattr(fleet, name))},
+        **({"memory_bytes": fleet.page_cache_bytes} if fleet.page_cache_bytes else {}),
         "slow": {slow.machine: round(slow.link_bytes_per_s) for slow in fleet.slow},
     }
 

@@ -31,6 +31,7 @@ class MixedTraffic:
     origin_links: float = 25 / 3
     disk_bytes_per_s: float | None = None
     page_cache_bytes_per_s: float | None = None
+    page_cache_bytes: int | None = None
     models: int = 400
     smallest_bytes: int = 8 * 10**9
     day_s: float = DAY_S
@@ -68,6 +69,7 @@ class MixedTraffic:
             origin_bytes_per_s=round(self.origin_links * self.link_bytes_per_s),
             disk_bytes_per_s=self.disk_bytes_per_s,
             page_cache_bytes_per_s=self.page_cache_bytes_per_s,
+            page_cache_bytes=self.page_cache_bytes,
         )
         return _Generator(self, fleet, rng).workload(name)
 

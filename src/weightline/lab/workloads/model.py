@@ -37,7 +37,7 @@ class Fleet(Data):
     page_cache_bytes_per_s: Rate | None = None
     """Simulator only: how fast a server reads files that are in memory. None takes no time."""
     page_cache_bytes: Count | None = None
-    """Simulator only: the memory that a machine has for files. None is an eighth of the disk."""
+    """The memory that a machine has for copies. In the simulator, None is an eighth of the disk."""
     far_origin: bool = False
     """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
 

@@ -76,7 +76,11 @@ class Values:
             return []
         spared = {*host.live, *host.protected, *(() if forced else self.asked)}
         idle = [other for other in host.held if other not in spared]
-        return _first_to_free(sorted(idle, key=lambda v: (v in self.asked, self.starts_a_copy(v, now))), lack)
+        idle.sort(key=lambda other: self.starts_a_copy(other, now))
+        idle.sort(
+            key=lambda other: (other in self.asked, other in host.warm and self.of_copy(host, other, now))
+        )
+        return _first_to_free(idle, lack)
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:
         history = self.histories.get(version)
