@@ -13,6 +13,10 @@ def busy_model(machines=40, **settings):
     for name in bench.state.machines:
         bench.hold(name, "a:1")
     bench.make_popular("a:1", 30, replicas=12)
+    # Fetches that starts wait for earn the credit that warming spends.
+    bench.publish("cold:1")
+    for start in bench.start("cold:1", 10):
+        bench.stop(start)
     bench.step()
     return bench
 

@@ -56,7 +56,7 @@ class Budget:
         daily = self._writes_per_day * max(fleet.disk_bytes, fleet.size * _LEAST_DRIVE_BYTES)
         days, self._at = min(1.0, max(0.0, now - self._at) / HOUR_S / 24), now
         self._wear = min(daily / 4, self._wear + daily * days)
-        self._credit -= max(0.0, self._credit) * days
+        self._credit *= math.exp(-days) if self._credit > 0 else 1.0
         most = max(_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100)
         share = 1.0 if worth == math.inf else worth / (worth + _HALF_OVERDRAFT_VALUE) / 2
         return self._credit > -share * most and self._wear > -share * daily / 4

@@ -60,7 +60,7 @@ class Histories:
     def inherit(self, release: VersionState) -> None:
         """A release is expected to take over its model's traffic, unless the last few were never started."""
         if (old := self._latest.get(release.model)) and old.recurs:
-            uptake = 0.5**self._unstarted_releases
+            uptake = 0.25**self._unstarted_releases
             self.of.setdefault(release, History(old.at, hour=uptake * old.hour, day=uptake * old.day))
             self._unstarted_releases += 1
 
