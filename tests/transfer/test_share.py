@@ -59,7 +59,7 @@ def test_a_rate_over_a_short_span_is_used_but_not_remembered() -> None:
         (PEER, 930, 1000, False, 1),
         (PEER, 930, 1000, True, FORWARDING),
         (PEER, 10, 10, False, MOST_FROM_PEER),
-        (ORIGIN, 1000, 1000, False, LEAST_FROM_ORIGIN),
+        (ORIGIN, 1000, 1000, False, MOST_FROM_ORIGIN),
         (ORIGIN, 1000, 1000, True, MOST_FROM_ORIGIN),
     ],
 )
@@ -75,14 +75,14 @@ def test_a_feed_that_has_caught_up_goes_back_to_its_share() -> None:
     assert link.run(1000, 1000, times=15) == 1000
 
 
-def test_a_reader_begins_high_and_a_fast_one_is_left_alone() -> None:
-    assert Link(ORIGIN).run(1000, 1000, waited_for=True) == 1000 * MOST_FROM_ORIGIN
+def test_a_reader_begins_above_its_share_and_a_fast_one_is_left_alone() -> None:
+    assert Link(ORIGIN).run(1000, 1000, waited_for=True) > 1500
     assert Link(ORIGIN).run(10**9, 10**9) == math.inf
 
 
-def test_a_lull_in_the_other_stripes_leaves_a_reader_an_even_share_of_the_link() -> None:
+def test_a_reader_that_is_ahead_eases_off_but_does_not_follow_a_lull_in_the_other_stripes() -> None:
     link = Link(ORIGIN)
-    link.run(1000, 1000)
+    link.run(1000, 1000, waited_for=True)
     assert link.run(1000, 10, times=100) == pytest.approx(1000 * LEAST_FROM_ORIGIN)
 
 

@@ -27,7 +27,7 @@ AHEAD_ANSWERS = 6
 LEAST_SPAN_S = 0.05
 PEAK_S = 1.0
 """The least time over which a rate is taken, and how long the best one counts."""
-PART_S = 0.06
+PART_S = 0.03
 LEAST_PART_BYTES = 64 * 1024
 """A paced request is for this much of the rate. Its answer comes in a burst, which has to fit in a queue."""
 LONGEST_PAUSE_S = 0.5

@@ -21,9 +21,11 @@ FORWARDING = 1.3
 PEER_PACE = 0.9
 """A stripe below this part of its share reaches for more. Nearer to 1, all stripes of a full link would."""
 MOST_FROM_PEER = 1.4
-LEAST_FROM_ORIGIN = 1.1
-"""Over 1, or a share that the origin's own delays have set too low would never rise."""
+LEAST_FROM_ORIGIN = 0.65
+"""Under 1, since paced requests do not yield to a full queue, which slows the reader's own children."""
 MOST_FROM_ORIGIN = 2.0
+"""BF16 needs 1.5, because the origin's bytes are plain and an even share is counted in packed ones."""
+ORIGIN_STEP = 1.025
 ROOM_FOR_ORIGIN = 0.8
 """In even shares. BF16 needs 0.5, and the rest keeps the queue short."""
 FAST_BYTES_PER_S = 100e6
@@ -44,7 +46,7 @@ class LinkShare:
         self._part = 1.0
         """Of the pace of the origin's stripe, while this one yields to it."""
         self._gain = 1.0
-        self._origin_gain = MOST_FROM_ORIGIN
+        self._origin_gain = 1.5
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
@@ -63,7 +65,9 @@ class LinkShare:
     def from_origin(self, stripes: Sequence[StripeState]) -> float:
         """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead."""
         even = self._even(stripes)
-        gain = self._origin_gain * (STEP if self._is_waited_for or not even else 1 / STEP)
+        # With no peer to go by, it takes all that it may.
+        is_late = self._is_waited_for or self._waited_for_at == -math.inf
+        gain = self._origin_gain * (ORIGIN_STEP if is_late else 1 / ORIGIN_STEP)
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
         return even * self._origin_gain if even < FAST_BYTES_PER_S else math.inf
 
