@@ -14,6 +14,7 @@ from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
+from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.recovery import Recovery
 from weightline.controller.sessions import agents, tls_proxies
 from weightline.controller.sessions.balancer import Balancer
@@ -59,6 +60,7 @@ class Core:
         self.replica = Replica(config)
         self.catalog = catalog = Catalog(self.replica)
         self.origin = Origin(config.origin, self._gate)
+        self._origin_probe = OriginProbe(config.name, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, self._credentials, self._gate, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
@@ -99,6 +101,7 @@ class Core:
                 tasks.create_task(work())
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
+            tasks.create_task(self._origin_probe.run())
 
     async def barrier(self) -> None:
         """Outlasts a failover."""
@@ -132,7 +135,7 @@ class Core:
 
     def notices(self) -> list[str]:
         notices = self.catalog.notices() + self.recovery.notices() + self.audit.notices()
-        notices += self._expiry.notices(self.now())
+        notices += self._origin_probe.notices() + self._expiry.notices(self.now())
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
                 f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"
