@@ -1,34 +1,53 @@
 """A browser for the console, and made-up snapshots of fleets too large to run in a test."""
 
+import base64
+import hashlib
 import random
+import re
 import shutil
-from collections.abc import Callable, Iterator
+import ssl
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from playwright.sync_api import Page, sync_playwright
 
 from weightline.controller.api.snapshot import BurstRow, MachineRow, Snapshot, VersionRow, WorkRow
 from weightline.records.reports import Phase
-from weightline.records.views import ClusterView, ControllerView, MachineState
+from weightline.records.views import ClusterView, ControllerView
 
 CHROMIUM = shutil.which("chromium")
 
 
 @contextmanager
-def browser_page(width: int = 1440, height: int = 860) -> Iterator[Page]:
-    """Fails on leaving if the page had an error, broke its security policy or left loopback."""
+def browser_page(width: int = 1440, height: int = 860, trusted: Sequence[str] = ()) -> Iterator[Page]:
+    """Fails on leaving if the page had an error, broke its security policy or left loopback.
+
+    The browser accepts the keys that the HTTPS servers at the `trusted` URLs have now.
+    """
     problems: list[str] = []
     with sync_playwright() as playwright:
-        no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
-        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=[no_outside])
+        no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"
+        keys = f"--ignore-certificate-errors-spki-list={','.join(map(_key_hash, trusted))}"
+        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=[no_outside, keys])
         page = browser.new_page(viewport={"width": width, "height": height})
         page.on("pageerror", lambda error: problems.append(str(error)))
         page.on("console", lambda line: "Policy" in line.text and problems.append(line.text))
-        page.on("request", lambda sent: sent.url.startswith("http://127.0.0.1") or problems.append(sent.url))
+        page.on("request", lambda sent: re.match(r"https?://127\.", sent.url) or problems.append(sent.url))
         yield page
         browser.close()
     assert problems == []
+
+
+def _key_hash(url: str) -> str:
+    address = urlsplit(url)
+    certificate = ssl.get_server_certificate((address.hostname or "", address.port or 443))
+    key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
+    digest = hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
+    return base64.b64encode(digest).decode()
 
 
 def answer_snapshots(page: Page, make: Callable[[], Snapshot]) -> None:
@@ -44,11 +63,11 @@ def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v
         done = int(size * min(1, progress * rng.uniform(0.9, 1)))
         sources = (f"gpu-{rng.randrange(machines)}",)
         work = [WorkRow(version, Phase.FETCHING, done, size, 6 * 10**9, sources)] if fetching else []
-        state = MachineState.READY if rng.random() < 0.99 else MachineState.SILENT
+        state = rng.choices(["ready", "silent", "set aside"], [985, 10, 5])[0]
         used = int(disk * rng.uniform(0.6, 0.95))
         free = 8 - 2 * running
         rows.append(
-            MachineRow(f"gpu-{i}", f"r{i // 40}", state, 8, free, disk, used, 50, running, fetching, work)
+            MachineRow(f"gpu-{i}", f"r{i // 40}", state, 8, free, disk, used, 50, running, 0, fetching, work)
         )
     waiting = sum(row.waiting for row in rows)
     return Snapshot(
@@ -56,7 +75,7 @@ def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v
         machine_fields=MachineRow.__struct_fields__,
         work_fields=WorkRow.__struct_fields__,
         machines=rows,
-        bursts=[BurstRow(version, waiting, 0, waiting * progress, 12, None)],
+        bursts=[BurstRow(version, waiting=waiting, progress=waiting * progress, age_s=12, eta_s=11)],
         deployments=[],
         versions=[VersionRow(f"{version}.{i}", size, 300 - i, 100 - i, None) for i in range(100)],
         matching_versions=400,

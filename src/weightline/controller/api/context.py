@@ -12,6 +12,7 @@ from weightline.controller.api.index import Gap, Names, StartIndex, Term
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.render import Renderer
 from weightline.controller.api.routes import Role
+from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
 from weightline.net.pki.tokens import TokenFile
@@ -38,6 +39,7 @@ class Api:
         self.state = core.catalog.state
         self.render = Renderer(core)
         self.pacer = Pacer()
+        self.shared = SharedResults()
         self.events = EventLog(self.render.start)
         self.names = Names(self.state)
         self.starts = StartIndex()

@@ -13,7 +13,7 @@ from weightline.policy.state import CatalogState, Transition
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Machine
-from weightline.records.starts import Start, State
+from weightline.records.starts import CopySource, Start, State
 from weightline.records.versions import Version
 
 Term = tuple[str, str | None]
@@ -45,11 +45,24 @@ class Names:
             name = batch[-1]
 
 
-class _Summary(Data):
+class StartSummary(Data):
+    """What lists filter by, and what the console searches and sums up."""
+
     state: State
     version: str
     machine: str | None
     deployment: str | None
+    pod: str | None
+    code: str | None
+    source: CopySource | None
+    created_at: float
+    wait_s: float | None
+    """Until it was ready or gave up. None while it waits."""
+    ready: bool
+
+    def text(self) -> str:
+        words = (self.state, self.version, self.machine, self.deployment, self.pod, self.code)
+        return " ".join(filter(None, words)).lower()
 
     def terms(self) -> list[Term]:
         terms = [_EVERY_START, ("version", self.version)]
@@ -78,7 +91,7 @@ class StartIndex:
     """Holds live and ended starts alike, so one that ends while it is being listed keeps its one place."""
 
     def __init__(self) -> None:
-        self._summaries: dict[str, _Summary] = {}
+        self._summaries: dict[str, StartSummary] = {}
         self._ids: dict[State, dict[Term, SortedList[str]]] = {state: {} for state in State}
         self._unsorted: dict[State, defaultdict[Term, list[str]]] = {s: defaultdict(list) for s in State}
         """Sorting each id in as it comes would take most of the time to load a history."""
@@ -86,15 +99,26 @@ class StartIndex:
     def __contains__(self, start_id: str) -> bool:
         return start_id in self._summaries
 
+    def summary(self, start_id: str) -> StartSummary:
+        return self._summaries[start_id]
+
     def put(self, start: Start) -> None:
-        summary = _Summary(
+        waited_until = start.running_at or start.ended_at
+        summary = StartSummary(
             start.state,
             sys.intern(start.spec.version),
             start.machine and sys.intern(start.machine),
             start.deployment and sys.intern(start.deployment),
+            f"{start.owner.namespace}/{start.owner.name}" if start.owner else None,
+            start.reason.code if start.reason else None,
+            start.source,
+            start.created_at,
+            None if waited_until is None else max(0.0, waited_until - start.created_at),
+            start.running_at is not None,
         )
         if earlier := self._summaries.get(start.name):
-            if earlier == summary:
+            if earlier.state is summary.state and earlier.terms() == summary.terms():
+                self._summaries[start.name] = summary
                 return
             self.remove(start.name)
         self._summaries[start.name] = summary

@@ -15,6 +15,7 @@ from aiohttp.typedefs import Handler
 
 from weightline.controller.api import (
     catalog,
+    cors,
     deployments,
     events,
     fleet,
@@ -25,6 +26,7 @@ from weightline.controller.api import (
     starts,
     stops,
     versions,
+    waits,
 )
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, RejectionPacer
 from weightline.controller.api.context import Api, token_of
@@ -67,6 +69,7 @@ ROUTES = Routes(
         events,
         metrics,
         snapshot,
+        waits,
         catalog,
         joining,
         kubernetes,
@@ -143,10 +146,13 @@ class _Front:
         for route in ROUTES:
             self._route_of[app.router.add_route(route.method, route.pattern, self._answer)] = route
         app.add_routes(others)
+        app.on_response_prepare.append(partial(cors.add_headers, self._api.core))
         return app
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.method == "OPTIONS" and cors.is_from_console(self._api.core, request):
+            return web.Response(status=204)
         route = self._route_of.get(request.match_info.route)
         if route and not self._places[route.lane].has_room_for(_caller(request)):
             await self._rejections.pass_through()

@@ -1,20 +1,26 @@
-"""Everything that the web console shows, in one call."""
+"""The console's view of the present: machines, bursts, deployments and versions, in one call."""
 
 import heapq
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import starmap
 
+from weightline.controller.api.bursts import Burst, Bursts
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
+from weightline.records.deployments import Deployment
 from weightline.records.reasons import Reason
 from weightline.records.reports import Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import Start, State, start_id
 from weightline.records.views import Body, ClusterView, DeploymentView, MachineState, StartView, View
 
 MAX_ROWS = 100
-BURST_S = 120.0
-"""A running replica counts towards a burst if it was asked for at most this long before one that waits."""
+MAX_AGE_S = 2.0
+BURSTS_SHOWN_S = 1800.0
+"""How long after its request a burst with failures stays in view."""
+MOST_RECENT_STARTS = 20_000
+SCAN_BATCH = 500
 
 routes = Routes()
 
@@ -37,13 +43,16 @@ class WorkRow(View, array_like=True):
 class MachineRow(View, array_like=True):
     name: str
     rack: str
-    state: MachineState
+    state: str
+    """A MachineState, or `set aside` for a ready machine that gets no starts because too many failed."""
     gpus: int
     free_gpus: int
     disk_bytes: int
     used_bytes: int
     copies: int
     running: int
+    in_doubt: int
+    """Servers that are not counted as running, because the machine is silent or a health check fails."""
     waiting: int
     work: list[WorkRow]
 
@@ -57,14 +66,23 @@ class VersionRow(View):
 
 
 class BurstRow(View):
-    """`progress` sums the fetched share of the replicas that are not yet ready."""
+    """`progress` sums the fetched share of the waiting replicas. With no replicas, it is being warmed."""
 
     version: str
-    replicas: int
-    ready: int
-    progress: float
-    age_s: float
-    reason: Reason | None
+    ready: int = 0
+    waiting: int = 0
+    failed: int = 0
+    progress: float = 0.0
+    age_s: float = 0.0
+    eta_s: float | None = None
+    reason: Reason | None = None
+
+
+class DeploymentRow(View):
+    """`outgoing` counts the replicas of each version that a roll is replacing."""
+
+    deployment: DeploymentView
+    outgoing: dict[str, int]
 
 
 class VersionFocus(View):
@@ -87,7 +105,7 @@ class Snapshot(View):
     work_fields: tuple[str, ...]
     machines: list[MachineRow]
     bursts: list[BurstRow]
-    deployments: list[DeploymentView]
+    deployments: list[DeploymentRow]
     versions: list[VersionRow]
     matching_versions: int
     focus: VersionFocus | None
@@ -100,8 +118,6 @@ class _Activity:
 
     running: list[Start] = field(default_factory=list)
     waiting: list[Start] = field(default_factory=list)
-    progress: float = 0.0
-    reason: Reason | None = None
     fetching: int = 0
 
 
@@ -109,25 +125,20 @@ class _Activity:
 async def read_snapshot(api: Api, query: SnapshotQuery) -> Snapshot:
     """What the web console draws. Its shape may change in any release."""
     cluster = await get_cluster(api)
-    state, survey = api.state, _Survey(api)
-    machines = await api.pacer.collect(map(survey.machine, list(state.machines)))
-    await api.pacer.collect(map(survey.count, list(state.starts.values())))
+    await api.live_indexed.wait()
+    await api.core.await_fleet()
+    survey = await api.shared.get("survey", _Survey(api).take, MAX_AGE_S)
     sought = query.filter.strip().lower()
     ranks = await api.pacer.collect(
-        survey.rank(name) for name in list(state.versions) if sought in name.lower()
+        survey.rank(name) for name in list(api.state.versions) if sought in name.lower()
     )
-    deployments = await api.pacer.collect(map(api.render.deployment, list(state.deployments.values())))
-    busy = [name for name, activity in survey.activity.items() if activity.waiting or activity.fetching]
-    bursts = await api.pacer.collect(map(survey.burst, busy))
     return Snapshot(
         cluster=cluster,
         machine_fields=MachineRow.__struct_fields__,
         work_fields=WorkRow.__struct_fields__,
-        machines=machines,
-        bursts=heapq.nsmallest(MAX_ROWS, bursts, key=lambda burst: (-burst.replicas, burst.version)),
-        deployments=heapq.nsmallest(
-            MAX_ROWS, deployments, key=lambda d: (d.up_to_date == d.replicas, d.name)
-        ),
+        machines=survey.machines,
+        bursts=survey.bursts,
+        deployments=survey.deployments,
         versions=[row for *_, name in heapq.nlargest(MAX_ROWS, ranks) if (row := survey.version(name))],
         matching_versions=len(ranks),
         focus=survey.focus(query.version) if query.version else None,
@@ -136,18 +147,43 @@ async def read_snapshot(api: Api, query: SnapshotQuery) -> Snapshot:
 
 
 class _Survey:
-    """The state moves on between slices, so anything named may be gone."""
+    """One pass over the fleet, which open consoles share.
+
+    The state moves on between slices, so anything named may be gone.
+    """
 
     def __init__(self, api: Api) -> None:
         self._api = api
         self._state = api.state
         self.activity: defaultdict[str, _Activity] = defaultdict(_Activity)
+        self.machines: list[MachineRow] = []
+        self.bursts: list[BurstRow] = []
+        self.deployments: list[DeploymentRow] = []
+
+    async def take(self) -> "_Survey":
+        collect, state = self._api.pacer.collect, self._state
+        self.machines = await collect(map(self.machine, list(state.machines)))
+        await collect(map(self.count, list(state.starts.values())))
+        rows = await collect(map(self.deployment, list(state.deployments.values())))
+        self.deployments = heapq.nsmallest(
+            MAX_ROWS, rows, key=lambda row: (row.deployment.settled, row.deployment.name)
+        )
+        bursts = await self.recent_bursts()
+        bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
+        failures = await self._api.read_starts([burst.failed[-1] for burst in bursts if burst.failed])
+        reasons = {start.name: start.reason for start in failures}
+        self.bursts = [await self.burst(burst, reasons) for burst in bursts]
+        warming = (name for name, each in self.activity.items() if each.fetching and not each.waiting)
+        self.bursts += map(BurstRow, heapq.nsmallest(MAX_ROWS, warming))
+        return self
 
     def machine(self, name: str) -> MachineRow | None:
         if (record := self._state.machines.get(name)) is None:
             return None
         view = self._api.render.machine(record)
-        states = [start.state for start in self._state.starts_on.get(name, {}).values()]
+        starts = self._state.starts_on.get(name, {}).values()
+        states = [start.state for start in starts]
+        running = sum(map(self._api.render.is_serving, starts))
         report = self._api.core.telemetry.reports.get(name)
         heard = report and view.state not in (MachineState.SILENT, MachineState.DEAD)
         work = []
@@ -163,37 +199,64 @@ class _Survey:
         return MachineRow(
             name=name,
             rack=view.rack,
-            state=view.state,
+            state="set aside" if view.set_aside and view.state is MachineState.READY else view.state,
             gpus=view.gpus,
             free_gpus=view.free_gpus,
             disk_bytes=view.disk_bytes,
             used_bytes=view.used_bytes,
             copies=view.copies,
-            running=states.count(State.RUNNING),
+            running=running,
+            in_doubt=states.count(State.RUNNING) - running,
             waiting=states.count(State.QUEUED) + states.count(State.PLACED),
             work=work,
         )
 
     def count(self, start: Start) -> None:
-        activity = self.activity[start.spec.version]
-        if start.state is State.RUNNING:
-            activity.running.append(start)
-        elif start.state is not State.STOPPING:
-            activity.waiting.append(start)
-            progress, reason = self._api.core.telemetry.progress(start, 1, self._api.core.monotonic())
-            activity.reason = activity.reason or reason
-            if progress and progress.phase is Phase.VERIFYING:
-                activity.progress += 1
-            elif progress and progress.total_bytes:
-                activity.progress += progress.done_bytes / progress.total_bytes
+        if self._api.render.is_serving(start):
+            self.activity[start.spec.version].running.append(start)
+        elif start.state in (State.QUEUED, State.PLACED):
+            self.activity[start.spec.version].waiting.append(start)
 
-    def burst(self, version: str) -> BurstRow:
-        activity, now = self.activity[version], self._api.core.now()
-        since = min((start.created_at for start in activity.waiting), default=None)
-        ready = 0 if since is None else sum(start.created_at >= since - BURST_S for start in activity.running)
-        age_s = max(0.0, now - (since or now))
+    def deployment(self, deployment: Deployment) -> DeploymentRow:
+        starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
+        outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
+        del outgoing[deployment.spec.version]
+        return DeploymentRow(self._api.render.deployment(deployment), dict(outgoing))
+
+    async def recent_bursts(self) -> list[Burst]:
+        index, pacer = self._api.starts, self._api.pacer
+        oldest = start_id(self._api.core.now() - BURSTS_SHOWN_S)
+        recent: list[str] = []
+        while len(recent) < MOST_RECENT_STARTS:
+            batch = index.find(tuple(State), (), recent[-1] if recent else "", SCAN_BATCH, True)
+            recent += (id for id in batch if id >= oldest)
+            if not batch or batch[-1] < oldest:
+                break
+            await pacer.yield_turn()
+        waiting = [start.name for activity in self.activity.values() for start in activity.waiting]
+        ids = dict.fromkeys(sorted(recent + waiting))
+        bursts = Bursts()
+        await pacer.collect(starmap(bursts.add, ((id, index.summary(id)) for id in ids if id in index)))
+        return list(bursts.finish())
+
+    async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
+        core = self._api.core
+        starts = filter(None, map(self._state.starts.get, burst.waiting))
+        seen = await self._api.pacer.collect(core.telemetry.progress(s, 1, core.monotonic()) for s in starts)
+        steps = [progress for progress, _ in seen if progress]
+        failure = reasons.get(burst.failed[-1]) if burst.failed else None
         return BurstRow(
-            version, ready + len(activity.waiting), ready, activity.progress, age_s, activity.reason
+            version=burst.version,
+            ready=burst.ready,
+            waiting=len(burst.waiting),
+            failed=len(burst.failed),
+            progress=sum(
+                1 if step.phase is Phase.VERIFYING else step.done_bytes / (step.total_bytes or 1)
+                for step in steps
+            ),
+            age_s=max(0.0, core.now() - burst.since),
+            eta_s=max((step.eta_s for step in steps if step.eta_s), default=None),
+            reason=failure or next((reason for _, reason in seen if reason), None),
         )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:

@@ -1,8 +1,8 @@
 // What a machine's square shows.
 
-const OUT_OF_SERVICE = { silent: "trouble", dead: "trouble", cordoned: "held", draining: "held" };
+const OUT_OF_SERVICE = { silent: "trouble", dead: "trouble", cordoned: "held", draining: "held", "set aside": "aside" };
 const full = (colour) => ({ colour, level: 1 });
-const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent or dead"]];
+const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent or dead"], ["aside", "Set aside"]];
 
 function working(work) {
   const colour = work.phase === "verifying" ? "starting" : "fetching";

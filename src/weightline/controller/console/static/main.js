@@ -1,54 +1,84 @@
 // Signing in, polling and the controls.
 
+import * as controllers from "./controllers.js";
 import { byId, el, show } from "./dom.js";
+import { chosen, linkTo, readLink } from "./link.js";
 import { view } from "./looks.js";
 import { FleetMap } from "./map.js";
 import * as panels from "./panels.js";
+import * as starts from "./starts.js";
 
 const POLL_MS = 1000;
-const TIMEOUT_MS = 8000;
+const OVERDUE_MS = 2000;
+const TYPING_MS = 200;
 const HISTORY = 60;
-const TOKEN_KEY = "weightline.token";
 
 const map = new FleetMap(byId("map"));
-const chosen = { mode: "activity", version: "", machine: "" };
 const rates = Array(HISTORY).fill(0);
 let snapshot = null;
+let waits = null;
 let hovered = "";
-let timer = 0;
-let latestPoll = 0;
+let typing = 0;
 
-class SignInNeeded extends Error {}
+// Repeats one call while the page is visible. Each has its own loop, so a slow one holds up no other.
+class Poller {
+  #timer = 0;
+  #latest = 0;
 
-async function get(path) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  if (!/^[ -~]+$/.test(token)) throw new SignInNeeded("That is not a token.");
-  const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) })
-    .catch(() => Promise.reject(new Error("This controller does not answer. Any other controller serves the same console.")));
-  if (response.status === 401 || response.status === 403) throw new SignInNeeded("The cluster does not accept that token.");
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.reason.message);
-  return body;
-}
-
-async function poll() {
-  clearTimeout(timer);
-  if (sessionStorage.getItem(TOKEN_KEY) === null || document.hidden) return;
-  const mine = ++latestPoll;
-  const query = new URLSearchParams({ version: chosen.version, machine: chosen.machine, filter: byId("find-version").value });
-  try {
-    const fresh = await get(`/v1/console?${query}`);
-    if (mine === latestPoll) accept(fresh);
-  } catch (error) {
-    if (mine !== latestPoll) return;
-    if (error instanceof SignInNeeded) return signOut(error.message);
-    showHealth(null, [`Not live: ${error.message}`]);
+  constructor(options) {
+    Object.assign(this, { everyMs: POLL_MS, get: controllers.get, overdue() {} }, options);
   }
-  if (mine === latestPoll) timer = setTimeout(poll, POLL_MS);
+
+  async restart() {
+    clearTimeout(this.#timer);
+    const mine = ++this.#latest;
+    const path = this.path();
+    if (!path || !controllers.signedIn() || document.hidden) return;
+    const watchdog = setTimeout(() => mine === this.#latest && this.overdue(), OVERDUE_MS);
+    const reply = await this.get(path).catch((error) => error);
+    clearTimeout(watchdog);
+    if (mine !== this.#latest) return;
+    if (reply instanceof controllers.SignInNeeded) return signOut(reply.message);
+    this.#timer = setTimeout(() => this.restart(), this.everyMs);
+    if (reply instanceof Error) this.fail(reply.message);
+    else this.accept(reply);
+  }
 }
 
-function accept(fresh) {
+const query = (values) => new URLSearchParams(values);
+const failIn = (id) => (message) => show(byId(id), [el("p.empty.warning", message)]);
+const pollers = [
+  new Poller({
+    path: () => `/v1/console?${query({ version: chosen.version, machine: chosen.machine, filter: chosen.filter })}`,
+    get: controllers.getFromAny,
+    accept: acceptSnapshot,
+    fail: showNotLive,
+    overdue: () => snapshot && !byId("console").classList.contains("stale") && showNotLive("waiting for an answer"),
+  }),
+  new Poller({
+    path: () => `/v1/console/waits?${query({ window_s: chosen.window })}`,
+    everyMs: 2 * POLL_MS,
+    accept: showWaits,
+    fail: (message) => showWaits(null, message),
+  }),
+  new Poller({
+    path: () => chosen.view === "starts"
+      && `/v1/console/starts?${query({ window_s: chosen.window, search: chosen.search, show: chosen.show, before: chosen.before })}`,
+    everyMs: 2 * POLL_MS,
+    accept: (found) => show(byId("start-list"), starts.list(found)),
+    fail: failIn("start-list"),
+  }),
+  new Poller({
+    // An explanation compares every machine, so it is asked for less often.
+    path: () => chosen.view === "starts" && chosen.start && `/v1/starts/${encodeURIComponent(chosen.start)}/explanation`,
+    everyMs: 5 * POLL_MS,
+    accept: (explanation) => show(byId("explanation"), starts.explanation(explanation)),
+    fail: failIn("explanation"),
+  }),
+];
+const poll = () => pollers.forEach((poller) => poller.restart());
+
+function acceptSnapshot(fresh) {
   // Rows come as arrays, which more than halves a large fleet's snapshot.
   const named = (fields, row) => Object.fromEntries(fields.map((field, index) => [field, row[index]]));
   const machines = fresh.machines.map((row) => named(fresh.machine_fields, row));
@@ -56,34 +86,50 @@ function accept(fresh) {
   rates.shift();
   rates.push(panels.transferRate(machines));
   snapshot = { ...fresh, machines };
-  showHealth(fresh.cluster, fresh.cluster.notices);
+  controllers.learn(fresh.cluster.controllers);
+  const standIn = controllers.standIn();
+  const moved = standIn ? [el("p", `This page's controller stopped answering, so it reads from ${standIn.name}. Before reloading, go to `, consoleLink(standIn), ".")] : [];
+  showHealth(fresh.cluster, [...moved, ...fresh.cluster.notices.map((text) => el("p", text))]);
   render();
+}
+
+const consoleLink = ({ name, origin }) => Object.assign(el("a", `${name}'s console`), { href: `${origin}/console/${linkTo()}` });
+
+function showNotLive(why) {
+  showHealth(null, [el("p", `Not live: ${why}. `, ...controllers.others().flatMap((other) => [consoleLink(other), " "]))]);
 }
 
 function showHealth(cluster, notices) {
   byId("sign-in").hidden = true;
   byId("console").hidden = false;
   byId("console").classList.toggle("stale", !cluster);
-  show(byId("notices"), notices.map((text) => el("p", text)));
+  show(byId("notices"), notices);
   show(byId("catalog"), cluster ? panels.catalog(cluster) : []);
+}
+
+function showWaits(fresh, problem) {
+  waits = fresh;
+  for (const part of ["figures", "chart", "sources", "reasons"]) show(byId(part), fresh ? starts[part](fresh) : []);
+  if (problem) failIn("chart")(problem);
+  if (snapshot) show(byId("totals"), panels.totals(snapshot.machines, rates, waits));
 }
 
 function render() {
   if (!snapshot) return;
   const { machines, focus, detail } = snapshot;
+  show(byId("totals"), panels.totals(machines, rates, waits));
+  if (chosen.view !== "fleet") return;
   const { legend, lookOf } = view(chosen.mode, focus);
   const sought = byId("find-machine").value.trim().toLowerCase();
   const faded = ({ name, rack }) => !name.toLowerCase().includes(sought) && !rack.toLowerCase().includes(sought);
   const opened = detail && machines.find(({ name }) => name === detail.name);
-  Object.assign(byId("focus"), { hidden: !focus, textContent: focus?.version ?? "" });
-  byId("machine").hidden = !opened;
   byId("no-machines").hidden = machines.length > 0;
-  show(byId("totals"), panels.totals(machines, rates));
   show(byId("legend"), panels.legend(legend));
-  show(byId("bursts"), panels.bursts(snapshot.bursts, machines, focus?.version));
-  show(byId("deployments"), panels.deployments(snapshot.deployments, focus?.version));
-  show(byId("versions"), panels.versions(snapshot.versions, snapshot.matching_versions, focus?.version));
-  if (opened) show(byId("machine-detail"), panels.machineDetail(opened, detail, focus?.version));
+  show(byId("bursts"), panels.bursts(snapshot.bursts, machines));
+  show(byId("deployments"), panels.deployments(snapshot.deployments));
+  show(byId("versions"), panels.versions(snapshot.versions, snapshot.matching_versions));
+  show(byId("machine-detail"), opened ? panels.machineDetail(opened, detail) : [el("p.empty", `No machine called ${chosen.machine} is listed.`)]);
+  show(byId("holders"), focus ? panels.holders(focus, machines, faded) : []);
   map.show(machines, (machine) => ({ ...lookOf(machine), faded: faded(machine) }), POLL_MS);
   renderTooltip();
 }
@@ -95,54 +141,70 @@ function renderTooltip() {
   map.mark(hovered, chosen.machine);
 }
 
-function choose(change) {
-  Object.assign(chosen, change);
+// Brings the page in line with its address.
+function follow() {
+  const before = { ...chosen };
+  readLink();
+  // A fragment is never sent to a server, and a token in it leaves the address bar at once.
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    controllers.keepToken(token);
+    history.replaceState(null, "", linkTo());
+  }
+  if (!controllers.signedIn()) return signOut("");
+  for (const button of document.querySelectorAll("[data-key]")) {
+    button.setAttribute("aria-pressed", chosen[button.dataset.key] === button.value);
+  }
+  for (const name of ["fleet", "starts"]) byId(`${name}-view`).hidden = chosen.view !== name;
+  for (const key of ["filter", "search"]) if (document.activeElement !== byId(key)) byId(key).value = chosen[key];
+  if (chosen.start !== before.start) show(byId("explanation"), []);
+  for (const key of ["version", "machine", "start"]) {
+    byId(key).hidden = !chosen[key];
+    if (chosen[key] !== before[key]) byId(key).scrollIntoView({ block: "nearest" });
+  }
+  hovered = "";
+  renderTooltip();
   poll();
 }
 
-function signIn(token) {
-  sessionStorage.setItem(TOKEN_KEY, token.trim());
-  poll();
+function choose(change, method = "pushState") {
+  history[method](null, "", linkTo(change));
+  follow();
 }
 
 function signOut(message) {
-  sessionStorage.removeItem(TOKEN_KEY);
-  latestPoll++;
+  controllers.dropToken();
+  poll();
+  snapshot = waits = null;
+  rates.fill(0);
+  map.show([], () => null, 0);
+  for (const node of document.querySelectorAll("[data-filled]")) show(node, []);
   byId("console").hidden = true;
   byId("sign-in").hidden = false;
   byId("sign-in-error").textContent = message;
   byId("token").focus();
 }
 
-// A fragment is never sent to a server, and it leaves the address bar at once.
-function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  history.replaceState(null, "", location.pathname);
-  signIn(token);
-}
-
 const on = (id, type, handle) => byId(id).addEventListener(type, handle);
 
 on("sign-in", "submit", (event) => {
   event.preventDefault();
-  signIn(byId("token").value);
+  controllers.keepToken(byId("token").value);
   byId("token").value = "";
+  follow();
 });
 on("sign-out", "click", () => signOut(""));
-on("focus", "click", () => choose({ version: "" }));
-on("close-machine", "click", () => choose({ machine: "" }));
-on("find-version", "input", poll);
+for (const key of ["filter", "search"]) {
+  on(key, "input", () => {
+    clearTimeout(typing);
+    typing = setTimeout(() => choose({ [key]: byId(key).value, before: "" }, "replaceState"), TYPING_MS);
+  });
+}
 on("find-machine", "input", render);
 on("find-machine", "keydown", ({ key, target }) => key === "Enter" && choose({ machine: target.value.trim() }));
 on("console", "click", ({ target }) => {
-  const { version, mode } = target.closest("button")?.dataset ?? {};
-  if (version) choose({ version: version === chosen.version ? "" : version });
-  if (mode) {
-    for (const button of byId("modes").children) button.setAttribute("aria-pressed", button.dataset.mode === mode);
-    chosen.mode = mode;
-    render();
-  }
+  const button = target.closest("[data-key]");
+  if (button) choose({ [button.dataset.key]: button.value, ...(button.dataset.key === "show" && { before: "" }) });
 });
 on("map", "click", ({ offsetX, offsetY }) => choose({ machine: map.machineAt(offsetX, offsetY)?.name ?? "" }));
 on("map", "pointermove", ({ offsetX, offsetY, clientX, clientY }) => {
@@ -158,8 +220,6 @@ on("map", "pointerleave", () => {
   renderTooltip();
 });
 document.addEventListener("visibilitychange", poll);
-addEventListener("hashchange", takeTokenFromLink);
+addEventListener("hashchange", follow);
 
-takeTokenFromLink();
-if (sessionStorage.getItem(TOKEN_KEY) === null) signOut("");
-else poll();
+follow();

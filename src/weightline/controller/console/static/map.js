@@ -1,5 +1,7 @@
 // The fleet on one canvas: a box for each rack, a square for each machine.
 
+import { inOrder } from "./format.js";
+
 const RACK_GAP = 8;
 const RACK_PAD = 8;
 const RACK_TITLE = 18;
@@ -8,7 +10,6 @@ const SMALLEST_PITCH = 6;
 const NAMED_PITCH = 44;
 const MOST_LINKS = 150;
 
-const inOrder = new Intl.Collator("en", { numeric: true }).compare;
 const page = getComputedStyle(document.documentElement);
 const colours = new Map();
 const colour = (name) => colours.get(name) ?? colours.set(name, page.getPropertyValue(`--${name}`)).get(name);
@@ -144,9 +145,7 @@ export class FleetMap {
       pen.fillStyle = colour("dim");
       pen.fillText(shorten(rack, width - 2 * RACK_PAD - 24), x + RACK_PAD, y + 16);
       pen.textAlign = "right";
-      pen.globalAlpha = 0.55;
       pen.fillText(size, x + width - RACK_PAD, y + 16);
-      pen.globalAlpha = 1;
       pen.textAlign = "left";
     }
   }
@@ -170,7 +169,7 @@ export class FleetMap {
       pen.fillStyle = colour(look.colour);
       if (filled) fill(x, y + side - filled, filled);
       if (pitch >= NAMED_PITCH) {
-        pen.fillStyle = colour(filled > side - 8 && look.colour !== "other" ? "page" : "text");
+        pen.fillStyle = colour(filled > side - 8 && !["other", "idle"].includes(look.colour) ? "page" : "text");
         pen.fillText(shorten(cell.machine.name, side - 6), x + 4, y + 13);
       }
     }

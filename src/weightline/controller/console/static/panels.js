@@ -1,23 +1,19 @@
 // Each function turns part of a snapshot into elements.
 
 import { bar, dot, el, styled } from "./dom.js";
-import { bytes, count, duration, percent, plural, sum } from "./format.js";
+import { bytes, count, duration, inOrder, percent, plural, seconds, sum } from "./format.js";
+import { chosen, startsLink } from "./link.js";
+import { dim, link, marked, name, orElse, phrases, row } from "./parts.js";
 
 const CONTROLLER_COLOURS = { voting: "running", catching_up: "fetching", down: "trouble" };
-const dim = (text) => el("span.dim", text);
-const row = (...parts) => el(".row", ...parts);
-const phrases = (...parts) => parts.filter(Boolean).join(" · ");
-const orElse = (items, text) => (items.length ? items : [el("p.empty", text)]);
+const WINDOWS = { 900: "15 min", 3600: "hour", 86400: "day", 604800: "7 days" };
+const MOST_HOLDERS = 300;
 
-function name(text) {
-  return Object.assign(el("span.name", text), { title: text });
-}
+const answers = ({ state }) => state !== "silent" && state !== "dead";
 
-function versionButton(version, focused, spec, ...children) {
-  const button = el(`button.${spec}`, ...children);
-  button.dataset.version = version;
-  button.setAttribute("aria-pressed", version === focused);
-  return button;
+function versionLink(version, spec, ...children) {
+  const current = version === chosen.version;
+  return marked(link({ version: current ? "" : version }, spec, ...children), current);
 }
 
 export function catalog({ leader, controllers }) {
@@ -32,19 +28,30 @@ export function catalog({ leader, controllers }) {
 export const transferRate = (machines) =>
   sum(machines, ({ work }) => sum(work, (one) => (one.phase === "fetching" ? one.bytes_per_s : 0)));
 
-export function totals(machines, rates) {
-  const all = (key) => sum(machines, (machine) => machine[key]);
+export function totals(machines, rates, waits) {
+  const heard = machines.filter(answers);
+  const all = (key, among = heard) => sum(among, (machine) => machine[key]);
   const inState = (...states) => machines.filter(({ state }) => states.includes(state)).length;
-  const tile = (label, figure, note, chart) => el(".card", dim(label), el(".figure", figure, dim(note)), chart);
-  const [ready, lost, held] = [inState("ready"), inState("silent", "dead"), inState("cordoned", "draining")];
-  const [running, waiting, busy] = [all("running"), all("waiting"), all("gpus") - all("free_gpus")];
+  const parts = (label, figure, note, chart) => [dim(label), el(".figure", figure), el("span.note.dim", note), chart];
+  const tile = (...given) => el(".card", ...parts(...given));
+  const unready = ["silent", "dead", "set aside", "cordoned", "draining"].map((state) => inState(state) && `${count(inState(state))} ${state}`);
+  const [running, doubted, waiting] = ["running", "in_doubt", "waiting"].map((key) => all(key, machines));
+  const busy = all("gpus") - all("free_gpus");
   const peak = Math.max(1, ...rates);
   const history = el(".history", ...rates.map((rate) => styled(el("span"), { height: `${(100 * rate) / peak}%` })));
+  const failed = waits && sum(Object.values(waits.reasons), (starts) => starts);
+  const span = WINDOWS[waits?.window_s ?? chosen.window];
   return [
-    tile("Machines ready", count(ready), `of ${count(machines.length)}`,
-      bar(machines.length, [ready, "running"], [held, "held"], [lost, "trouble"])),
-    tile("Servers running", count(running), waiting ? `${count(waiting)} on the way` : "",
-      bar(running + waiting, [running, "running"], [waiting, "fetching"])),
+    link(startsLink({ show: "slowest" }), "card",
+      ...parts(`p99 wait, last ${span}`, seconds(waits?.overall.p99 ?? null),
+        waits?.overall.count ? `p50 ${seconds(waits.overall.p50)} · ${plural(waits.overall.count, "start")}` : "")),
+    link(startsLink({ show: "unserved" }), failed ? "card.alarm" : "card",
+      ...parts(`Failed, last ${span}`, waits ? count(failed) : "–", "refused, failed or lost")),
+    tile("Machines ready", `${count(inState("ready"))} of ${count(machines.length)}`, phrases(...unready),
+      bar(machines.length, [inState("ready"), "running"], [inState("cordoned", "draining"), "held"],
+        [inState("set aside"), "aside"], [machines.length - heard.length, "trouble"])),
+    tile("Servers running", count(running), phrases(waiting && `${count(waiting)} on the way`, doubted && `${count(doubted)} not answering`),
+      bar(running + waiting + doubted, [running, "running"], [waiting, "fetching"], [doubted, "trouble"])),
     tile("GPUs in use", percent(busy, all("gpus")), `${count(busy)} of ${count(all("gpus"))}`,
       bar(all("gpus"), [busy, "running"])),
     tile("Disks", percent(all("used_bytes"), all("disk_bytes")),
@@ -54,46 +61,68 @@ export function totals(machines, rates) {
   ];
 }
 
-export function bursts(items, machines, focused) {
-  const item = (burst) => {
-    const work = machines.flatMap((machine) =>
-      machine.work.filter(({ version, phase }) => version === burst.version && phase === "fetching"));
-    const rate = sum(work, (one) => one.bytes_per_s);
-    const left = sum(work, (one) => one.total_bytes - one.done_bytes);
+export function bursts(items, machines) {
+  const fetches = machines.flatMap(({ work }) => work).filter(({ phase }) => phase === "fetching");
+  const item = ({ version, ready, waiting, failed, progress, age_s, eta_s, reason }) => {
+    const replicas = ready + waiting + failed;
+    const ended = replicas > 0 && !waiting;
+    const work = ended ? [] : fetches.filter((one) => one.version === version);
     const fromOrigin = work.filter(({ sources }) => sources.includes("origin")).length;
-    const whole = burst.replicas || work.length;
-    const done = burst.replicas ? burst.ready + burst.progress : sum(work, (one) => one.done_bytes / (one.total_bytes || 1));
-    return versionButton(burst.version, focused, "item",
-      row(name(burst.version), el("span", percent(done, whole))),
-      bar(whole, [burst.ready, "running"], [done - burst.ready, "fetching"]),
+    const whole = replicas || work.length;
+    const done = replicas ? ready + progress : sum(work, (one) => one.done_bytes / (one.total_bytes || 1));
+    // Having all the bytes is not success, so a burst never shows 100% while a replica waits.
+    const share = percent(waiting ? Math.min(done, 0.995 * whole) : done, whole);
+    const parts = [
+      row(name(version), failed ? el("span.failure", `${count(failed)} failed`) : el("span", share)),
+      bar(whole, [ready, "running"], [done - ready, "fetching"], [failed, "trouble"]),
       row(
-        dim(burst.replicas ? `${count(burst.ready)} of ${plural(burst.replicas, "replica")} ready` : "Warming ahead"),
-        dim(phrases(burst.replicas && `${duration(burst.age_s)} so far`, rate && `about ${duration(left / rate)} left`))),
+        dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : "Warming ahead"),
+        dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && `about ${duration(eta_s)} left`))),
       work.length > 0 && row(
         dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`)),
-        dim(`${bytes(rate)}/s`)),
-      burst.reason && el("span.warning", burst.reason.message));
+        dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
+      reason && el(failed ? "span.failure" : "span.warning", reason.message),
+    ];
+    return failed ? link(startsLink({ show: "unserved", search: version }), "item", ...parts) : versionLink(version, "item", ...parts);
   };
-  return orElse(items.map(item), "No start is waiting and nothing is being fetched.");
+  return orElse(items.map(item), "No start is waiting or has lately failed, and nothing is being fetched.");
 }
 
-export function deployments(items, focused) {
-  const item = ({ name: title, version, replicas, counts, up_to_date, halted, reason }) => {
-    const old = Math.max(0, (counts.running ?? 0) - up_to_date);
-    const coming = (counts.queued ?? 0) + (counts.placed ?? 0);
-    return versionButton(version, focused, "item",
+export function deployments(items) {
+  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason }, outgoing }) => {
+    const old = serving - up_to_date;
+    const doubted = counts.running - serving;
+    const coming = counts.queued + counts.placed;
+    const notes = phrases(halted && "halted", old && `${count(old)} outdated`,
+      doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`);
+    return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
-      bar(Math.max(replicas, up_to_date + old + coming), [up_to_date, "running"], [old, "copy"], [coming, "fetching"]),
-      row(el("span.name.dim", version), dim(phrases(halted && "halted", old && `${count(old)} outdated`, coming && `${count(coming)} on the way`))),
+      bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming, "fetching"], [doubted, "trouble"]),
+      el(".row.dim", name(version), dim(notes)),
+      ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       reason && el("span.warning", reason.message));
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");
 }
 
-export function versions(items, matching, focused) {
+export function holders(focus, machines, faded) {
+  const [held, serving] = [new Set(focus.holders), new Set(focus.serving)];
+  const found = machines.filter((machine) => held.has(machine.name) && !faded(machine));
+  found.sort((a, b) => inOrder(a.name, b.name));
+  const item = ({ name: machine, rack, state }) =>
+    link({ machine }, "item.tight", row(name(machine), dim(phrases(rack, state !== "ready" && state, serving.has(machine) ? "serving" : "on disk"))));
+  return [
+    el(".item", row(name(focus.version), link(startsLink({ search: focus.version }), "", "Its starts")),
+      dim(`${plural(held.size, "machine has", "machines have")} a verified copy.`)),
+    el(".scrolls", ...found.slice(0, MOST_HOLDERS).map(item),
+      found.length > MOST_HOLDERS && el("p.empty", `The first ${MOST_HOLDERS}. Find a machine or rack to see others.`)),
+  ];
+}
+
+export function versions(items, matching) {
   if (!items.length) return orElse([], "No version to show.");
   const item = ({ version, bytes: size, copies, running, note }) =>
-    versionButton(version, focused, "item.columns",
+    versionLink(version, "item.columns",
       row(name(version), note && el("span.warning", note)), dim(bytes(size)), el("span", count(copies)), el("span", count(running)));
   return [
     el(".item.columns", ...["Name", "Size", "Copies", "Servers"].map(dim)),
@@ -113,14 +142,14 @@ export function summary(machine) {
   ];
 }
 
-export function machineDetail(machine, { labels, starts, versions }, focused) {
+export function machineDetail(machine, { labels, starts, versions }) {
   const start = ({ id, version, state, endpoint }) =>
-    el(".item", row(name(version), el("span", state)), row(el("span.name.dim", id), dim(endpoint ?? "")));
+    link(startsLink({ search: machine.name, start: id }), "item", row(name(version), el("span", state)), row(el("span.note.dim", id), dim(endpoint ?? "")));
   const labelText = Object.entries(labels).map((pair) => pair.join("=")).join(" · ");
   return [
-    el(".item", ...summary(machine), labelText && el("span.name.dim", labelText)),
+    el(".item", ...summary(machine), labelText && dim(labelText)),
     ...starts.map(start),
-    ...versions.map((version) => versionButton(version, focused, "item", row(name(version), dim("on disk")))),
+    ...versions.map((version) => versionLink(version, "item.tight", row(name(version), dim("on disk")))),
   ];
 }
 

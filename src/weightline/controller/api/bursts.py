@@ -1,0 +1,55 @@
+"""Groups a version's starts into bursts: starts that waited at the same time."""
+
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+from weightline.controller.api.index import StartSummary
+from weightline.controller.api.waits import UNSERVED
+from weightline.records.starts import State
+
+
+@dataclass
+class Burst:
+    """Starts that were cancelled before they were ready are left out."""
+
+    version: str
+    since: float
+    until: float = 0.0
+    ready: int = 0
+    waiting: list[str] = field(default_factory=list)
+    failed: list[str] = field(default_factory=list)
+
+
+class Bursts:
+    """Keeps, for each version, the burst that is under way and the sum of those that ended with failures."""
+
+    def __init__(self) -> None:
+        self._latest: dict[str, Burst] = {}
+        self._failed: dict[str, Burst] = {}
+
+    def add(self, id: str, start: StartSummary) -> None:
+        """Starts must come oldest first."""
+        burst = self._latest.get(start.version)
+        if burst is None or start.created_at > burst.until:
+            self._close([burst] if burst else ())
+            burst = self._latest[start.version] = Burst(start.version, start.created_at)
+        burst.until = max(burst.until, math.inf if start.wait_s is None else start.created_at + start.wait_s)
+        if start.state in UNSERVED:
+            burst.failed.append(id)
+        elif start.state in (State.QUEUED, State.PLACED):
+            burst.waiting.append(id)
+        elif start.ready:
+            burst.ready += 1
+
+    def finish(self) -> Iterator[Burst]:
+        self._close(burst for burst in self._latest.values() if not burst.waiting)
+        yield from (burst for burst in self._latest.values() if burst.waiting)
+        yield from self._failed.values()
+
+    def _close(self, bursts: Iterable[Burst]) -> None:
+        for burst in bursts:
+            if burst.failed and (total := self._failed.setdefault(burst.version, burst)) is not burst:
+                total.since = burst.since
+                total.ready += burst.ready
+                total.failed += burst.failed

@@ -1,0 +1,167 @@
+"""The console's view of past starts: how long they waited, and a search among them."""
+
+import heapq
+import math
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Collection
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.index import StartSummary
+from weightline.controller.api.render import LIVE_STATES
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records.starts import State, start_id
+from weightline.records.views import Body, StartView, View
+
+COLUMNS = 60
+PAGE_ROWS = 50
+SCAN_BATCH = 500
+MAX_AGE_S = 15.0
+UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
+
+_SHOWN: dict[str, Collection[State]] = {
+    "all": tuple(State),
+    "waiting": (State.QUEUED, State.PLACED),
+    "live": LIVE_STATES,
+    "unserved": UNSERVED,
+}
+
+routes = Routes()
+
+
+class WaitsQuery(Body):
+    window_s: Annotated[int, Meta(ge=60, le=7 * 86_400)] = 3600
+
+
+class SearchQuery(WaitsQuery):
+    search: Annotated[str, Meta(max_length=1000)] = ""
+    show: Literal["all", "waiting", "live", "unserved", "slowest"] = "all"
+    before: str = ""
+
+
+class Quantiles(View):
+    """Exact, by nearest rank, of the starts that became ready."""
+
+    count: int
+    p50: float | None
+    p99: float | None
+    longest: float | None
+
+
+class Column(View):
+    since: float
+    waits: Quantiles
+    unserved: int
+
+
+class Waits(View):
+    """Of the starts that were requested in the window. `reasons` counts the refused, failed and lost."""
+
+    window_s: int
+    overall: Quantiles
+    by_source: dict[str, Quantiles]
+    reasons: dict[str, int]
+    columns: list[Column]
+
+
+class FoundStarts(View):
+    now: float
+    items: list[StartView]
+    more: bool
+
+
+@routes("GET /v1/console/waits", "read", Lane.LIST)
+async def read_waits(api: Api, query: WaitsQuery) -> Waits:
+    """The console's chart of waits. Its shape may change in any release."""
+    await api.catch_up()
+    return await api.shared.get(("waits", query.window_s), lambda: _waits(api, query.window_s), MAX_AGE_S)
+
+
+@routes("GET /v1/console/starts", "read", Lane.LIST)
+async def search_starts(api: Api, query: SearchQuery) -> FoundStarts:
+    """The console's list of starts. Its shape may change in any release."""
+    await api.catch_up()
+    search = _slowest if query.show == "slowest" else _newest
+    key = query.search, query.show, query.before, query.window_s
+    ids = await api.shared.get(key, lambda: search(api, query), MAX_AGE_S)
+    starts = await api.read_starts(ids[:PAGE_ROWS])
+    return FoundStarts(api.core.now(), list(map(api.render.start, starts)), len(ids) > PAGE_ROWS)
+
+
+async def _scan(
+    api: Api, states: Collection[State], since: float = 0.0, before: str = ""
+) -> AsyncIterator[list[tuple[str, StartSummary]]]:
+    """Newest first, in batches between which the controller does other work."""
+    oldest = start_id(since) if since else ""
+    while ids := await api.find_starts(states, (), before, SCAN_BATCH, True):
+        yield [(id, api.starts.summary(id)) for id in ids if id >= oldest]
+        if (before := ids[-1]) < oldest:
+            return
+        await api.pacer.yield_turn()
+
+
+async def _waits(api: Api, window_s: int) -> Waits:
+    # Columns begin at fixed times, so that they keep their values from one reply to the next.
+    now, step_s = api.core.now(), window_s / COLUMNS
+    first = math.floor((now - window_s) / step_s)
+    columns: list[list[float]] = [[] for _ in range(COLUMNS + 1)]
+    unserved = [0] * len(columns)
+    by_source: defaultdict[str, list[float]] = defaultdict(list)
+    reasons: Counter[str] = Counter()
+    async for batch in _scan(api, tuple(State), now - window_s):
+        for _, start in batch:
+            column = max(0, min(COLUMNS, int(start.created_at // step_s) - first))
+            if start.state in UNSERVED:
+                unserved[column] += 1
+                reasons[start.code or start.state] += 1
+            # As in the metrics, a start with no source was adopted, or made by release 0.3.0.
+            if start.ready and start.source and start.wait_s is not None:
+                columns[column].append(start.wait_s)
+                by_source[start.source].append(start.wait_s)
+    parts = await api.pacer.collect(map(_quantiles, [*columns, *by_source.values()]))
+    return Waits(
+        window_s=window_s,
+        overall=_quantiles([wait for waits in by_source.values() for wait in waits]),
+        by_source=dict(zip(by_source, parts[len(columns) :], strict=True)),
+        reasons=dict(reasons.most_common()),
+        columns=[Column((first + at) * step_s, parts[at], unserved[at]) for at in range(len(columns))],
+    )
+
+
+def _quantiles(waits: list[float]) -> Quantiles:
+    if not waits:
+        return Quantiles(0, None, None, None)
+    waits.sort()
+    p50, p99 = (waits[math.ceil(len(waits) * percent / 100) - 1] for percent in (50, 99))
+    return Quantiles(len(waits), p50, p99, waits[-1])
+
+
+def _matching(batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[str, StartSummary]]:
+    """Those in which every word occurs."""
+    for word in search.lower().split():
+        batch = [(id, start) for id, start in batch if word in id or word in start.text()]
+    return batch
+
+
+async def _newest(api: Api, query: SearchQuery) -> list[str]:
+    found: list[str] = []
+    async for batch in _scan(api, _SHOWN[query.show], before=query.before):
+        found += (id for id, _ in _matching(batch, query.search))
+        if len(found) > PAGE_ROWS:
+            break
+    return found
+
+
+async def _slowest(api: Api, query: SearchQuery) -> list[str]:
+    """Those that still wait, or never became ready, count with the time that they have spent."""
+    now = api.core.now()
+    slowest: list[tuple[float, str]] = []
+    async for batch in _scan(api, tuple(State), now - query.window_s):
+        slowest += (
+            (now - start.created_at if start.wait_s is None else start.wait_s, id)
+            for id, start in _matching(batch, query.search)
+        )
+        slowest = heapq.nlargest(PAGE_ROWS, slowest)
+    return [id for _, id in slowest]

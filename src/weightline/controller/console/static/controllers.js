@@ -1,0 +1,56 @@
+// Calls to the API: on this page's own controller, or on another while that one is away.
+
+const TOKEN_KEY = "weightline.token";
+const SHORTEST_TIMEOUT_MS = 3000;
+const LONGEST_TIMEOUT_MS = 12000;
+
+export class SignInNeeded extends Error {}
+export class Refused extends Error {}
+
+let known = [];
+let current = location.origin;
+let timeoutMs = SHORTEST_TIMEOUT_MS;
+
+export const signedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+export const keepToken = (token) => sessionStorage.setItem(TOKEN_KEY, token.trim());
+export const dropToken = () => sessionStorage.removeItem(TOKEN_KEY);
+export const others = () => known.filter(({ origin }) => origin !== location.origin);
+export const standIn = () => others().find(({ origin }) => origin === current);
+
+export function learn(controllers) {
+  known = controllers.filter(({ api }) => /^https?:/.test(api)).map(({ name, api }) => ({ name, origin: new URL(api).origin }));
+}
+
+export async function get(path, origin = current, withinMs = LONGEST_TIMEOUT_MS) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (!/^[ -~]+$/.test(token)) throw new SignInNeeded("That is not a token.");
+  const options = { headers: { Authorization: `Bearer ${token}` }, cache: "no-store", signal: AbortSignal.timeout(withinMs) };
+  const [{ ok, status }, body] = await fetch(origin + path, options)
+    .then(async (response) => [response, await response.json()])
+    .catch(() => Promise.reject(new Error(`${new URL(origin).host} does not answer`)));
+  if (status === 401) throw new SignInNeeded("The cluster does not accept that token.");
+  if (status === 403) throw new SignInNeeded("That token may not read the cluster. Use a read token.");
+  if (!ok) throw new (status < 429 ? Refused : Error)(body.reason.message);
+  return body;
+}
+
+// Tries each controller in turn, and stays with the first that answers.
+export async function getFromAny(path) {
+  // Behind a proxy or a tunnel the controllers' own addresses may lead elsewhere, so they get no token.
+  const direct = known.some(({ origin }) => origin === location.origin);
+  const problems = [];
+  for (const origin of new Set([current, location.origin, ...(direct ? known.map((each) => each.origin) : [])])) {
+    try {
+      const began = performance.now();
+      const body = await get(path, origin, timeoutMs);
+      timeoutMs = Math.max(SHORTEST_TIMEOUT_MS, 2 * Math.ceil(performance.now() - began));
+      current = origin;
+      return body;
+    } catch (error) {
+      if (error instanceof SignInNeeded || error instanceof Refused) throw error;
+      problems.push(error.message);
+    }
+  }
+  timeoutMs = Math.min(LONGEST_TIMEOUT_MS, 2 * timeoutMs);
+  throw new Error(problems.join("; "));
+}

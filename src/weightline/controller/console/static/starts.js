@@ -1,0 +1,106 @@
+// The Starts view: the chart of waits, the list of starts, and the explanation of one.
+
+import { bar, dot, el, styled } from "./dom.js";
+import { bytes, clock, count, percent, plural, seconds, sum } from "./format.js";
+import { chosen, startsLink } from "./link.js";
+import { dim, link, marked, name, orElse, phrases, row } from "./parts.js";
+
+const STATE_COLOURS = {
+  queued: "fetching", placed: "starting", running: "running", failed: "trouble", lost: "trouble", refused: "trouble",
+};
+const PHASE_COLOURS = { fetching: "fetching", verifying: "copy", pinning: "held", starting: "starting" };
+const SOURCES = { memory: "In memory", disk: "On disk", peer: "On a peer", origin: "At the origin" };
+const GRID = [0.01, 0.1, 1, 10, 60, 600, 3600, 86400, 604800];
+
+const state = (start) => el("span.state", dot(STATE_COLOURS[start.state] ?? "held"), start.state);
+const waited = (start, now) => Math.max(0, (start.running_at ?? start.ended_at ?? now) - start.created_at);
+const holder = ({ owner, deployment }) => (owner ? `Pod ${owner.namespace}/${owner.name}` : deployment && `Deployment ${deployment}`);
+const reasonText = ({ code, message }) => `${message} [${code}]`;
+
+export function figures({ overall, reasons }) {
+  const figure = (label, value) => el("div", dim(label), el(".figure", value));
+  return [
+    figure("p50", seconds(overall.p50)), figure("p99", seconds(overall.p99)), figure("Longest", seconds(overall.longest)),
+    figure("Became ready", count(overall.count)), figure("Failed", count(sum(Object.values(reasons), (n) => n))),
+  ];
+}
+
+// The scale is logarithmic, because warm and cold starts are a thousand times apart.
+export function chart({ columns, overall }) {
+  const top = GRID.find((line) => line >= Math.max(1, overall.longest)) ?? overall.longest;
+  const height = (wait) => `${Math.max(0, (100 * Math.log(wait / GRID[0])) / Math.log(top / GRID[0]))}%`;
+  const column = ({ since, waits, unserved }) => Object.assign(
+    el(".column",
+      ...(waits.count ? ["p99", "p50"].map((key) => styled(el(`span.${key}`), { height: height(waits[key]) })) : []),
+      unserved > 0 && el("span.unserved")),
+    { title: phrases(clock(since), `${count(waits.count)} ready`,
+      waits.count && `p50 ${seconds(waits.p50)}, p99 ${seconds(waits.p99)}`, unserved && `${count(unserved)} failed`) });
+  const line = (wait) => styled(el(".gridline", dim(seconds(wait))), { bottom: height(wait) });
+  return [
+    el(".plot", ...GRID.filter((wait) => wait <= top).map(line), ...columns.map(column)),
+    el(".axis", dim(clock(columns[0].since)), dim(clock(columns[columns.length >> 1].since)), dim("now")),
+  ];
+}
+
+export function sources({ by_source }) {
+  const item = ([source, label]) => {
+    const { count: starts, p50, p99 } = by_source[source];
+    return el(".item.columns", el("span", label), ...[count(starts), seconds(p50), seconds(p99)].map((text) => el("span", text)));
+  };
+  const items = Object.entries(SOURCES).filter(([source]) => by_source[source]).map(item);
+  if (!items.length) return orElse([], "No start became ready in this time.");
+  return [el(".item.columns", ...["The copy was", "Starts", "p50", "p99"].map(dim)), ...items];
+}
+
+export function reasons(waits) {
+  const item = ([code, starts]) =>
+    link(startsLink({ show: "unserved", search: code }), "item", row(el("span.failure", code), el("span", count(starts))));
+  return orElse(Object.entries(waits.reasons).map(item), "No start was refused, failed or lost in this time.");
+}
+
+export function list({ items, more, now }) {
+  const item = (start) => {
+    const { progress, reason } = start;
+    const note = reason
+      ? el(start.ended_at ? "span.note.failure" : "span.note.warning", reason.message)
+      : el("span.note.dim", progress ? `${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}` : SOURCES[start.source] ?? "");
+    return marked(link({ start: start.id }, "item.start",
+      dim(clock(start.created_at)), el("div", name(start.version), el("span.note.dim", holder(start) || start.id)), state(start),
+      name(start.machine ?? ""), el("span", start.state === "refused" ? "" : seconds(waited(start, now))), note), start.id === chosen.start);
+  };
+  const pages = [chosen.before && link({ before: "" }, "", "Newest"), more && link({ before: items.at(-1)?.id ?? "" }, "", "Older")];
+  return [
+    el(".item.start.titles", ...["Requested", "Version", "State", "Machine", "Wait", "Reason, or where the copy was"].map(dim)),
+    ...orElse(items.map(item), "No start matches."),
+    el(".pages", ...pages.filter(Boolean)),
+  ];
+}
+
+export function explanation({ start, decisions, seconds: taken, others, delays }) {
+  const section = (title, ...parts) => el(".item", el("h3", title), ...parts);
+  const fact = (label, value) => (value ? el(".fact", dim(label), el("span", value)) : null);
+  const phases = Object.entries(taken).filter(([phase]) => phase !== "running");
+  const total = sum(phases, ([, spent]) => spent);
+  const colour = (phase) => PHASE_COLOURS[phase] ?? "held";
+  const { progress } = start;
+  const title = start.running_at ? "Ready after" : start.ended_at ? "Never ready, ended after" : "Waiting for";
+  return [
+    el(".item",
+      row(link({ view: "fleet", version: start.version }, "shrinks", name(start.version)), state(start)),
+      start.reason && el(start.ended_at ? "span.failure" : "span.warning", reasonText(start.reason)),
+      fact("Id", start.id), fact("For", holder(start)), fact("Requested", clock(start.created_at)),
+      fact("Ended", start.ended_at && clock(start.ended_at)),
+      fact("Machine", start.machine && link({ view: "fleet", machine: start.machine }, "", start.machine)),
+      fact("Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
+      fact("Now", progress && `${progress.phase}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
+    phases.length > 0 && section(`${title} ${seconds(total)}`,
+      bar(total, ...phases.map(([phase, spent]) => [spent, colour(phase)])),
+      ...phases.map(([phase, spent]) => row(el("span.state", dot(colour(phase)), phase), el("span", seconds(spent))))),
+    delays.length > 0 && section("What held it up",
+      ...delays.map(({ reason, since, until }) => el("span.warning", `At least ${seconds(until - since)}: ${reasonText(reason)}`))),
+    decisions.length > 0 && section("Why it went there", ...decisions.map((text) => el("span", text))),
+    others.length > 0 && section("The other machines now",
+      ...others.map((other) => el("span", `${plural(other.count, "machine")}: ${other.why} `,
+        dim(`(${other.machines.slice(0, 5).join(", ")}${other.count > 5 ? ", …" : ""})`)))),
+  ].filter(Boolean);
+}

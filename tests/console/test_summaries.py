@@ -1,0 +1,94 @@
+"""What the console's calls work out from past starts."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import numpy as np
+
+from weightline.controller.api import waits
+from weightline.controller.api.bursts import Bursts
+from weightline.controller.api.index import StartIndex
+from weightline.controller.api.paging import Pacer
+from weightline.controller.api.shared_results import SharedResults
+from weightline.records.starts import CopySource, Owner, Start, StartSpec, State, start_id
+
+NOW = 1_800_000_000.0
+
+
+def made(number, at, state, **fields):
+    return Start(start_id(at, 0, number), StartSpec("m:1"), state, at, source=CopySource.PEER, **fields)
+
+
+def api_over(starts):
+    index = StartIndex()
+    for start in starts:
+        index.put(start)
+
+    async def find_starts(*arguments):
+        return index.find(*arguments)
+
+    async def read_starts(ids):
+        return ids
+
+    return SimpleNamespace(
+        starts=index,
+        find_starts=find_starts,
+        read_starts=read_starts,
+        render=SimpleNamespace(start=str),
+        catch_up=lambda: asyncio.sleep(0),
+        shared=SharedResults(),
+        pacer=Pacer(),
+        core=SimpleNamespace(now=lambda: NOW),
+    )
+
+
+def bursts_of(*starts):
+    index, bursts = api_over(starts).starts, Bursts()
+    for start in starts:
+        bursts.add(start.name, index.summary(start.name))
+    return [(burst.ready, len(burst.waiting), len(burst.failed)) for burst in bursts.finish()]
+
+
+def test_a_new_request_is_not_merged_with_a_finished_burst():
+    done = [made(i, 10, State.RUNNING, running_at=20) for i in range(19)]
+    assert bursts_of(*done) == []
+    assert bursts_of(*done, made(19, 21, State.QUEUED)) == [(0, 1, 0)]
+    assert bursts_of(*done, made(19, 15, State.QUEUED)) == [(19, 1, 0)]
+
+
+def test_failures_stay_in_view_beside_later_bursts():
+    crashed = made(0, 10, State.FAILED, running_at=12, ended_at=13)
+    assert bursts_of(crashed, made(1, 20, State.RUNNING, running_at=21)) == [(0, 0, 1)]
+    assert bursts_of(crashed, made(1, 20, State.QUEUED)) == [(0, 1, 0), (0, 0, 1)]
+
+
+async def test_waits_and_lists_agree_with_a_plain_count():
+    rng, starts = random.Random(1), []
+    for number in range(5000):
+        at, pod = NOW - rng.uniform(0, 7200), Owner("team", f"Chat-{number % 7}", "uid")
+        ended = at + rng.lognormvariate(0, 2)
+        outcome = {"ended_at": ended} if number % 10 == 0 else {"running_at": ended, "owner": pod}
+        starts.append(made(number, at, State.FAILED if number % 10 == 0 else State.RUNNING, **outcome))
+    api, recent = api_over(starts), [start for start in starts if start.created_at >= NOW - 3600]
+
+    found = await waits.read_waits(api, waits.WaitsQuery())
+    ready = [start.running_at - start.created_at for start in recent if start.running_at]
+    assert [found.overall.p50, found.overall.p99] == list(
+        np.quantile(ready, [0.5, 0.99], method="inverted_cdf")
+    )
+    assert sum(column.waits.count for column in found.columns) == len(ready)
+    assert sum(column.unserved for column in found.columns) == len(recent) - len(ready)
+
+    recent.sort(key=lambda start: start.created_at - (start.running_at or start.ended_at))
+    slowest = await waits.search_starts(api, waits.SearchQuery(show="slowest"))
+    assert slowest.items == [start.name for start in recent[:50]]
+
+    listed, more = [], True
+    while more:
+        query = waits.SearchQuery(search="team/chat-3 M:1", before=listed[-1] if listed else "")
+        page = await waits.search_starts(api, query)
+        listed, more = listed + page.items, page.more
+    assert listed[::-1] == sorted(
+        start.name for start in starts if start.owner and start.owner.name == "Chat-3"
+    )
