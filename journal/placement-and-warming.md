@@ -1,10 +1,12 @@
 # Placement and warming
 
+Superseded by [warm-copies.md](warm-copies.md), except for the last three sections.
+
 A fetch at the floor still takes half a minute at full size, so the aim is that most starts need none. Figures are simulated unless
 marked live. "Fetch wait" is the mean over all starts, and counts a refusal as one whole fetch. Seeds differ by a factor of three or more, because a dozen
 large bursts make most of the wait. Differences of a few percent are noise. The present results are in docs/performance.md.
 
-The first two sections are on the present policy. The others tell how 0.1.0 was reached, with its figures; its constants were chosen on seeds 0 to 5.
+The first two sections are on the policy of 0.3.0. The others tell how 0.1.0 was reached, with its figures; its constants were chosen on seeds 0 to 5.
 [reserve.md](reserve.md) tells what changed after it, and why.
 
 ## Each lever

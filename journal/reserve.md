@@ -1,5 +1,7 @@
 # The reserve: keeping stocked machines idle
 
+Superseded by [warm-copies.md](warm-copies.md), which removed the reserve.
+
 Release 0.1.0 missed both aims for bursts that arrive at once, and met the gradual ones only on the seeds it had been tuned on. On twelve new
 seeds its gains were 6.8x, 3.9x, 1.56x and 1.38x, against aims of 10x, 5x, 2x and 2x. All figures here are simulated, and are the mean
 fetch wait or the baseline's divided by it. [placement-and-warming.md](placement-and-warming.md) has the design that this builds on, and the levers.
