@@ -7,9 +7,11 @@ take turns. With `--idle` above 60, each round finds a copy whose last read is t
 """
 
 import argparse
+import re
 import time
 from datetime import datetime
 from statistics import median
+from urllib.request import urlopen
 
 from tests.support.clusters import eventually
 from tests.support.installed_chart import CHECK, Installation, installed_chart
@@ -46,6 +48,13 @@ def main() -> None:
             time.sleep(options.idle)
             for index, (kind, (versions, gated)) in enumerate(KINDS.items()):
                 waits[kind].append(time_pod(site, f"pod-{round_}-{index}", versions, gated, hashes))
+        warm = sorted(site.client.starts(), key=lambda start: start.id)[1::2]
+        print(
+            "from the claim to the mount:",
+            *(f"{s.running_at - s.created_at:.2f}" for s in warm if s.running_at),
+        )
+        metrics = urlopen("http://127.0.0.1:7411/metrics").read().decode()
+        print(*re.findall(r"(?m)^weightline_agent_(reread_bytes_total.*)", metrics))
     for kind, seconds in waits.items():
         extra, span = (
             median(seconds) - median(waits["no volume"]),

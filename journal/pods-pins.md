@@ -34,3 +34,26 @@ file systems and dropped capabilities. With no registry at hand, the image is bu
 
 One fault was found by the first test of the state machine. A start that the store refused was noticed only at the next event, by when the catalog could have removed it,
 so the Pod showed "waiting for the catalog" instead of `no_disk_space`. The refusal is now passed on at the moment of the rejection.
+
+The real kubelet showed two more. It lets the call of a deleted Pod run on for its two minutes, so the node evicted copies and fetched one for a Pod that no longer existed.
+The driver now reads a waiting Pod every 3 s and gives the call up. And the kubelet exits if it cannot list one of the host's cgroups, so tests must not make private ones.
+
+## Disk pressure
+
+The first version worked out the store's cap once, when the agent started. That fails on a disk that the kubelet shares: the store fills its share on a new node, and the images that are
+pulled later take the disk past the kubelet's threshold. The cap now follows what others use, measured every 5 s. It moves only when three measurements agree, because evicted files
+look like others' until their blocks are freed, and each dip would otherwise evict more.
+
+## A warm Pod
+
+`bench/warm_pod.py` times a Pod from its creation to its container's first line, with a copy of 200 MB on ext4. These are the medians of three Pods of each kind in three runs, at raised priority on 32 cores
+that other work overbooked two to three times.
+
+| Run | No volume | With a volume | With the gate too | From the claim to the mount |
+|---|---|---|---|---|
+| 1 | 0.21 s | +0.30 s | +0.36 s | 0.02 to 0.03 s |
+| 2 | 0.26 s | +0.31 s | +0.33 s | 0.03 s |
+| 3 | 0.49 s | +0.75 s | +0.74 s | 0.07 to 0.11 s |
+
+Our share is the last column. The rest matches the 300 ms at which the kubelet polls for a Pod's volumes, of whatever kind, so a Pod that misses one poll waits for the next.
+That is why the two commits before a mount were left as they are. A copy whose pages have left memory is read again first, which for 2 GB took 1.5 s on that host.

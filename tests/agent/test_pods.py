@@ -198,3 +198,14 @@ def test_a_claimed_start_ends_once_no_kubelet_wants_it() -> None:
     assert scene.phase(name) is Phase.PINNED
     scene.wait(ABANDON_AFTER_S)
     assert scene.phase(name) is Phase.EXITED
+
+
+@pytest.mark.parametrize("direct_io", [False, True])
+def test_a_volume_for_direct_reads_is_verified_from_the_disk(direct_io: bool) -> None:
+    scene = Scene()
+    scene.cache(A)
+    scene.agent.hashed.clear()
+    scene.agent.tell(events.VolumeAsked("pod/0", Owner("ns", "pod", "pod"), StartSpec(A.version), direct_io))
+    scene.place(commit_claim(scene))
+    scene.settle()
+    assert (scene.agent.volume_answers, bool(scene.agent.hashed)) == ({"pod/0": None}, direct_io)
