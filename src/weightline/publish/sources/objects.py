@@ -98,8 +98,8 @@ class Objects(Source):
         return "directory" in facts.get("content-type", "") or facts.get("hdi_isfolder") == "true"
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
-        # One buffer needs no copy, but shows no progress. So only a first attempt at a fast bucket uses one.
-        at_once = iter([self._streams.would_be_quick(end - start)])
+        # One buffer needs no copy, but shows no progress. So it is for first attempts, until one is slow.
+        at_once = iter([not self._streams.has_been_slow])
         stream = self._streams.read(
             file.path, lambda at: self._open(file, at, end, next(at_once, False)), start, end
         )

@@ -37,10 +37,8 @@ class Streams:
     def __init__(self) -> None:
         self.received = 0
         self.best_bytes_per_s = 0.0
-
-    def would_be_quick(self, count: int) -> bool:
-        """Whether a connection has brought so many bytes well within the time that shows it to be slow."""
-        return count < self.best_bytes_per_s * WINDOW_S / 4
+        self.has_been_slow = False
+        """Whether any read has taken a whole window."""
 
     async def read(self, name: str, open_at: Opener, start: int, end: int) -> AsyncGenerator[Buffer]:
         """Exactly that range, on as many connections as it takes."""
@@ -91,6 +89,7 @@ class _Pace:
         """Whether to try a new connection. Raises if that has not helped, and no other is faster."""
         if self._waited_s < WINDOW_S:
             return False
+        self._streams.has_been_slow = True
         own = self._bytes / self._waited_s
         together = (self._streams.received - self._received_before) / self._waited_s
         self._begin_window()
