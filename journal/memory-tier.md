@@ -74,13 +74,35 @@ So a fetch's first servers still rely on the rule of 60 s, and each fetched byte
 - **A resident file gets no grace.** It is looked at before every pin and launch. Under heavy pressure a start can therefore hash the same block twice.
 - **`fault pause` spares the mapper.** A frozen holder of a lease keeps a writer waiting for 45 s. On a real frozen machine there is no such writer.
 
+## Figures
+
+All are from a 32-core machine that had more to do than it had cores, so they show sizes and no more. `python -m bench.agent_memory resident` times the first table.
+
+| From the request to `running`, 8 GB on ext4, last read over a minute ago | First pin | Median of 20 more |
+|---|---|---|
+| First version: after a fetch; after a re-read | 262 ms; 116 ms | 80 ms; 69 ms |
+| Holes searched for in four threads | 920 ms; 882 ms | 96 ms; 89 ms |
+| Holes hashed in the background | 91 ms; 112 ms | 92 ms; 122 ms |
+
+We put the slow first pins down to holes from compaction, which other programs were causing, but did not count the holes. A file with a few holes is now mended 2 s after
+the agent has noticed. The load was too uneven to show what the four threads gain.
+
+| 4 GB in 8 files, 16 cores, two runs | Plain | Mapped |
+|---|---|---|
+| Re-read from the disk | 0.84, 0.80 s | 0.87, 0.86 s |
+| Re-read from the page cache | 0.16, 0.16 s | 0.47, 0.46 s |
+| A look, in one thread, at pages that were read; that were written | | 4 to 6 ms; 15 to 19 ms |
+
+So the first pin after an agent's restart is three times slower than before if the copy is still cached. Each change of protection takes the mapper's address space for itself.
+
 ## Tests
 
 `tests/agent/test_residency.py` runs against the kernel, on ext4 and XFS: four kinds of writer with the time stamps put back, a writer who was there first, one who comes behind the hash,
 and a memory cgroup at five limits with every page rotten beneath the cache. Swap was not tried. `test_real_memory.py` does the same with real agents and a restart, and
 `test_random_lives.py` mixes rot, reclaim and direct runtimes into its random faults.
 
-The random lives found one mistake. A pin for a direct runtime was satisfied by a recent read of the disk alone, and a cached start that shared the check with it then
-skipped its look at the mappings. Now such a check needs both.
+The random lives found real mistakes. A pin for a direct runtime was satisfied by a recent read of the disk alone, and a cached start that shared the check with it then
+skipped its look at the mappings. With more seeds they found that a read from the disk, or a pass that began before the file was mapped, could also stand in
+for the look. Now only a look passes a resident file, and a direct pin that must read the disk unmaps its files first.
 
 We also found that a lease's signal goes to the thread that took the lease, and is lost if that thread has ended. Leases now name the process as their owner.

@@ -36,6 +36,12 @@ We considered renaming the folder first and marking it whole later, which would 
 
 The kernel still slows a writer whose dirty pages pass `vm.dirty_ratio`, 20% of the available memory by default. The part of a copy beyond that arrives at the disk's rate.
 
+## Figures
+
+`python -m bench.agent_memory slow-disk` caps the disk at a quarter of the link's rate. With 1 GB at 2 Gbit/s, the server was ready after 6.7 and 7.1 s, and the copy was
+listed after 16.8 s. The machine was so busy that the same start with no cap on the disk took 5.7 to 12.5 s, against the link's 4 s. From the last verified byte to the launch
+took 46 to 118 ms over all our runs. Locking took one thread 0.21 s for 4 GB, so it is shared among four.
+
 ## Many small files
 
 5,000 files of 4 kB on ext4, on a busy machine, two runs each:
