@@ -60,7 +60,7 @@ throttle, the probe and the pause. Nine machines in namespaces, 100 Mbit/s, a qu
 | Paced, with 1.1 even shares at least | 1.20; 1.16 and 1.24 on a busy host | 1.17; 1.20 and 1.24 on a busy host |
 
 So the two are now alike, but **a near origin lost a tenth** in this case. A likely cause is that a paced flow does not yield: a reader that is ahead keeps its own queue full, where
-the throttle went down to 0.3 of a share. A lower least rate was tried only on an overloaded host, which showed nothing.
+the throttle went down to 0.3 of a share. The least rate has since been lowered to 0.65 of a share, and this case was not run again.
 
 ## A client that panics
 
