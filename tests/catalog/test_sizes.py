@@ -83,8 +83,8 @@ async def test_a_log_with_a_record_that_etcd_cannot_read_is_repaired(
 ) -> None:
     with monkeypatch.context() as patch:
         # As release 0.3.0 wrote it.
-        for module in ("etcd", "process"):
-            patch.setattr(f"weightline.catalog.{module}.MAX_TRANSACTION_BYTES", 256 << 20)
+        for module in ("client", "supervisor.process"):
+            patch.setattr(f"weightline.etcd.{module}.MAX_TRANSACTION_BYTES", 256 << 20)
         patch.setattr(staging, "is_too_large", lambda writes: False)
         async with running_replicas(tmp_path) as replicas:
             await replicas.write(note("before"))

@@ -256,6 +256,10 @@ def _normalise_table(
         from difflib import get_close_matches
 
         near = get_close_matches(name, fields, n=1, cutoff=0.55)
+        # A unit that was left out is the commonest slip.
+        near = [key for key in fields if key in (f"{name}_bytes", f"{name}_s", f"{name}_bytes_per_s")][
+            :1
+        ] or near
         fix = f"did you mean `{near[0]}`?" if near else f"the keys are {', '.join(fields)}"
         raise ValueError(f"`{prefix}{name}` is not a known key; {fix}")
     if missing := [f"`{prefix}{name}`" for name in fields if fields[name].required and name not in table]:

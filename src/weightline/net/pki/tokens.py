@@ -2,6 +2,7 @@
 
 import logging
 import os
+import threading
 from hmac import compare_digest
 from typing import Literal
 
@@ -17,6 +18,7 @@ _ROLES: tuple[TokenRole, ...] = ("admin", "start", "read", "metrics", "join")
 class TokenFile:
     def __init__(self, path: str) -> None:
         self._path = path
+        self._reloading = threading.Lock()
         self._stamp = self._read_stamp()
         self._tokens = load(path, Tokens)
 
@@ -34,8 +36,10 @@ class TokenFile:
         return self._tokens.join
 
     def _reload(self) -> None:
-        stamp = self._read_stamp()
-        if stamp != self._stamp:
+        """A thread that finds another one reloading waits, or it would answer from the old tokens."""
+        with self._reloading:
+            if (stamp := self._read_stamp()) == self._stamp:
+                return
             self._stamp = stamp
             try:
                 self._tokens = load(self._path, Tokens)
