@@ -54,7 +54,8 @@ class CopyIndex:
 
     def some_of(self, machines: Mask) -> list[MachineEntry]:
         """A few to compare. Only one once the call's effort is spent, since a start has to go somewhere."""
-        chosen = sample(machines, COMPARED_MACHINES if self.effort > 0 else 1, self.rng)
+        spent = self.effort <= 0 < machines
+        chosen = [machines.bit_length() - 1] if spent else sample(machines, COMPARED_MACHINES, self.rng)
         self.effort -= len(chosen)
         return [self.fleet.hosts[index] for index in chosen]
 

@@ -35,10 +35,9 @@ class SharedFiles:
 
     def relatives(self, version: VersionState) -> list[tuple[VersionState, int]]:
         """The few that arrived last, each with the bytes that it shares."""
-        found: dict[VersionState, None] = {}
-        for digest in self._sample(version) if version.record else ():
-            if group := self._held_with.get(digest):
-                found |= dict.fromkeys(islice(reversed(group), _SAMPLED + 1))
+        groups = filter(None, map(self._held_with.get, self._sample(version) if version.record else ()))
+        shared = [group for group in groups if len(group) > (version in group)]
+        found = {other: None for group in shared for other in islice(reversed(group), _SAMPLED + 1)}
         found.pop(version, None)
         return [(other, self._shared_bytes(version, other)) for other in islice(found, _SAMPLED)]
 

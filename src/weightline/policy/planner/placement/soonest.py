@@ -54,7 +54,7 @@ class SoonestReady:
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
                 if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
                     best, least = [Choice(host, seconds, why)], cost
-                if harm_s <= NEGLIGIBLE_SHARE**2 * fetch_s:
+                if harm_s <= NEGLIGIBLE_SHARE**2 * fetch_s or self._index.effort <= 0:
                     break
             if least[0] <= NEGLIGIBLE_SHARE * fetch_s:
                 break
