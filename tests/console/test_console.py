@@ -104,7 +104,7 @@ def test_a_burst_from_its_first_byte_to_idle_copies(cluster, page):
 
 def test_names_stay_text_in_a_fleet_of_2000(page):
     answer_snapshots(page, lambda: made_up_snapshot(2000, 0.5, version=MARKUP))
-    expect(page.locator("#totals")).to_contain_text("of 2,000")
+    expect(page.locator("#totals")).to_contain_text(re.compile(r"of 2,000 · \d+ silent · \d+ set aside"))
     expect(page.locator("#bursts")).to_contain_text(MARKUP)
     assert page.locator("main img").count() == 0
     await_on_map(page, FETCHING)
@@ -169,6 +169,16 @@ def test_the_p99_wait_and_why_a_start_was_slow(cluster, page):
     expect(page.locator("#sources")).to_contain_text("At the origin")
 
 
+def test_a_roll_names_the_version_that_it_replaces(cluster, page):
+    for version in ("roll:old", "roll:new"):
+        publish(cluster, version, 10_000, warm=0)
+    with cluster.client() as client:
+        client.wait_for_deployment(client.scale("rolled", "roll:old", 2, gpus=0), PATIENCE_S)
+        client.scale("rolled", "roll:new", 2, gpus=0, runtime="crash")
+        expect(page.locator("#deployments")).to_contain_text(re.compile("roll:new.*replacing roll:old"))
+        client.delete_deployment("rolled")
+
+
 def test_a_silent_machines_server_is_not_counted_and_is_then_lost(up):
     cluster = up(machines=2, controllers=1, gpus=1)
     access = ClusterFile.load(cluster.layout.cluster_file)
@@ -177,7 +187,7 @@ def test_a_silent_machines_server_is_not_counted_and_is_then_lost(up):
     with browser_page() as page:
         page.goto(f"{access.api[0]}/#view=starts&show=unserved&token={access.token}")
         cluster.fault("kill", first.machine)
-        expect(page.locator("#totals")).to_contain_text("1 of 21 silent")
+        expect(page.locator("#totals")).to_contain_text("Machines ready1of 2 · 1 silent")
         expect(page.locator("#totals")).to_contain_text("Servers running11 not answering")
         weightline_json("declare-dead", first.machine, cluster=cluster)
         expect(page.locator("#start-list a.start")).to_contain_text([re.compile(f"{first.id}lost")])

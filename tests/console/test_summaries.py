@@ -63,6 +63,15 @@ def test_failures_stay_in_view_beside_later_bursts():
     assert bursts_of(crashed, made(1, 20, State.QUEUED)) == [(0, 1, 0), (0, 0, 1)]
 
 
+async def test_an_old_server_that_is_lost_now_is_a_recent_failure():
+    lost = made(0, NOW - 86_400, State.LOST, running_at=NOW - 86_390, ended_at=NOW - 1)
+    refused = made(1, NOW - 60, State.REFUSED, ended_at=NOW - 60)
+    api = api_over([lost, refused])
+    assert (await waits.read_waits(api, waits.WaitsQuery())).reasons == {"lost": 1, "refused": 1}
+    listed = await waits.search_starts(api, waits.SearchQuery(show="unserved"))
+    assert listed.items == [lost.name, refused.name]
+
+
 async def test_waits_and_lists_agree_with_a_plain_count():
     rng, starts = random.Random(1), []
     for number in range(5000):
@@ -72,13 +81,16 @@ async def test_waits_and_lists_agree_with_a_plain_count():
         starts.append(made(number, at, State.FAILED if number % 10 == 0 else State.RUNNING, **outcome))
     api, recent = api_over(starts), [start for start in starts if start.created_at >= NOW - 3600]
 
+    failures = sorted(((start.ended_at, start.name) for start in starts if start.ended_at), reverse=True)
     found = await waits.read_waits(api, waits.WaitsQuery())
     ready = [start.running_at - start.created_at for start in recent if start.running_at]
     assert [found.overall.p50, found.overall.p99] == list(
         np.quantile(ready, [0.5, 0.99], method="inverted_cdf")
     )
     assert sum(column.waits.count for column in found.columns) == len(ready)
-    assert sum(column.unserved for column in found.columns) == len(recent) - len(ready)
+    assert sum(column.unserved for column in found.columns) == sum(at >= NOW - 3600 for at, _ in failures)
+    failed = await waits.search_starts(api, waits.SearchQuery(show="unserved", before=failures[9][1]))
+    assert failed.items == [id for _, id in failures[10:60]]
 
     recent.sort(key=lambda start: start.created_at - (start.running_at or start.ended_at))
     slowest = await waits.search_starts(api, waits.SearchQuery(show="slowest"))

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from weightline.controller.api.index import StartSummary
-from weightline.controller.api.waits import UNSERVED
 from weightline.records.starts import State
 
 
@@ -35,7 +34,7 @@ class Bursts:
             self._close([burst] if burst else ())
             burst = self._latest[start.version] = Burst(start.version, start.created_at)
         burst.until = max(burst.until, math.inf if start.wait_s is None else start.created_at + start.wait_s)
-        if start.state in UNSERVED:
+        if start.failed_at:
             burst.failed.append(id)
         elif start.state in (State.QUEUED, State.PLACED):
             burst.waiting.append(id)

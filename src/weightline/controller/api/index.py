@@ -19,6 +19,8 @@ from weightline.records.versions import Version
 Term = tuple[str, str | None]
 """A field and its value."""
 
+UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
+
 _EVERY_START: Term = ("", None)
 _BEYOND_ALL_IDS = "\U0010ffff"
 
@@ -59,6 +61,8 @@ class StartSummary(Data):
     wait_s: float | None
     """Until it was ready or gave up. None while it waits."""
     ready: bool
+    failed_at: float | None
+    """When it was refused, failed or lost."""
 
     def text(self) -> str:
         words = (self.state, self.version, self.machine, self.deployment, self.pod, self.code)
@@ -115,6 +119,7 @@ class StartIndex:
             start.created_at,
             None if waited_until is None else max(0.0, waited_until - start.created_at),
             start.running_at is not None,
+            (start.ended_at or start.created_at) if start.state in UNSERVED else None,
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

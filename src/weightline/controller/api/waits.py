@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from weightline.controller.api.context import Api
-from weightline.controller.api.index import StartSummary
+from weightline.controller.api.index import UNSERVED, StartSummary
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.records.starts import State, start_id
@@ -19,13 +19,11 @@ COLUMNS = 60
 PAGE_ROWS = 50
 SCAN_BATCH = 500
 MAX_AGE_S = 15.0
-UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
 
 _SHOWN: dict[str, Collection[State]] = {
     "all": tuple(State),
     "waiting": (State.QUEUED, State.PLACED),
     "live": LIVE_STATES,
-    "unserved": UNSERVED,
 }
 
 routes = Routes()
@@ -57,7 +55,7 @@ class Column(View):
 
 
 class Waits(View):
-    """Of the starts that were requested in the window. `reasons` counts the refused, failed and lost."""
+    """The waits of starts that were requested in the window, and the `reasons` of those that failed in it."""
 
     window_s: int
     overall: Quantiles
@@ -83,7 +81,7 @@ async def read_waits(api: Api, query: WaitsQuery) -> Waits:
 async def search_starts(api: Api, query: SearchQuery) -> FoundStarts:
     """The console's list of starts. Its shape may change in any release."""
     await api.catch_up()
-    search = _slowest if query.show == "slowest" else _newest
+    search = {"slowest": _slowest, "unserved": _latest_failures}.get(query.show, _newest)
     key = query.search, query.show, query.before, query.window_s
     ids = await api.shared.get(key, lambda: search(api, query), MAX_AGE_S)
     starts = await api.read_starts(ids[:PAGE_ROWS])
@@ -110,15 +108,21 @@ async def _waits(api: Api, window_s: int) -> Waits:
     unserved = [0] * len(columns)
     by_source: defaultdict[str, list[float]] = defaultdict(list)
     reasons: Counter[str] = Counter()
+
+    def column_of(at: float) -> int:
+        return max(0, min(COLUMNS, int(at // step_s) - first))
+
+    # A server that was requested days ago may have been lost just now.
+    async for batch in _scan(api, UNSERVED):
+        for _, start in batch:
+            if start.failed_at and start.failed_at >= now - window_s:
+                unserved[column_of(start.failed_at)] += 1
+                reasons[start.code or start.state] += 1
     async for batch in _scan(api, tuple(State), now - window_s):
         for _, start in batch:
-            column = max(0, min(COLUMNS, int(start.created_at // step_s) - first))
-            if start.state in UNSERVED:
-                unserved[column] += 1
-                reasons[start.code or start.state] += 1
             # As in the metrics, a start with no source was adopted, or made by release 0.3.0.
             if start.ready and start.source and start.wait_s is not None:
-                columns[column].append(start.wait_s)
+                columns[column_of(start.created_at)].append(start.wait_s)
                 by_source[start.source].append(start.wait_s)
     parts = await api.pacer.collect(map(_quantiles, [*columns, *by_source.values()]))
     return Waits(
@@ -152,6 +156,19 @@ async def _newest(api: Api, query: SearchQuery) -> list[str]:
         if len(found) > PAGE_ROWS:
             break
     return found
+
+
+async def _latest_failures(api: Api, query: SearchQuery) -> list[str]:
+    """In order of failure, not of request."""
+    before = (math.inf, "")
+    if query.before:
+        failed_at = api.starts.summary(query.before).failed_at if query.before in api.starts else None
+        before = (failed_at or 0.0, query.before)
+    latest: list[tuple[float, str]] = []
+    async for batch in _scan(api, UNSERVED):
+        ranks = ((start.failed_at or 0.0, id) for id, start in _matching(batch, query.search))
+        latest = heapq.nlargest(PAGE_ROWS + 1, [*latest, *(rank for rank in ranks if rank < before)])
+    return [id for _, id in latest]
 
 
 async def _slowest(api: Api, query: SearchQuery) -> list[str]:

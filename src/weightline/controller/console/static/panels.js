@@ -47,7 +47,7 @@ export function totals(machines, rates, waits) {
         waits?.overall.count ? `p50 ${seconds(waits.overall.p50)} · ${plural(waits.overall.count, "start")}` : "")),
     link(startsLink({ show: "unserved" }), failed ? "card.alarm" : "card",
       ...parts(`Failed, last ${span}`, waits ? count(failed) : "–", "refused, failed or lost")),
-    tile("Machines ready", `${count(inState("ready"))} of ${count(machines.length)}`, phrases(...unready),
+    tile("Machines ready", count(inState("ready")), phrases(`of ${count(machines.length)}`, ...unready),
       bar(machines.length, [inState("ready"), "running"], [inState("cordoned", "draining"), "held"],
         [inState("set aside"), "aside"], [machines.length - heard.length, "trouble"])),
     tile("Servers running", count(running), phrases(waiting && `${count(waiting)} on the way`, doubted && `${count(doubted)} not answering`),

@@ -11,7 +11,7 @@ export const orElse = (items, text) => (items.length ? items : [el("p.empty", te
 // A long name is cut in the middle, so that a version keeps its tag.
 export function name(text) {
   const cut = Math.max(text.includes(":") ? text.lastIndexOf(":") : text.length - 6, text.length - 20, 0);
-  return Object.assign(el("span.name", el("span", text.slice(0, cut)), el("span", text.slice(cut))), { title: text });
+  return Object.assign(el("span.name", cut > 0 && el("span", text.slice(0, cut)), text.slice(cut)), { title: text });
 }
 
 export function link(change, spec, ...children) {

@@ -59,18 +59,19 @@ export function reasons(waits) {
 }
 
 export function list({ items, more, now }) {
+  const byFailure = chosen.show === "unserved";
   const item = (start) => {
     const { progress, reason } = start;
     const note = reason
       ? el(start.ended_at ? "span.note.failure" : "span.note.warning", reason.message)
       : el("span.note.dim", progress ? `${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}` : SOURCES[start.source] ?? "");
     return marked(link({ start: start.id }, "item.start",
-      dim(clock(start.created_at)), el("div", name(start.version), el("span.note.dim", holder(start) || start.id)), state(start),
+      dim(clock(byFailure ? start.ended_at : start.created_at)), el("div", name(start.version), el("span.note.dim", holder(start) || start.id)), state(start),
       name(start.machine ?? ""), el("span", start.state === "refused" ? "" : seconds(waited(start, now))), note), start.id === chosen.start);
   };
   const pages = [chosen.before && link({ before: "" }, "", "Newest"), more && link({ before: items.at(-1)?.id ?? "" }, "", "Older")];
   return [
-    el(".item.start.titles", ...["Requested", "Version", "State", "Machine", "Wait", "Reason, or where the copy was"].map(dim)),
+    el(".item.start.titles", ...[byFailure ? "Ended" : "Requested", "Version", "State", "Machine", "Wait", "Reason, or where the copy was"].map(dim)),
     ...orElse(items.map(item), "No start matches."),
     el(".pages", ...pages.filter(Boolean)),
   ];
