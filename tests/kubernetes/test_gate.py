@@ -76,6 +76,7 @@ def shared(shared_up: Up, tmp_path_factory: pytest.TempPathFactory) -> Iterator[
         join_kubernetes(cluster, plane)
         publish(cluster, "small:1", 50_000, warm=0)
         with running_gates(cluster.layout.cluster_file, plane) as gates:
+            eventually(lambda: KubernetesCalls(client).read().allowed)
             yield Scene(cluster, client, plane, plane.client(), gates)
 
 
@@ -87,6 +88,7 @@ def scene(shared: Scene) -> Iterator[Scene]:
         shared.kube.delete(Pod, each.metadata.name, namespace=each.metadata.namespace, grace_period=0)
     for each in shared.kube.list(Node):
         shared.patch_node(each.metadata.name, {"spec": {"taints": None, "unschedulable": None}})
+    eventually(lambda: KubernetesCalls(shared.client).read().allowed == {"default": ("*",)})
     eventually(lambda: not list(shared.client.starts(state="live")))
     eventually(lambda: all(each and each.gpus == 8 for each in shared.described().values()))
 
@@ -246,8 +248,9 @@ async def test_a_pod_whose_copy_is_found_damaged_is_evicted(scene: Scene) -> Non
         bound = scene.kube.create(pod(name, version, gpus=1, gated=False, nodeName="m0"))
         reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
         volumes.send(writer, volumes.Acquire(name, version, owner_of(bound), spec_of(bound)))
-        while not isinstance(await volumes.receive(reader, volumes.Reply), volumes.Granted):
+        while isinstance(reply := await volumes.receive(reader, volumes.Reply), volumes.Waiting):
             pass
+        assert isinstance(reply, volumes.Granted), reply
         volumes.send(writer, volumes.Mounted(name))
         await volumes.receive(reader, volumes.Done)
     (copy,) = eventually(lambda: list(scene.client.copies(version="rots:1")))
