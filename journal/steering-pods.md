@@ -1,0 +1,35 @@
+# Steering Pods
+
+## The problem
+
+The Kubernetes scheduler spreads Pods with no regard to copies, and managed clusters do not let us configure it. A volume alone keeps the promises,
+but each Pod that lands beside no copy waits for a fetch, and nothing is fetched ahead of a burst. We wanted Pods to get the same planner as our own starts.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How to steer | A scheduling gate, then a nomination and a preferred affinity | An extender needs the scheduler's configuration. A required affinity cannot change, so a Pod waits for good if its node fills; it is the option `strict`. A preferred affinity alone put about a third of 300 Pods on the chosen node, because the scheduler samples |
+| A Pod's record | A start with an owner, which the gate creates and the node claims | A second kind of record, which would need its own purge, death, adoption and history |
+| Where free GPUs and suitable Nodes are kept | Committed in the machine's record, and shown to the planner as an ordinary machine with labels | Advice sent to the leader. A new leader would be blind until the gate controller noticed, and standbys could not explain a placement |
+| How selectors reach the planner | The gate controller evaluates each distinct set of constraints once, as a group, and a Node lists its groups | A list of Nodes with each Pod, which is 2,000 names a Pod and tells warming nothing. Our way has a cost too: the first Pod of a new group waits while the records of all its Nodes are rewritten |
+| Who counts a Pod's GPUs | Its start does, and the gate controller subtracts only Pods that have none | Subtracting every bound Pod, which rewrites a machine's record at each binding and counts a Pod twice until its start knows |
+| When to lift the gate | Half a second before the copy is whole, and earlier by the time that the scheduler needs to bind all waiting Pods at its default 50 calls a second | When the copy is pinned. Binding 300 Pods takes 4 s, which would come on top of the fetch. An early lift loses only the chance to move a fetch that is nearly done |
+| A Pod that is refused | It stays gated with the reason, unless it lacks only room | Lifting every gate. The Pod would hold its GPUs in `ContainerCreating` |
+| Two replicas | A Lease. The standby follows Nodes and Pods too | Both active. Every call can be repeated, but the patches would double, and two views of a Node would overwrite each other |
+
+## The gate controller's CPU
+
+Each Pod takes two patches and about five watch events. The figures are for one core, from `bench/kubernetes_gates.py`.
+
+| Version | Share of a core |
+|---|---|
+| lightkube as it comes | 46% at 100 Pods a second, on a busy host. Most of it was in httpcore, h11 and anyio |
+| aiohttp as its transport | 62 to 67% at 200 a second. The answers' p99 was 305, 602 and 660 ms |
+| Also patches sent directly, `managedFields` skipped, and fewer collections | 22% at 100 a second, on a busy host |
+
+## What was wrong at first
+
+A replaced Node was told by its new UID, and its machine forgotten if it was silent. But a machine takes 2 to 4 s to count as silent, and a Node
+that came back sooner had its new UID recorded, so the dead machine kept the name for good. The test of replaced Nodes found this. A machine now keeps
+the old UID until it has answered for 10 s under the new Node.
