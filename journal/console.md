@@ -57,3 +57,5 @@ in three runs on a crowded machine, without reads from etcd. The work is done in
 | Slowest of a week | 540, 598, 671 | 0.2 |
 
 On that crowded machine `bench.console_frames` gave 54 frames a second with 2,000 machines, and 46 with 10,000, in one run.
+
+The new fields are not free. Indexing 250,000 made-up starts took 1.26 s and 80 MB, against 0.93 s and 49 MB in 0.3.0 (one run each).
