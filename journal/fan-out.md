@@ -56,6 +56,8 @@ A chunk takes about 95 Python calls over both ends and none stands out, so the l
 
 ## Repair
 
+This section describes 0.3.0. [The fan-out at scale](fan-out-at-scale.md) says why its grafts and rebuilds were replaced.
+
 **By the receiver.** A dead machine frees one slot on each of its parents, exactly as many as it leaves orphans, and each
 of those parents has every stripe. So the planner tells each child beforehand which freed slot is its own, avoiding any
 that hangs from an orphan. Falling back to the grandparent, the obvious way, overloads it by up to 75%. With 5% killed
