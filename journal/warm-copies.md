@@ -33,10 +33,22 @@ versions that lost slots and machines that came free, and compares four machines
 | Learn the chance of a start from a table of features (throwaway simulator) | 6% less avoidable wait on GenAI, and nothing on ServeGen or mixed traffic | No: under a tenth |
 | Let running servers' copies leave memory (throwaway) | Between 7% better and 3% worse | No |
 | Skip loads of trifling value | A floor of 0.01 on what is displaced. 0.1 made no difference to the wait. With none, the simulator spent minutes on loads | 0.01 |
-| The cost of breaking up an idle machine, on GenAI | One fetch over the idle machines: 0.46 points more refusals than the rival. Three: 0.22. Eight: 0.02, but 3% more wait | Three |
-| Cap on fetching ahead | 0.3.0 trusted a burst to grow 15-fold, and fetched 2.5 times the bytes for four steps of 75. Counting 15 for each clump of requests, and 60% of the starts so far, serves steps and ramps alike | The second |
+| The cost of breaking up an idle machine, on GenAI | One fetch over the idle machines: 0.46 points more refusals than the rival. Three: 0.22. Eight: 0.02, but 3% more wait. On 2,000 machines at 80% load, three gave 0.33 points more, and a cost that follows the share of idle machines 0.07 | Three, or that share |
+| Cap on fetching ahead | 0.3.0 trusted a burst to grow 15-fold, and fetched 2.5 times the bytes for four steps of 75. Counting 60% of the starts so far, and a number for each clump of requests, serves steps and ramps alike. On `mixed-65`, 15 a clump gave 0.219 s and 35 gave 0.184 s. More patience gave 0.164 s, but took steady lone starts for bursts and moved up to a quarter more bytes. A longer horizon ran out of credit: 0.461 s | The second, with 35 |
 
 ## Wrong guesses
 - We expected a lower price to close the gap to the throwaway on ServeGen. At 0.4 it moved a fifth more bytes and gained nothing. Part of the gap is
   that the throwaway keeps a copy in memory after its disk has evicted it, which no agent can do.
 - We expected a tighter budget to cost wait and save bytes. For bursts it cost wait and saved nothing.
+- We expected the share of bytes to stay near 1.7 times the rival's. Where disks hold nearly everything, the rival fetches so little that the
+  overdraft alone is a large part of it: 2.5 times, over seven simulated hours of 40 machines.
+
+## What was given up
+The fetch wait on `mixed-65` and `mixed-80` is no longer 10 and 5 times below the rival's. 0.3.0 got there with standing copies for bursts, placed by
+the histograms and kept by the reserve, for 2.3 times the rival's bytes. Here bursts use up nearly all the credit, and no value is high enough
+to make such copies.
+
+## Whether the simulator agrees
+`capped-disks`, seeds 1 to 3, live against the mean of three simulated runs: 0.91 and 0.61 s, 1.72 and 1.31 s, 1.37 and 1.17 s. Only the last is within 20%.
+The host was overloaded in all three, and least in the last. In the first, the median start, which needs no read, took 0.16 s live against the 0.04 s
+that the simulator charges. The fetch waits were 0.47 and 0.45 s, 1.19 and 1.03 s, and 1.02 and 0.75 s.

@@ -10,13 +10,12 @@ from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.settings import Feature
 
 _HORIZON_FETCH_TIMES = 1.5
-_STARTS_PER_CLUMP = 15.0
+_STARTS_PER_CLUMP = 35.0
 _GROWTH = 0.6
 """A burst is trusted to bring that many more starts for each clump so far, and this share of its size."""
-_CLUMP_S = 1.2
-"""Requests that were sent together arrive within about this long."""
 _MEMORY_S = 30.0
 _QUIET_GAPS = 3.0
+"""A burst is over once it has been quiet for this many of its usual gaps."""
 _SPARE_SHARE = 0.1
 _NEARLY_DONE_SHARE = 0.25
 
@@ -34,9 +33,7 @@ class BurstPrefetcher:
 
     def record(self, version: VersionState, count: int, now: float) -> None:
         clumps = self._clumps[version]
-        joins = clumps and now - clumps[-1][0] < min(
-            _CLUMP_S, NEGLIGIBLE_SHARE * self._index.rates.fetch_s(version)
-        )
+        joins = clumps and now - clumps[-1][0] < NEGLIGIBLE_SHARE * self._index.rates.fetch_s(version)
         began_at, earlier = clumps.pop() if joins else (now, 0)
         clumps.append((began_at, earlier + count))
 

@@ -10,8 +10,9 @@ from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 
-_LAST_IDLE_FETCHES = 3.0
-"""The cost of breaking up the last idle machine, the only one that can take a whole-machine replica."""
+_LAST_IDLE_MACHINES = 3
+_LAST_IDLE_SHARE = 0.07
+"""With this many machines idle, or this share, breaking one up costs a fetch: large replicas need them."""
 _FETCH_TOLL = 0.25
 """A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
 
@@ -50,7 +51,8 @@ class SoonestReady:
             for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
                 harm_s = self._values.stranded_s(host, version, gpus, now)
                 if idle & host.bit and gpus < host.gpus:
-                    harm_s += _LAST_IDLE_FETCHES * fetch_s / idle.bit_count()
+                    left, reserve = idle.bit_count(), _LAST_IDLE_SHARE * self._fleet.size
+                    harm_s += fetch_s * max(_LAST_IDLE_MACHINES / left, (reserve / left) ** 2)
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
                 if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
                     best, least = [Choice(host, seconds, why)], cost
