@@ -46,14 +46,16 @@ look like others' until their blocks are freed, and each dip would otherwise evi
 
 ## A warm Pod
 
-`bench/warm_pod.py` times a Pod from its creation to its container's first line, with a copy of 200 MB on ext4. These are the medians of three Pods of each kind in three runs, at raised priority on 32 cores
-that other work overbooked two to three times.
+`bench/warm_pod.py` times a Pod from its creation to its container's first line, with a copy of 200 MB on ext4. These are the medians of three or four Pods of each kind, on 32 cores that had other work.
+In the first three runs that overbooked them two to three times, and the benchmark's priority was raised.
 
 | Run | No volume | With a volume | With the gate too | From the claim to the mount |
 |---|---|---|---|---|
 | 1 | 0.21 s | +0.30 s | +0.36 s | 0.02 to 0.03 s |
 | 2 | 0.26 s | +0.31 s | +0.33 s | 0.03 s |
 | 3 | 0.49 s | +0.75 s | +0.74 s | 0.07 to 0.11 s |
+| 4 | 0.22 s | +0.30 s | +0.33 s | 0.03 s |
+| 5 | 0.28 s | +0.30 s | +0.44 s | 0.03 to 0.05 s |
 
 Our share is the last column. The rest matches the 300 ms at which the kubelet polls for a Pod's volumes, of whatever kind, so a Pod that misses one poll waits for the next.
 That is why the two commits before a mount were left as they are. A copy whose pages have left memory is read again first, which for 2 GB took 1.5 s on that host.
