@@ -65,7 +65,8 @@ class Installation:
         shards = [min(_SHARD_BYTES, size - offset) for offset in range(0, size, _SHARD_BYTES)]
         sizes = {f"shards/{index}.bin": each for index, each in enumerate(shards)} | {"config.json": 100}
         source = write_model(self.cluster.root / "sources" / version.replace("/", "+"), sizes, version)
-        self.client.publish(version, str(source), warm=0)
+        # In a process of its own: the storage library keeps its threads on the network where they began.
+        self.cluster.run("publish", version, source, "--warm", 0)
         return sha256_of_files(source)
 
     def create(self, name: str, *versions: str, namespace: str = "default", **options: Any) -> None:

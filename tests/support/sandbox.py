@@ -55,7 +55,10 @@ class Sandbox:
 
     @contextmanager
     def network(self) -> Iterator[None]:
-        """Meanwhile this thread, and the threads and processes that it starts, use the network inside."""
+        """Meanwhile this thread, and the threads and processes that it starts, use the network inside.
+
+        Threads that exist already stay on the host's, so use no library that keeps a pool of them.
+        """
         with open("/proc/thread-self/ns/net") as own, open(f"/proc/{self.init.pid}/ns/net") as other:
             _join_network(other.fileno())
             try:
