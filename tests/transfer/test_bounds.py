@@ -131,7 +131,7 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
     origin_client_threads = 2 + 2 * (origin_reader.MAX_READS + pool.MAX_THREADS)
     assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
     # A connection that waits holds one sealed chunk. The fetches and the interpreter take the rest.
-    assert peak_bytes < upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES + 400e6
+    assert peak_bytes < upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES + 350e6
     for copy in Path(busy.config.dir).iterdir():
         assert copy.read_bytes() == model.content[model.digest("w")]
         copy.unlink()

@@ -8,7 +8,6 @@ import ctypes
 import mmap
 import weakref
 from collections import defaultdict
-from contextlib import suppress
 from functools import cache
 from typing import Any
 
@@ -16,8 +15,7 @@ SMALL_BYTES = 16 * 1024
 """Up to this size, the ordinary allocator is quicker."""
 HEADROOM_BYTES = 4096
 """Blocks are a power of two and this much, which leaves room for a frame's header and tag."""
-HUGE_PAGE_BYTES = 2 * 1024 * 1024
-MAX_SPARE_BYTES = 256 * 1024 * 1024
+MAX_SPARE_BYTES = 128 * 1024 * 1024
 """Of each size."""
 
 
@@ -48,20 +46,10 @@ def take(size: int) -> memoryview:
     try:
         block = spare.pop()
     except IndexError:
-        block = _new_block(block_bytes)
+        block = mmap.mmap(-1, block_bytes, mmap.MAP_PRIVATE)
     loan = _loan_type(block_bytes).from_buffer(block)
     loan.block, loan.spare = block, spare
     return memoryview(loan).cast("B")[:size]
-
-
-def _new_block(size: int) -> mmap.mmap:
-    if size < HUGE_PAGE_BYTES:
-        return mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    # Linux aligns a mapping for huge pages only if its length is a multiple of theirs.
-    block = mmap.mmap(-1, size - HEADROOM_BYTES + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
-    with suppress(OSError):
-        block.madvise(mmap.MADV_HUGEPAGE, 0, size - HEADROOM_BYTES)
-    return block
 
 
 @cache

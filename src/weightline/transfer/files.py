@@ -3,7 +3,6 @@
 import ctypes
 import errno
 import os
-import threading
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -119,8 +118,6 @@ class ArrivingFile(StoredFile):
         self.leftovers: bytearray | None = None
         """Hashes of the bytes that were there already, until the chunk list says which are right."""
         self._explain = explain
-        self._writing = threading.Lock()
-        """The kernel takes one write to a file at a time, and threads that queue there spin."""
 
     def holds(self, index: int) -> bool:
         return self.chunk_list is not None if index == CHUNK_LIST else bool(self.held[index])
@@ -150,8 +147,7 @@ class ArrivingFile(StoredFile):
         return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
 
     def write(self, first: int, chunks: Sequence[Buffer]) -> None:
-        with self._writing:
-            self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
+        self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
 
     def write_back(self, offset: int, length: int, *, wait: bool) -> None:
         """Sends that range from the page cache to the disk. It stays cached."""

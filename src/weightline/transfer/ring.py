@@ -10,7 +10,7 @@ from itertools import accumulate
 
 from weightline.transfer.frames import Frame
 
-RING_BYTES = 256 * 1024 * 1024
+RING_BYTES = 64 * 1024 * 1024
 
 
 class KeptFrame:
