@@ -9,12 +9,11 @@ turns at the interpreter lock a chunk. Nothing bounded its cores, and write-back
 
 | Change | Why | Its own gain |
 |---|---|---|
-| A ring of verified frames | No read-back, no second packing, and peers do not wait for the write | In a chain, 17 to 24 reads of the file for 2,048 chunks. Not timed alone |
-| One pool of buffers | A waiting connection held two runs | With 42 versions and 96 peers that never read: 590 MB before, 442 MB after, and 526 MB once runs could reach 16 MiB |
+| A ring of verified frames | No read-back, no second packing, and peers do not wait for the write | A relay read its files 16 to 24 times for 2,048 chunks. Not timed alone |
+| One pool of buffers | A waiting connection held two runs | With 42 versions and 96 peers that never read: 590 MB before, 442 MB after (526 MB with runs of 16 MiB) |
 | Frames that join chunks, up to 4 MiB by one stripe's rate | Fewer turns | None: 1.4 GB/s. The rate stayed too low for any chunks to join |
-| Up to 16 MiB, by the whole agent's rate | The same | 1.4 to 1.7 GB/s, in separate single runs beside bare loops of 7.0 and 5.6 |
+| Runs sized by the whole agent's rate | The same | 1.7 to 2.2 GB/s with runs of up to 16 MiB, which were taken back: see below. Not timed at 4 MiB |
 | CUBIC instead of BBR on fast, short paths | BBR cost a prototype a third of its rate | Not timed alone |
-| A lock around writes to one file | Threads that queue in the kernel spin: 1.5 against 0.19 s a GB in a prototype on ext4 | Not timed alone |
 | Write-back from the first 10 ms, in a window sized by the disk | The disk idled for half a second | Not timed alone |
 
 The ring lets a frame go as soon as every follower has it. A plain ring of fixed length is simpler, but then each buffer has left the
@@ -29,7 +28,19 @@ on the very cores that a server uses, and agents that share a host would need di
 
 - **Sealing and opening in place.** `cryptography` refuses buffers that overlap.
 - **One native loop.** Neither `cryptography` nor `blake3` has a C interface, and the system's OpenSSL 3.0 is four times slower at AES-GCM.
-- **Scheduling.** I guessed that woken threads were queueing behind busy ones. They spent 1.8 of about 20 thread-seconds so. Single runs of 4 GiB on 8 cores:
+- **Runs of 16 MiB in huge pages, with a lock around each file's writes.** I expected the interpreter lock to be the limit. But such runs
+  leave the cache: sealing and opening cost 0.45 s a GB each and hashing 0.5, four to six times the prototype's. All three were taken back
+  together, so their shares are unknown. In alternation with 0.3.0, with 24 stripes for the starts:
+
+  | Case | 0.3.0 | With these |
+  |---|---|---|
+  | The relay, GB/s; its bare loop has BBR and CUBIC in turn | 2.44, 2.33, 2.35; 5.7 to 6.2 | 1.73 (instrumented), 2.15, 2.11; 7.2 to 7.6 |
+  | 4.5 GB of BF16 from a holder to three, 10 Gbit/s | 4.05 s | 6.56 s |
+  | 4.5 GB from the origin to three, 50 Gbit/s | 4.54 s | 7.73 s |
+  | 4.5 GB from one holder; from three | 2.07 s; 2.61 s | 2.80 s; 3.38 s |
+
+  Three holders are slower than one here too, for a fifth to a quarter more processor time. The cause is not known.
+- **Scheduling.** I guessed that woken threads were queueing behind busy ones. They spent 1.8 of about 20 thread-seconds so. Single runs of 4 GiB on 8 cores, with the long runs:
 
 | Variant | GB/s | CPU, s a GB |
 |---|---|---|
