@@ -126,10 +126,16 @@ def imposed(
     *nodes: str,
     began: float,
     ended: float,
+    size: float = 0,
 ) -> None:
-    """Add to a record that NODES were made slow from outside between two Unix times."""
+    """Add to a record that NODES were made slow from outside between two Unix times.
+
+    Args:
+        size: A delay's round trip in ms, a loss in percent, or a link's bytes a second.
+    """
+    unit = {"delay": "round_trip_ms", "loss": "percent", "slow-link": "rate"}.get(action, "size")
     recorder = Recorder(record / "imposed.jsonl", lambda: ended)
-    recorder.note("fault", action=action, nodes=nodes, began=began)
+    recorder.note("fault", action=action, nodes=nodes, began=began, **({unit: size} if size else {}))
 
 
 @app.command

@@ -137,10 +137,14 @@ class Local:
                     return False
             return True
 
-        async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
-            # Not through `insist`, whose hedged tries would each read the whole origin.
+        async def is_verified() -> bool:
+            """Not through `insist`, whose hedged tries would overlap. It also exits 1 after a full answer."""
             status, output = await caller.command("verify")
             caller.recorder.note("command", arguments=["verify"], status=status, output=output)
+            return '{"items":' in output
+
+        async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
+            await until(is_verified)
             await until(copies_are_whole)
 
 

@@ -259,6 +259,15 @@ BROKEN = [
     ("cordon_ignored", [fleet(49, "uncordon"), fleet(50, "cordon"), fleet(51, "uncordon")]),
     ("no_convergence", [{"kind": "exit", "at": 5, "node": "m0", "status": 1}]),
     ("slow_answer", [error(20, LIVE, 503, "catalog_unavailable", sent=9)]),
+    ("slow_answer", [call(25, LIVE, sent=14, controller="c1"), SLOW_C1 | {"round_trip_ms": 300}]),
+    (
+        "start_lost",
+        [
+            fault(150, 160, "fill", "catalog"),
+            error(170, "GET /v1/starts/s", 404, "unknown_start"),
+            call(171, "GET /v1/starts/s", start("stopped")),
+        ],
+    ),
     ("bad_answer", [error(20, LIVE, 500, "internal")]),
     ("no_reason", [event(5, start("refused", id="t"))]),
     ("silent_start", queued_for(12, lambda _: start("queued"))),
@@ -334,6 +343,10 @@ def test_a_running_server_must_outlast_its_agent(action, excuses):
         ([fault(120, 135, "slow-disk")], False),
         ([fault(120, 135, "delay")], False),
         ([fault(120, 135, "delay"), fault(121, 122, "kill", "c0")], True),
+        ([fault(120, 135, "delay") | {"round_trip_ms": 300}, fault(121, 122, "kill", "c0")], False),
+        ([fault(120, 135, "loss") | {"percent": 30}], True),
+        ([fault(120, 135, "loss") | {"percent": 2}], False),
+        ([fault(120, 135, "slow-link") | {"rate": 1_250_000}], False),
         ([fault(120, 135, "clock_jump")], False),
     ],
 )

@@ -128,7 +128,8 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
                 threads.append(psutil.Process(child.pid).num_threads())
                 await asyncio.sleep(0.05)
         peak_bytes = int((await finishing)[0]) * 1024
-    origin_client_threads = 2 + 2 * (origin_reader.MAX_READS + pool.MAX_THREADS)
+    # This does not grow with the number of reads that may be in flight, which need no thread each.
+    origin_client_threads = origin_reader.client_threads() + 96
     assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
     # A connection that waits holds one sealed chunk. The fetches and the interpreter take the rest.
     assert peak_bytes < upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES + 350e6

@@ -68,6 +68,15 @@ def is_flood(start: Entry) -> bool:
     return start["runtime"] == UNDEFINED_RUNTIME and not start["deployment"]
 
 
+def is_mild(fault: Entry) -> bool:
+    """Such a link costs a call or a new connection only a second or two, so it excuses no missed limit."""
+    return (
+        fault.get("round_trip_ms", math.inf) <= 300
+        or fault.get("percent", 100) <= 2
+        or fault.get("rate", 0) >= 1_000_000
+    )
+
+
 def starts_in(call: Entry) -> list[Entry]:
     path = call["path"]
     has_starts = path.startswith(("/v1/starts", "/v1/stops", "/v1/lookups")) or path.endswith("/endpoints")
@@ -154,9 +163,10 @@ class History:
         return any(born < loss["reopened"] and loss["began"] < ended for loss in self.of["loss"])
 
     def may_have_expired(self, start: str, at: float) -> bool:
-        """A catalog that has been filled keeps few ended starts."""
-        ended = any(one.stage == ENDED for one in self.sightings.get(start, []))
-        return ended and any(fault["began"] < at for fault in self.troubles["catalog"])
+        """A catalog that has been filled keeps few ended starts. An expired one is never shown again."""
+        seen = self.sightings.get(start, [])
+        gone = any(one.stage == ENDED for one in seen) and all(one.sent <= at for one in seen)
+        return gone and any(fault["began"] < at for fault in self.troubles["catalog"])
 
     def known_from(self, start: str) -> float:
         """When the first call that showed this start was sent, or else its first event came."""
@@ -179,9 +189,12 @@ class History:
         return [call for call in self.calls(exactly, 200) if route(call) == exactly]
 
     def suffered(self, node: str, begin: float, end: float, actions: set[str]) -> bool:
-        """Whether one of these faults or operator's actions was on the node at any time in between."""
+        """Whether one of these faults or operator's actions was on the node in between, and was not mild."""
         return any(
-            fault["action"] in actions and fault["began"] <= end and begin <= fault["at"]
+            fault["action"] in actions
+            and fault["began"] <= end
+            and begin <= fault["at"]
+            and not is_mild(fault)
             for fault in self.troubles[node]
         )
 
@@ -197,6 +210,8 @@ class History:
 
     def _may_silence(self, fault: Entry) -> bool:
         """Delay does so only if the agent must connect again, which takes several round trips."""
+        if is_mild(fault):
+            return False
         if fault["action"] != "delay":
             return fault["action"] in UNHEARD
         return any(
