@@ -7,7 +7,7 @@
 Times run from the request to the last byte being verified and written. All are checked again afterwards.
 A burst that arrives at once also fetches on a tenth more machines, as the scheduler would, and its starts go
 to those that finish first. `healthy` figures leave out the slow and the killed, and count all the others,
-among them the spares that read the origin and so finish late.
+among them the spares that read the origin and may finish late.
 """
 
 import argparse

@@ -128,7 +128,8 @@ ahead of its slowest, and our median about 0.02 behind its median. Copies are co
 Every replica became ready, and SHA-256 matched on all 282 copies of the one fleet that was checked.
 
 The slowest start after deaths is worse than 0.3.0's at 200 Mbit/s, although the medians are level. Only two spares survive there, so some starts probably wait for a reader that has held its other stripes back.
-Holding them back only when chunks travel packed is the next thing to try, and after that pacing the reader by its own rate, which gave the best small burst.
+The same showed on one host, with 330 machines of which 5% were slow and 5% were killed: 1.22, 1.22 and 1.23, against 1.18, 1.09 and 1.29 before this work, with medians of 1.04 against 1.06 to 1.13.
+So readers now hold back only when chunks travel packed. That came after the runs in the table. The next thing to try is pacing the reader by its own rate, which gave the best small burst.
 
 ## Wrong guesses
 

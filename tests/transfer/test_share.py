@@ -96,13 +96,14 @@ def test_a_spare_leaves_room_on_its_link_for_the_plain_bytes_of_the_origin(strip
     choices = [routing.ORIGIN, *[Peer("a", "r", "a:1")] * (stripes - 1)]
     share, lacking, spare = LinkShare(1), [10**6] * stripes, Observed(choices=choices, spare=True)
     for _ in range(500):
-        while share.allowance(lacking, spare, 0.0) > 0:
+        while share.allowance(lacking, spare, True, 0.0) > 0:
             lacking[1] -= 100
         lacking[0] -= 1000
     from_origin, from_each_peer = 10**6 - lacking[0], 10**6 - lacking[1]
     packed = 0.67
     assert 0 < from_origin + (stripes - 1) * from_each_peer * packed <= stripes * from_origin * packed
 
-    assert share.allowance(lacking, Observed(choices=choices), 0.0) == math.inf
+    assert share.allowance(lacking, Observed(choices=choices), True, 0.0) == math.inf
+    assert share.allowance(lacking, spare, False, 0.0) == math.inf
     share.kept(True, 0.0)
-    assert share.allowance(lacking, spare, 0.0) == math.inf
+    assert share.allowance(lacking, spare, True, 0.0) == math.inf

@@ -71,13 +71,15 @@ class LinkShare:
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
         return even * self._origin_gain if even < FAST_BYTES_PER_S else math.inf
 
-    def allowance(self, lacking: Sequence[int], around: Observed, now: float) -> float:
+    def allowance(self, lacking: Sequence[int], around: Observed, packed: bool, now: float) -> float:
         """How many bytes the stripe may have asked for. It is limited only on a spare that reads the origin.
 
         The origin sends plain bytes, which take more of a link than packed ones, and a whole tree is as slow
         as its reader. So there the stripes that nobody waits for fall behind, to leave room for that one.
+        With plain chunks they do not, since deaths may yet make the burst need its spares.
         """
-        first = around.choices.index(ORIGIN) if around.spare and ORIGIN in around.choices else self._stripe
+        may_yield = packed and around.spare and ORIGIN in around.choices
+        first = around.choices.index(ORIGIN) if may_yield else self._stripe
         if first == self._stripe or around.choices[self._stripe] == ORIGIN or self._forwards(now):
             self._yielding_since, self._part = None, 1.0
             return math.inf

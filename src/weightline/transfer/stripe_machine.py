@@ -23,6 +23,8 @@ FINISH_PIECE_S = 1.0
 """A source that the plan has replaced may finish its piece: on a slow link, every one could be wasted."""
 RUN_S = 0.005
 """A run holds no more than arrives in this time, so on a slow link each chunk is forwarded by itself."""
+PACKED_BELOW = 0.95
+"""A stripe counts as packed if it takes less than this part of its bytes on the link."""
 MAX_ORIGIN_BACK_OFF_S = 4.0
 ORIGIN_TRIES = 3
 TOO_SLOW = 1 / 16
@@ -146,9 +148,10 @@ class StripeMachine:
             if choice != self._lagging:
                 self._lagging, self._source_lag = choice, Lag()
             return events.Open(choice, self._connect_timeout_s(now))
-        bytes_per_s = self.meter.read(now).plain_bytes_per_s
+        wire_bytes_per_s, bytes_per_s, *_ = self.meter.read(now)
+        packed = wire_bytes_per_s < PACKED_BELOW * bytes_per_s
         may_help = self.reading != ORIGIN
-        limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, now)
+        limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, packed, now)
         new, window = self._requests.top_up(
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
