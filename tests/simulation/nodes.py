@@ -53,11 +53,12 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
         "hear": lambda *_: None,
     }
     secrets = SimpleNamespace(randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex())
+    idle = SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None)
     stand_ins = {
         "core.Replica": lambda config: SimpleNamespace(**replica),
         "core.Catalog": lambda replica: FakeCatalog(consensus, replica),
-        "core.Recovery": lambda *_: SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None),
-        "core.Audit": lambda *_: SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None),
+        # The simulation has no origin.
+        **dict.fromkeys(("core.Recovery", "core.Audit", "core.OriginProbe"), lambda *_: idle),
         "core.Origin": lambda *_: SimpleNamespace(bucket=None, copies=None),
         "core.PartitionSwitch": lambda _: PROCESS.get(),
         "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
