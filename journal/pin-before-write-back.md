@@ -29,10 +29,17 @@ The price is a keeper's start-up, about 20 ms, as the prepared one cannot inheri
 
 ## When it is used
 
-Only if the disk has at least 64 MiB and half a second of work left. A running start whose copy is not yet listed is new to programs that read `/v1/copies`, and with less
+Only if the disk has at least 64 MiB and half a second of work left. With less
 there is little to gain. Pods, daemons and the `pin` runtime read the copy by its final path and have no keeper over the reader, so they wait.
 
 We considered renaming the folder first and marking it whole later, which would keep every path stable. But then `copies/` could hold a torn folder after a loss of power.
+
+At first `/v1/copies` left such a copy out, so a running start had no pin in view, and its `model_dir` did not exist. That broke a documented promise on any agent
+that may lock memory and whose disk is slower than its link. Now the inventory names these copies apart from the others, in the same commit as the placement or an earlier one.
+Nothing is planned on them, and the API shows them only with a pin. We did not put them in the report, since it could drop a copy before the catalog had it as synced.
+
+A symbolic link gives the staged folder its final path, and a restart removes the link unless a pin has survived. The commit unlinks it just before the rename.
+Exchanging the two would close that gap, but would leave a link to itself at the staged path, which peers and new servers try first.
 
 The kernel still slows a writer whose dirty pages pass `vm.dirty_ratio`, 20% of the available memory by default. The part of a copy beyond that arrives at the disk's rate.
 

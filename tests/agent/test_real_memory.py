@@ -97,7 +97,7 @@ class Machine:
         self.disk.rot((self.source / "weights").read_bytes()[40_960_000:][:64])
 
     def is_listed(self) -> bool:
-        return bool(list(self.client.copies()))
+        return any(copy.synced for copy in self.client.copies())
 
 
 @pytest.fixture
@@ -143,9 +143,14 @@ def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_after(machin
     if crash:
         machine.cluster.fault("crash", "m0")
         machine.restart()
-    assert not machine.is_listed() and not machine.copy.exists()
+    assert not machine.is_listed() and machine.copy.is_symlink()
+    assert machine.client.get_version("m:1").copies == 0
+    for (copy,) in (machine.client.copies(), machine.client.copies(version="m:1")):
+        assert copy.pins == (start.id,) and copy.path == start.model_dir
+        assert sha256_of_files(Path(copy.path)) == sha256_of_files(machine.source)
     machine.slow.unlink()
     eventually(machine.is_listed)
+    assert not machine.copy.is_symlink()
     assert [copy.pins for copy in machine.client.copies()] == [(start.id,)]
     assert machine.client.get_start(start.id).state is State.RUNNING
     assert sha256_of_files(machine.copy) == sha256_of_files(machine.source)
@@ -157,7 +162,7 @@ def test_a_failed_write_back_ends_the_server_and_the_next_start_gets_a_right_cop
     (start,) = machine.client.start("m:1", runtime="reader")
     eventually(lambda: machine.client.get_start(start.id).state is State.FAILED, PATIENCE_S)
     assert machine.client.get_start(start.id).reason.cause == "write_back_failed"
-    assert not machine.is_listed()
+    assert not list(machine.client.copies())
     machine.disk.fail_writes(False)
     machine.slow.unlink()
     eventually(lambda: "withdrew the copy" in machine.cluster.layout.log("m0").read_text())
@@ -172,7 +177,8 @@ def test_a_loss_of_power_behind_an_early_server_lists_nothing_and_the_next_start
         machine.cluster.fault("kill", "m0")
     machine.restart()
     eventually(lambda: machine.client.get_start(start.id).state is State.FAILED)
-    assert not machine.is_listed()
+    assert not list(machine.client.copies())
+    eventually(lambda: not machine.copy.is_symlink())
     machine.slow.unlink()
     machine.run("direct")
 

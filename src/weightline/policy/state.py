@@ -35,6 +35,8 @@ class CatalogState:
         self.versions: dict[str, Version] = {}
         self.machines: dict[str, Machine] = {}
         self.inventories: dict[str, Inventory] = {}
+        self.unsynced_on: dict[str, None] = {}
+        """The machines whose inventories have unsynced copies."""
         self.enrolments: dict[str, Enrolment] = {}
         self.starts: dict[str, Start] = {}
         self.deployments: dict[str, Deployment] = {}
@@ -93,6 +95,9 @@ class CatalogState:
             self.starts_of_deployment[new.deployment][new.name] = new
 
     def _index_inventory(self, machine: str, old: Inventory | None, new: Inventory | None) -> None:
+        self.unsynced_on.pop(machine, None)
+        if new and new.unsynced:
+            self.unsynced_on[machine] = None
         before = set(old.versions) if old else set()
         after = set(new.versions) if new else set()
         for version in before - after:

@@ -82,6 +82,8 @@ class Inventory(Data, tag="inventory"):
     versions: tuple[str, ...]
     copies_dir: str
     """The copy of a version is the folder `copy_folder(version)` in here."""
+    unsynced: tuple[str, ...] = ()
+    """Verified copies that are pinned before their write-back has ended. Nothing is planned on them."""
 
 
 def copy_folder(version: str) -> str:

@@ -201,6 +201,8 @@ class CopyView(View):
     machine: str
     path: str
     pins: tuple[str, ...]
+    synced: bool = True
+    """False for a pinned copy that is verified, but would not yet survive a loss of power."""
 
 
 class VerifyBody(Body):

@@ -150,7 +150,7 @@ class Disk:
                 files.own_file(self.path(step.path), step.bytes, before_copying=self.reclaimer.finish)
             case Rename():
                 with suppress(*[OSError] * step.optional), self.delays.timing():
-                    os.rename(self.path(step.existing), self.path(step.path))
+                    files.rename(self.path(step.existing), self.path(step.path))
             case Remove():
                 files.remove(self.path(step.path), self.reclaimer.unlink)
             case Sync():

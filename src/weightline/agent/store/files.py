@@ -64,6 +64,17 @@ def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
         unlink(path)
 
 
+def rename(existing: str, path: str) -> None:
+    """Unlike os.rename, it lets a folder replace a symbolic link."""
+    try:
+        os.rename(existing, path)
+    except NotADirectoryError:
+        if not os.path.islink(path):
+            raise
+        os.unlink(path)
+        os.rename(existing, path)
+
+
 def make_folder(path: str) -> None:
     status = status_of(path)
     if status is None or not stat.S_ISDIR(status.st_mode):

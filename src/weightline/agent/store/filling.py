@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 EARLY_PIN_BACKLOG = (64 * 1024 * 1024, 0.5)
 """A pin comes before the write-back only if the disk has at least so many bytes and seconds of work left.
 
-Otherwise there is little to gain, and a start that runs finds its copy listed.
+Otherwise there is little to gain.
 """
 
 T = TypeVar("T")
@@ -85,6 +85,8 @@ class Filling:
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
+        if behind:
+            await self._in_thread(self._link_final_path)
         return Fetched(self.order.job, stamps, behind)
 
     def cancel(self) -> None:
@@ -150,6 +152,13 @@ class Filling:
                 with files.open_file(self._disk.path(path)) as file:
                     files.settle_mode(file.fileno())
         return release(self._leases)
+
+    def _link_final_path(self) -> None:
+        """A pin may now come before the commit, and clients know only this path. Servers do without it."""
+        with suppress(OSError):
+            os.symlink(
+                f"../{self.order.folder}", self._disk.path(layout.copy_path(self.order.manifest.version))
+            )
 
     def _copy_repeats(self) -> None:
         """They get no stamp, so they are read before a pin."""

@@ -130,12 +130,13 @@ class Renderer:
         for start in self._state.starts_on.get(machine, {}).values():
             for version in start.spec.versions if start.placed_at is not None else ():
                 pins[version] = (*pins.get(version, ()), start.name)
-        for version in (
-            sorted(inventory.versions) if only is None else {only}.intersection(inventory.versions)
-        ):
+        unsynced = pins.keys() & inventory.unsynced
+        versions = (*inventory.versions, *unsynced)
+        for version in sorted(versions) if only is None else {only}.intersection(versions):
             if version > after:
                 path = f"{inventory.copies_dir}/{copy_folder(version)}"
-                yield views.CopyView(version, machine, path, tuple(sorted(pins.get(version, ()))))
+                pinned_by = tuple(sorted(pins.get(version, ())))
+                yield views.CopyView(version, machine, path, pinned_by, version not in unsynced)
 
     def is_serving(self, start: Start) -> bool:
         return start.state is State.RUNNING and self._core.telemetry.trouble(start) is None

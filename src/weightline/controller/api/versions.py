@@ -151,9 +151,8 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
     if query.machine is not None:
         machines = [query.machine] if query.machine >= last_machine else []
     elif query.version is not None:
-        machines = _in_order(
-            name for name in api.state.holders.get(query.version, ()) if name >= last_machine
-        )
+        holders = api.state.holders.get(query.version, {}).keys() | api.state.unsynced_on.keys()
+        machines = _in_order(name for name in holders if name >= last_machine)
     else:
         machines = chain([last_machine], api.names.after(Machine, last_machine))
     copies = (

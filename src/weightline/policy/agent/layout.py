@@ -12,7 +12,10 @@ from weightline.records.manifests import Manifest
 DISK_FORMAT = 2
 
 COPIES = "copies"
-"""A folder for each whole copy. A folder's arrival here is the commit of that copy."""
+"""A folder for each whole copy. A folder's arrival here is the commit of that copy.
+
+Before that, a copy that may be pinned during its write-back has a symbolic link here, to its staged folder.
+"""
 STAGING = "staging"
 """Folders that are being filled, repaired or deleted, and what abandoned fetches left."""
 MANIFESTS = "manifests"

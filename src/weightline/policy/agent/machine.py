@@ -62,7 +62,8 @@ class AgentState:
         self._fetched_bytes = self.wire_bytes = 0
         self._sequence = 0
         self._versions: tuple[str, ...] = ()
-        self._sent_versions: tuple[str, ...] | None = None
+        self._unsynced: tuple[str, ...] = ()
+        self._sent_versions: tuple[tuple[str, ...], ...] | None = None
         self._sent_report: Report | None = None
 
     def handle(self, event: events.Event, now: float) -> list[Action]:
@@ -79,13 +80,15 @@ class AgentState:
         # While the ledger is in doubt, a running server's copy and pin must not vanish from view.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
+            pinned = self.holdings.pinned() | self.holdings.recorded()
+            self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
         elif self.store.condition is Condition.BROKEN:
-            self._versions = tuple(sorted(self.holdings.pinned()))
-        versions = self._versions
-        if versions != self._sent_versions:
-            self._sent_versions = versions
+            self._versions, self._unsynced = tuple(sorted(self.holdings.pinned())), ()
+        versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
+        if (versions, unsynced) != self._sent_versions:
+            self._sent_versions = versions, unsynced
             self._sequence += 1
-            news.append(Inventory(name, self.incarnation, self._sequence, versions, self.settings.copies_dir))
+            news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, unsynced))
         work = (*self.store.work(), *self.verifier.work())
         report = Report(
             name,

@@ -44,6 +44,10 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
             inside = tree[top][below[0]]
             if stamp:
                 inside["".join(below[1:])] = stamp
+    # A link to a staged folder stands in for it until the commit, and is no copy.
+    stand_ins = [name for name in tree[layout.STAGING] if "" in tree[layout.COPIES].get(name, ())]
+    for name in stand_ins:
+        del tree[layout.COPIES][name]
     # A pin that came before the write-back is on a staged folder, whose flush is taken up again.
     early = ({*map(copy_folder, pinned)} & tree[layout.STAGING].keys()) - tree[layout.COPIES].keys()
     folders = tree[layout.COPIES] | {name: tree[layout.STAGING].pop(name) for name in sorted(early)}
@@ -70,6 +74,7 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
     stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
     ledger.used_bytes += stray_bytes
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
+    steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
     for name, files in tree[layout.STAGING].items():
         if name in folders or name in names:
             stray_bytes += _room(files.values()).bytes

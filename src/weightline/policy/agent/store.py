@@ -121,11 +121,15 @@ class Store:
         early = copy and copy.early and copy.stage is Stage.FLUSHING and copy.staged
         return copy if early else self.listed(version)
 
-    def may_be_sound(self, version: str) -> bool:
+    def is_unsynced(self, version: str) -> bool:
+        """Whether servers may be reading a copy that is not yet listed, and in which no fault is known."""
         copy = self.ledger.copies.get(version)
-        if copy and copy.exposed and not copy.committed:
-            return True
-        return self.condition is Condition.SURVEYING or self.listed(version) is not None
+        return copy is not None and copy.exposed and not copy.committed
+
+    def may_be_sound(self, version: str) -> bool:
+        return (
+            self.condition is Condition.SURVEYING or self.is_unsynced(version) or bool(self.listed(version))
+        )
 
     def unmap(self, files: Iterable[HeldFile], uncache: bool = False) -> None:
         self._stages.unmap(files, uncache)
