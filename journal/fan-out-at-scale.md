@@ -41,7 +41,7 @@ Hanging orphans on the freed slots changes the fewest connections, 4 a death. It
 that much later. Keeping the spare slot in the top rack added a level to every cold burst with two stripes. Dealing the stripes round all racks in turn,
 to even out a small fleet's work, left each rack one slot for the last stripes and made chains of 12; filling one rack after another is even enough.
 
-The planner was meant to shrink, and grew from about 1,150 lines to 1,290. Repairs are one mechanism where there were three, but the judge of slow
+The planner was meant to shrink, and grew from about 1,150 lines to 1,300. Repairs are one mechanism where there were three, but the judge of slow
 machines is all still there, and slow disks, spare readers and the choice of stripes are new.
 
 ## The missing 8%
