@@ -26,7 +26,10 @@ Each Pod takes two patches and about five watch events. The figures are for one 
 |---|---|
 | lightkube as it comes | 46% at 100 Pods a second, on a busy host. Most of it was in httpcore, h11 and anyio |
 | aiohttp as its transport | 62 to 67% at 200 a second. The answers' p99 was 305, 602 and 660 ms |
-| Also patches sent directly, `managedFields` skipped, and fewer collections | 22% at 100 a second, on a busy host |
+| Also patches sent directly, `managedFields` skipped, and fewer collections | 48 to 52% at 200 a second, where we had hoped to halve it. The p99 was 406, 417 and 735 ms, and the median 50 to 71 ms |
+
+In those last runs, on 2,000 Nodes, the whole tail is in the first two seconds, whose worst answers took 552 to 925 ms. That is when the Pods' group is new, and every
+machine's record is rewritten. After it, no answer took over 237 ms. A record for each group, in place of a list in each machine's record, should remove this; it is not built.
 
 ## What was wrong at first
 
