@@ -1,6 +1,7 @@
 """Telling a lossy link of this host's from a peer's."""
 
 import socket
+import time
 from random import Random
 
 import pytest
@@ -39,3 +40,21 @@ def test_the_kernels_counts_are_read() -> None:
             near.send(b"x")
             far.recv(1)
         assert counts_of(near) == (0, 3)
+
+
+def test_probes_of_a_peer_that_is_too_busy_to_read_are_not_loss() -> None:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as near,
+        server.accept()[0] as far,
+    ):
+        near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        near.send(bytes(20_000))
+        for turn in range(1, 25):
+            for _ in range(3):
+                near.send(bytes(300))
+            if turn % 5 == 0:
+                far.recv(1 << 20)
+            time.sleep(0.06)
+        time.sleep(0.3)
+        assert counts_of(near)[0] == 0

@@ -11,17 +11,18 @@ LEAST_RETRANSMITS = 2
 HOLD_S = 5.0
 """Loss comes at random, so a verdict stands for this long after it was last true."""
 
-_TCP_INFO = struct.Struct("=100xI52xI")
-"""`tcpi_total_retrans` and `tcpi_data_segs_out`."""
+_TCP_INFO = struct.Struct("=100xI52xI56xI")
+"""`tcpi_total_retrans`, `tcpi_data_segs_out` and `tcpi_dsack_dups`."""
 
 Counts = tuple[int, int]
-"""The segments that a connection has retransmitted, and all that it has sent."""
+"""The segments that a connection has lost, and all that it has sent."""
 
 
 def counts_of(connection: socket.socket) -> Counts:
+    """What the peer got twice was not lost. The kernel repeats up to a sixth while a peer is slow to read."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    retransmitted, sent = _TCP_INFO.unpack(info)
-    return retransmitted, sent
+    retransmitted, sent, duplicated = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    return retransmitted - duplicated, sent
 
 
 class LossWatch:
