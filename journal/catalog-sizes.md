@@ -13,8 +13,11 @@ such a batch with no request behind it.
 | **Store the parts, commit with a marker, then apply them** | Chosen. It is atomic for any batch, and the scheduler knows nothing of it. It writes twice, but only above 6 MiB |
 
 Every commit compares the marker as well as the fence, so a successor finishes the parts before it can write. Mirrors hold the parts back until
-the last. A leader of 0.3.0 ignores the marker. If one takes over in the middle of a staged commit, the rest is dropped. That needs a rolling upgrade,
-a batch of over 6 MiB and a crash within it, and 0.3.0 would have written an unreadable log there.
+the last.
+
+Release 0.3.0 ignores the marker. At first one of its controllers could take over in the middle of a staged commit, which was then left half applied. It compares the fence
+by its bytes, so the marker now comes with a fence that has one more field. That reads as the same fence and matches no comparison. The price is a wait: if the only upgraded
+controller dies inside a commit of over 6 MiB, nobody leads until it is back or another has been upgraded.
 
 ## Logs that are unreadable already
 

@@ -46,10 +46,16 @@ async def test_a_commit_of_any_size_is_seen_whole_and_survives_a_restart(replica
     assert not wal.has_unreadable_record(copy_of(replicas, "c1"))
 
 
-@pytest.mark.parametrize("restart", [False, True])
+async def campaign_as_release_0_3_0(etcd: Etcd, expected: Fence) -> None:
+    """It compares only the fence, and knows nothing of staged commits."""
+    old, new = (codec.seal(codec.FENCE_KEY, fence) for fence in (expected, Fence("c1", 10, 0)))
+    await etcd.swap(codec.FENCE_KEY, old, new)
+
+
+@pytest.mark.parametrize("successor", ["standby", "restart", "0.3.0"])
 @pytest.mark.parametrize("transactions", [2, 5, 7])
 async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
-    replicas: Replicas, monkeypatch: pytest.MonkeyPatch, transactions: int, restart: bool
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch, transactions: int, successor: str
 ) -> None:
     """It takes four transactions to store the parts, one for the marker and four to apply them."""
     await replicas.write(note("before"))
@@ -66,7 +72,9 @@ async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
         patch.setattr(etcd, "propose", propose_until_dead)
         await writer.commit(writer.fence, Fence("c0", 1, 1), heavy(70), 30)
     assert set(replicas.catalogs["c1"].state.demand) <= {"before"}
-    if restart:
+    if successor == "0.3.0":
+        await campaign_as_release_0_3_0(etcd, writer.fence)
+    if successor == "restart":
         await restart_all(replicas)
         await replicas.settled()
     else:

@@ -136,15 +136,15 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
     held: list[Any] | None = None
     async with aclosing(_watch(etcd, after)) as revisions:
         async for revision, events in revisions:
-            if held is None and len(events) == 1 and events[0].kv.key == staging.MARKER_KEY:
-                held = None if events[0].type else []
-            if held is None:
+            if held is not None:
+                held += events
+                if any(event.kv.key == codec.FENCE_KEY for event in events):
+                    yield revision, held
+                    held = None
+            elif events[0].kv.key == staging.MARKER_KEY and not events[0].type:
+                held = []
+            else:
                 yield revision, events
-                continue
-            held += events
-            if any(event.kv.key == codec.FENCE_KEY for event in events):
-                yield revision, held
-                held = None
 
 
 async def _watch(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:

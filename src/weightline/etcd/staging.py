@@ -3,6 +3,9 @@
 Such a commit is staged: its parts are first stored under `staged/`, where they change nothing. Writing the
 marker then commits it. From there on anyone can finish it, one part a transaction, and no other commit is let
 through until the last part has removed the marker. Mirrors apply all the parts as one change.
+
+Release 0.3.0 ignores the marker, so the fence is locked along with it: it reads as before, but is stored as
+other bytes, which no commit compares equal.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -29,7 +32,7 @@ _OVERHEAD_BYTES = 24
 class _Marker(Data):
     parts: int
     fence: bytes | None
-    """The fence that the commit replaces, as it is stored."""
+    """The locked fence that the commit replaces, as it is stored."""
 
 
 def is_too_large(writes: Iterable[Write]) -> bool:
@@ -71,11 +74,20 @@ async def commit(etcd: Etcd, fence: bytes | None, writes: Sequence[Write]) -> No
     Only the fence's holder may call this, since two commits that were staged at once would mix their parts.
     """
     staged = [(_part_key(index), part) for index, part in enumerate(parts_of(writes))]
-    for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), fence))]:
+    locked = fence and _locked(fence)
+    for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), locked))]:
         request = add_writes(guarded(fence), [(key, codec.seal(key, content))])
+        if key == MARKER_KEY and locked:
+            add_put(request, codec.FENCE_KEY, locked)
         if not (await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)).succeeded:
             break
     await finish(etcd)
+
+
+def _locked(fence: bytes) -> bytes:
+    return codec.seal(
+        codec.FENCE_KEY, msgpack.decode(codec.unseal(codec.FENCE_KEY, fence)) | {"locked": True}
+    )
 
 
 async def finish(etcd: Etcd) -> int:
@@ -86,7 +98,7 @@ async def finish(etcd: Etcd) -> int:
             return revision
         marker = msgpack.decode(codec.unseal(MARKER_KEY, stored), type=_Marker)
         if await etcd.get(codec.FENCE_KEY, revision) != marker.fence:
-            # A leader of release 0.3.0, which ignores markers, has gone on. The parts would undo its work.
+            # Release 0.3.0 has restored the catalog and gone on. The parts would undo its work.
             request = add_clearing(rpc.TxnRequest(compare=[_holds(MARKER_KEY, stored)]))
             await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)
             continue

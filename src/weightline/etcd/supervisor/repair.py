@@ -51,7 +51,8 @@ def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:
 async def redo(etcd: Etcd, copy: Path, transactions: list[Any]) -> None:
     """Safe to repeat. The member must take a snapshot after every entry."""
     await make_room(etcd)
-    fence = await etcd.get(codec.FENCE_KEY, await etcd.flush(SLOW_CALL_S))
+    await etcd.flush(SLOW_CALL_S)
+    fence = await etcd.get(codec.FENCE_KEY, await staging.finish(etcd))
     for transaction in transactions:
         if (transaction.compare[0].value or None) != fence:
             continue
