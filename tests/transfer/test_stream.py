@@ -350,3 +350,13 @@ def test_a_receiver_limits_what_is_in_flight_until_its_link_proves_fast(site: Si
         site.pool.submit(write, sender, data)
         assert read(receiver) == data
         assert window_at(1e9) > MAX_IN_FLIGHT_BYTES
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_short_frame_does_not_hold_the_memory_of_a_long_one(site: Site, plain: bool) -> None:
+    """The ring keeps frames for other peers, and counts only their lengths."""
+    client, server = site.pair(plain)
+    with closing(client), closing(server):
+        client.send([Frame(Kind.PIECE, b"x" * 100)])
+        body = memoryview(server.receive_one(16 * 2**20).body)
+        assert body == b"x" * 100 and memoryview(body.obj).nbytes < 1000

@@ -115,7 +115,12 @@ class Stream:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
         if filled < size + overhead or not self._gate.can_receive:
             return None
-        whole, self._incoming, self._filled = self._incoming[:filled], _NOTHING, 0
+        whole = self._incoming[:filled]
+        if not self._opener and filled < len(self._incoming) // 4:
+            # The ring may keep the body for long, and with it the whole buffer.
+            whole = buffers.take(filled)
+            whole[:] = self._incoming[:filled]
+        self._incoming, self._filled = _NOTHING, 0
         sizes, table_bytes = read_table(whole[HEADER.size :][:size]) if kind == Kind.PIECES else ((), 0)
         head, body = whole[: HEADER.size + table_bytes], whole[HEADER.size + table_bytes :]
         if self._opener:
