@@ -27,6 +27,10 @@ Our first design had the keeper open the files itself. The flush could then have
 agent's kill would have protected the server, and the agent may die. Sharing one descriptor between keepers fails too, since only one of them would be told.
 The price is a keeper's start-up, about 20 ms, as the prepared one cannot inherit anything.
 
+**What the lock does not cover.** When ext4 cannot allocate the blocks for a delayed write, as on a corrupt file system, it marks the pages as not up to date, locked or not
+(`mpage_release_unused_pages`), and a read then gives zeros. We found this in the kernel's source and have not reproduced it. The failure is recorded, so the server is killed. The keeper
+used to learn of it only when its sync reached that file. It now asks every file before each step of 8 MiB.
+
 ## When it is used
 
 Only if the disk has at least 64 MiB and half a second of work left. With less

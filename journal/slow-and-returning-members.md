@@ -20,6 +20,9 @@ controllers' messages to them. Eight callers read and write for 14 s. One run ea
 | 0.9 s | 3.6 s | 0.5 s |
 | 2 s | 1.0 s | 0.4 s |
 
+A lossy link stalls too few test writes to show, so each controller also reads the kernel's counts for its connections to the others (`net/loss.py`). Retransmissions alone mislead.
+On loopback, with a peer that read every 0.2 to 0.5 s, the kernel repeated 5 to 15% of the segments as probes for a delayed acknowledgement. The peer reported each as a duplicate, so those are subtracted.
+
 ## Reopening
 
 I suspected the 15 s after which leaderless members restart. The cause was in etcd: a new member serves clients only once it has applied the entry that announces it. When it joins

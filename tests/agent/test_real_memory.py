@@ -210,6 +210,25 @@ def test_after_a_failed_write_back_only_the_lock_keeps_the_right_bytes(tmp_path,
             unsynced.unlock()
 
 
+def test_a_keeper_hears_of_a_failure_without_first_syncing_the_other_files(tmp_path, monkeypatch):
+    failures, synced = [], []
+    with loop_disk(tmp_path / "mount", 320 * 2**20) as disk:
+        paths = tmp_path / "sound", disk.folder / "failing"
+        for path in paths:
+            path.write_bytes(os.urandom(20_000_000))
+        with open(paths[0], "rb") as sound, open(paths[1], "rb") as failing, open(paths[1], "rb") as other:
+            unsynced = UnsyncedFiles((sound.fileno(), failing.fileno()))
+            unsynced.secure()
+            disk.fail_writes()
+            with pytest.raises(OSError):
+                os.fsync(other.fileno())
+            monkeypatch.setattr(os, "fsync", synced.append)
+            unsynced.sync_behind(failures.append)
+            eventually(lambda: failures)
+            unsynced.unlock()
+    assert not synced
+
+
 def test_a_keeper_that_may_not_lock_syncs_before_it_goes_on(tmp_path, monkeypatch):
     def refuse(*_):
         raise PermissionError

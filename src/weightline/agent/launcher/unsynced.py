@@ -37,8 +37,7 @@ class UnsyncedFiles:
         except (OSError, RuntimeError):
             self._sync()
         # A page that had been dropped and was read again for the lock is right only if its write succeeded.
-        for descriptor in self._sizes:
-            kernel.check_write_back(descriptor)
+        self._check()
 
     def sync_behind(self, on_failure: "Callable[[OSError], None]") -> None:
         """After a failure the pages stay locked for as long as this process lives."""
@@ -85,9 +84,15 @@ class UnsyncedFiles:
         if failures:
             raise failures[0]
 
+    def _check(self) -> None:
+        for descriptor in self._sizes:
+            kernel.check_write_back(descriptor)
+
     def _sync(self) -> None:
         for descriptor, size in self._sizes.items():
             for offset in range(0, size, _STEP_BYTES):
+                # When ext4 cannot allocate blocks it discards even locked pages, so no failure may wait.
+                self._check()
                 kernel.write_back(descriptor, offset, _STEP_BYTES, kernel.WRITE_AND_WAIT)
             os.fsync(descriptor)
         self.unlock()
