@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo demo-kubernetes test lint lock
+.PHONY: setup demo demo-kubernetes test test-vllm lint lock
 
 setup: .venv/installed
 
@@ -20,6 +20,11 @@ demo-kubernetes: setup
 # A test cluster is a dozen processes, so one test worker gets four cores.
 test: setup
 	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
+
+# It installs 3.5 GB on first use, and takes about ten minutes.
+test-vllm: setup
+	$(BIN)/python -m tests.vllm.install
+	$(BIN)/pytest tests/vllm
 
 lint: setup
 	$(BIN)/ruff check .

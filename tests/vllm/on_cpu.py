@@ -1,0 +1,61 @@
+"""The shipped vLLM runtime with the settings that a CPU needs, a small model, and a client for it."""
+
+import json
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import huggingface_hub
+
+from tests.vllm.install import FOLDER
+
+SHIPPED = Path(__file__).parents[2] / "deploy/runtimes.toml"
+PROMPT = "The capital of France is"
+
+
+def runtime(*arguments: str, threads: int = 1) -> dict[str, Any]:
+    shipped = tomllib.loads(SHIPPED.read_text().replace("/opt/vllm", str(FOLDER)))["runtimes"]["vllm"]
+    shipped["command"] += arguments
+    # On a CPU, `gpu_share` is a share of the machine's memory.
+    shipped["params"] |= {"gpu_share": "0.02", "max_len": "2048"}
+    shipped["env"] |= {
+        "VLLM_CPU_KVCACHE_SPACE": "1",
+        "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+        "OMP_NUM_THREADS": str(threads),
+        # This build cannot load what it compiled ahead of time.
+        "VLLM_USE_AOT_COMPILE": "0",
+    }
+    return shipped
+
+
+def small_model() -> Path:
+    patterns = ["*.json", "*.txt", "*.safetensors"]
+    name = "HuggingFaceTB/SmolLM2-135M-Instruct"
+    return Path(huggingface_hub.snapshot_download(name, allow_patterns=patterns))
+
+
+def stream(endpoint: str, model: str, tokens: int) -> Iterator[str]:
+    """Yields a completion piece by piece, and raises unless it arrives whole."""
+    body = {"model": model, "prompt": PROMPT, "max_tokens": tokens, "ignore_eos": True, "temperature": 0}
+    request = urllib.request.Request(
+        f"http://{endpoint}/v1/completions",
+        json.dumps(body | {"stream": True}).encode(),
+        {"Content-Type": "application/json"},
+    )
+    finish = None
+    with urllib.request.urlopen(request, timeout=180) as reply:
+        for line in reply:
+            if line.startswith(b"data: {"):
+                event = json.loads(line.removeprefix(b"data:"))
+                if "error" in event:
+                    raise RuntimeError(event["error"])
+                finish = event["choices"][0]["finish_reason"]
+                yield event["choices"][0]["text"]
+    if finish != "length":
+        raise RuntimeError(f"the stream was cut short (finish_reason {finish})")
+
+
+def complete(endpoint: str, model: str, tokens: int = 4) -> str:
+    return "".join(stream(endpoint, model, tokens))
