@@ -23,6 +23,7 @@ def _traits(spec: MachineSpec) -> Iterator[Trait]:
     yield "rack", spec.rack
     yield from (("level", level) for level in range(1, spec.level + 1))
     yield from (("gpus", count) for count in range(spec.gpus + 1))
+    yield from (("disk", digit) for digit in members(max(0, spec.disk_bytes)))
     for label in spec.labels.items():
         yield "label", *label
     for runtime, params in spec.runtimes.items():
@@ -66,7 +67,7 @@ class Fleet:
         self._further_names: set[str] = set()
         self._spare_indexes: list[int] = []
         self._cramped: dict[Versions, Mask] = {}
-        self._large_enough: dict[int, Mask] = {}
+        self._disk_digits = 0
 
     def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
@@ -111,8 +112,7 @@ class Fleet:
                 if not self._traits[trait]:
                     del self._traits[trait]
         host.spec = spec
-        for size, mask in self._large_enough.items():
-            self._large_enough[size] = assign(mask, host.bit, host.disk_bytes >= size)
+        self._disk_digits = max(self._disk_digits, host.disk_bytes.bit_length())
         self.room_changed(host)
         self.reindex(host)
 
@@ -207,11 +207,14 @@ class Fleet:
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
 
     def large_enough(self, size: int) -> Mask:
-        if size not in self._large_enough:
-            if len(self._large_enough) >= _REMEMBERED_VERSIONS:
-                self._large_enough.clear()
-            self._large_enough[size] = sum(host.bit for host in self.hosts if host.disk_bytes >= size)
-        return self._large_enough[size]
+        """Compares every disk with `size` at once, one binary digit at a time from the highest."""
+        larger, equal = 0, self.registered
+        for digit in reversed(range(max(size.bit_length(), self._disk_digits))):
+            ones = equal & self._traits.get(("disk", digit), 0)
+            larger, equal = (larger, ones) if size >> digit & 1 else (larger | ones, equal ^ ones)
+            if not equal:
+                break
+        return larger | equal
 
     def has_room(self, host: MachineEntry, versions: Versions) -> bool:
         return bool(self._surely_roomy(versions) & host.bit) or host.has_room(versions)
