@@ -23,7 +23,7 @@ STARTS = st.builds(
 
 @settings(derandomize=True, deadline=None, max_examples=200)
 @given(
-    st.lists(STARTS | IDS, min_size=10, max_size=60),
+    st.lists(STARTS | IDS | st.none(), min_size=10, max_size=60),
     st.sets(STATES, min_size=1),
     st.fixed_dictionaries({}, optional=VALUES),
     st.integers(1, 4),
@@ -35,6 +35,8 @@ def test_pages_agree_with_a_scan(changes, states, filters, limit, reverse):
         if isinstance(change, Start):
             index.put(change)
             starts[change.name] = change
+        elif change is None:
+            index.find(states, filters.items(), "", limit)
         else:
             index.remove(change)
             starts.pop(change, None)

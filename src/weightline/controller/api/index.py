@@ -97,8 +97,10 @@ class StartIndex:
     def __init__(self) -> None:
         self._summaries: dict[str, StartSummary] = {}
         self._ids: dict[State, dict[Term, SortedList[str]]] = {state: {} for state in State}
-        self._unsorted: dict[State, defaultdict[Term, list[str]]] = {s: defaultdict(list) for s in State}
-        """Sorting each id in as it comes would take most of the time to load a history."""
+        self._unsorted: dict[State, defaultdict[Term, dict[str, None]]] = {
+            state: defaultdict(dict) for state in State
+        }
+        """Ids are sorted only when a list asks for them. Most have left their state again by then."""
 
     def __contains__(self, start_id: str) -> bool:
         return start_id in self._summaries
@@ -129,15 +131,20 @@ class StartIndex:
         self._summaries[start.name] = summary
         unsorted = self._unsorted[start.state]
         for term in summary.terms():
-            unsorted[term].append(start.name)
+            unsorted[term][start.name] = None
 
     def remove(self, start_id: str) -> None:
         if summary := self._summaries.pop(start_id, None):
+            unsorted, lists = self._unsorted[summary.state], self._ids[summary.state]
             for term in summary.terms():
-                ids = self._sorted(summary.state, term)
-                ids.remove(start_id)
-                if not ids:
-                    del self._ids[summary.state][term]
+                if start_id in unsorted.get(term, ()):
+                    del unsorted[term][start_id]
+                    if not unsorted[term]:
+                        del unsorted[term]
+                else:
+                    lists[term].remove(start_id)
+                    if not lists[term]:
+                        del lists[term]
 
     def count(self, state: State, term: Term = _EVERY_START) -> int:
         return len(self._ids[state].get(term, ())) + len(self._unsorted[state].get(term, ()))
