@@ -5,11 +5,12 @@ import threading
 import time
 
 from weightline.common.rate_limiter import RateLimiter
+from weightline.transfer.native import library
 
 LEAST_CORES = 4
 SHARE_OF_MACHINE = 0.25
-STEP_BYTES = 1024 * 1024
-"""A thread reads its clock only after moving this much, since that is a system call."""
+STEP_BYTES = 8 * 1024 * 1024
+"""A thread reads its clock only after moving this much, since that takes a turn at the GIL."""
 
 
 class _Account(threading.local):
@@ -33,7 +34,7 @@ class CoreBudget:
         account.moved_bytes += moved_bytes
         if account.moved_bytes < STEP_BYTES:
             return
-        paid_ns, used_ns = account.paid_ns, time.thread_time_ns()
+        paid_ns, used_ns = account.paid_ns, library().pump_thread_ns()
         account.paid_ns, account.moved_bytes = used_ns, 0
         if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
             time.sleep(delay)

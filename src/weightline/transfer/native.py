@@ -14,6 +14,7 @@ _ARGUMENTS = {
     "pump_receive": [c_int, c_void_p, c_int64, c_int64, c_int, c_int],
     "pump_send": [c_int, c_void_p, c_int64, c_void_p, c_int64, c_int],
     "pump_read": [c_char_p, c_void_p, c_int64, c_int64],
+    "pump_thread_ns": [],
     "codec_fastest": [],
     "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
     "codec_unpack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],

@@ -95,3 +95,11 @@ int64_t pump_read(const char *path, uint8_t *into, int64_t count, int64_t offset
     close(file);
     return got;
 }
+
+// This thread's processor time. Reading it makes the kernel notice that a time slice is over, so a thread that
+// read it through Python would often be put off its core while it held the GIL.
+int64_t pump_thread_ns(void) {
+    struct timespec used;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    return used.tv_sec * 1000000000 + used.tv_nsec;
+}
