@@ -23,6 +23,12 @@ controllers' messages to them. Eight callers read and write for 14 s. One run ea
 A lossy link stalls too few test writes to show, so each controller also reads the kernel's counts for its connections to the others (`net/loss.py`). Retransmissions alone mislead.
 On loopback, with a peer that read every 0.2 to 0.5 s, the kernel repeated 5 to 15% of the segments as probes for a delayed acknowledgement. The peer reported each as a duplicate, so those are subtracted.
 
+| Share of 25 s judged lossy; two connections, 30 small writes a second, one run each | Retransmissions | Less duplicates |
+|---|---|---|
+| No loss, peers that read every 0.5 s | 22% | 0% |
+| 5% loss | 100% | 98% |
+| 10% loss | 100% | 100% |
+
 ## Reopening
 
 I suspected the 15 s after which leaderless members restart. The cause was in etcd: a new member serves clients only once it has applied the entry that announces it. When it joins
