@@ -128,6 +128,7 @@ class Catalog(Mirror):
             staging.add_clearing(request)
         for key in (codec.RECEIPT_KEY, staging.MARKER_KEY):
             request.failure.add().request_range.key = key
+        self._proposed = receipt, new, changes
         reply = await etcd.propose(etcd.kv.Txn, request, self._allowing_for_lag(timeout_s))
         revision = int(reply.header.revision)
         if not reply.succeeded:

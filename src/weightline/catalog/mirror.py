@@ -37,6 +37,8 @@ class Mirror:
         self.on_ended: Callable[[list[Start]], None] = lambda _: None
         self.on_expired: Callable[[list[str]], None] = lambda _: None
         self._waiters: dict[asyncio.Future[None], int] = {}
+        self._proposed: tuple[bytes, Fence, Sequence[Change]] | None = None
+        """This controller's latest commit and its receipt. The watch often shows it before etcd answers."""
 
     async def _follow(self, etcd: Etcd) -> None:
         """Loads, then watches. Ends by raising UnavailableError."""
@@ -49,7 +51,10 @@ class Mirror:
         finally:
             self.loaded = False
 
-    async def _decode(self, revision: int, events: Sequence[Any]) -> tuple[Fence | None, list[Change]]:
+    async def _decode(self, revision: int, events: Sequence[Any]) -> tuple[Fence | None, Sequence[Change]]:
+        last = events[-1].kv
+        if self._proposed and (last.key, last.value) == (codec.RECEIPT_KEY, self._proposed[0]):
+            return self._proposed[1:]
         fence, changes = None, list[Change]()
         async for part in slices(events):
             if revision <= self.revision:
