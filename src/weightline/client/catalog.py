@@ -27,6 +27,8 @@ _REFUSALS = (Code.UNAUTHORIZED, Code.FORBIDDEN, Code.OVERLOADED)
 
 
 class CatalogClient(Client):
+    """A client that can also back up and restore the catalog, and change its controllers."""
+
     def __init__(
         self, api: str | Sequence[str], token: str, *, ca_file: str | None = None, timeout_s: float = 9.0
     ) -> None:

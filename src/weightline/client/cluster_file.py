@@ -13,6 +13,8 @@ CLUSTER_VARIABLE = "WEIGHTLINE_CLUSTER"
 
 
 class ClusterFile(Data):
+    """The contents of `cluster.json`: the controllers, a token, and where to publish."""
+
     api: tuple[str, ...]
     token: str
     ca_file: str | None = None

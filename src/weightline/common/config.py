@@ -32,6 +32,8 @@ class Config(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 
 
 class OriginAccess(Config, kw_only=True):
+    """Where the origin is, and the credentials and options for reaching it."""
+
     url: str
     token_file: FilePath | None = None
     options: dict[str, str] = {}
@@ -57,6 +59,8 @@ class MemberConfig(Config, kw_only=True):
 
 
 class ControllerConfig(Config, kw_only=True):
+    """A controller's `config.toml`."""
+
     name: str
     dir: FilePath
     credentials: FilePath
@@ -100,6 +104,8 @@ class ControllerConfig(Config, kw_only=True):
 
 
 class AgentConfig(Config, kw_only=True):
+    """An agent's `config.toml`."""
+
     name: str
     dir: FilePath
     credentials: FilePath
@@ -152,6 +158,8 @@ class AgentConfig(Config, kw_only=True):
 
 
 class OriginConfig(Config, kw_only=True):
+    """The `config.toml` of Weightline's own origin."""
+
     dir: FilePath
     listen: Address
     tokens_file: FilePath

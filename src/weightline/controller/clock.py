@@ -14,10 +14,13 @@ STALL_S = 0.3
 TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
 DRIFT = 0.02
-"""Readings that were held up look like a slow clock, so a lower one is believed only at this rate."""
+"""How fast the estimate of another controller's clock may fall, in seconds a second.
+
+A reading that was delayed on its way looks like a slow clock, so a lower one is not believed at once.
+"""
 MAX_LOST_S = 4.0
 FORGET_LOST = 0.5
-"""Seconds of a standstill that each second of work makes up for."""
+"""How much `lost_s` falls for each second in which this process runs normally."""
 
 log = logging.getLogger(__name__)
 

@@ -42,6 +42,8 @@ log = logging.getLogger(__name__)
 
 
 class Core:
+    """One controller: its catalog, its links to the others, its agents and its bid for the lead."""
+
     def __init__(
         self, config: ControllerConfig, clock: Clock | None = None, amend: Amendment | None = None
     ) -> None:
@@ -104,7 +106,7 @@ class Core:
             tasks.create_task(self._origin_probe.run())
 
     async def barrier(self) -> None:
-        """Outlasts a failover."""
+        """Waits until the mirror has every earlier commit, trying again through a failover."""
         await self.catalog.barrier(self._health.hold_calls_s)
 
     async def await_fleet(self) -> None:

@@ -26,6 +26,8 @@ log = logging.getLogger(__name__)
 
 
 class Mesh:
+    """This controller's links to the others, and which of them it hears and is heard by."""
+
     def __init__(
         self,
         name: str,

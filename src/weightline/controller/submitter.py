@@ -19,6 +19,8 @@ RETRY_S = 0.02
 
 
 class Submitter:
+    """Sends commands to the leader, and sends them again when the leader changes."""
+
     def __init__(self, catalog: Catalog, mesh: Mesh, health: Health) -> None:
         self._health = health
         self._catalog = catalog

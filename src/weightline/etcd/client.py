@@ -38,11 +38,15 @@ log = logging.getLogger(__name__)
 
 
 class UnavailableError(WeightlineError):
+    """etcd did not serve a call. If that was a write, its outcome is unknown."""
+
     def __init__(self, cause: str) -> None:
         super().__init__(Code.CATALOG_UNAVAILABLE, f"the catalog is unavailable: {cause}")
 
 
 class Etcd:
+    """Reads and writes through the local etcd member."""
+
     def __init__(self, config: ControllerConfig) -> None:
         host, port = split_address(config.listen_etcd_client or config.member.etcd_client)
         files = Credentials(config.etcd_credentials)

@@ -42,6 +42,8 @@ class _Format(Data):
 
 
 class DamagedError(WeightlineError):
+    """A stored value failed its check."""
+
     def __init__(self, key: bytes) -> None:
         super().__init__(Code.CATALOG_UNAVAILABLE, f"this replica's copy of {key!r} is damaged")
 

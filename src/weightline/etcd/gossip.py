@@ -44,7 +44,7 @@ class LogPosition(Data, order=True):
     """How far a disk's log goes. The greatest of all holds every committed write."""
 
     era: int = 0
-    """Each founding begins a later one."""
+    """Rises each time that the replicas found a new etcd cluster from one disk."""
     term: int = 0
     index: int = 0
     latest_term: int = 0
@@ -97,7 +97,7 @@ class ReplicaNews(Data, tag="replica"):
     era: int = 0
     """Of the copy on its disk, as is `generation`."""
     floor: int = 0
-    """It backs no era up to this one, which covers its promises to ballots other than the present one."""
+    """It will back no era up to this number, since it has promised those to earlier ballots."""
     member_id: int = 0
     """The etcd member that it runs now."""
     position: LogPosition | None = None

@@ -20,6 +20,8 @@ log = logging.getLogger(__name__)
 
 
 class Lasting(Data):
+    """The facts that are kept outside the catalog too, so that a restore can repeat them."""
+
     cluster: str = ""
     """Empty until the catalog has an id."""
     retired: frozenset[str] = frozenset()

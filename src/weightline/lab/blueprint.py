@@ -59,6 +59,8 @@ class Kind(StrEnum):
 
 
 class Node(Struct, frozen=True, omit_defaults=True):
+    """One process of a local cluster: an agent, a controller or the origin."""
+
     name: str
     role: Kind
     addresses: dict[str, str] = field(default_factory=dict)

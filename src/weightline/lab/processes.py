@@ -28,6 +28,8 @@ _SIGNAL_TIMEOUT_S = 60.0
 
 
 class Process(NamedTuple):
+    """A process id with its start time, so that a later process with that id is not taken for it."""
+
     pid: int
     started: int
     """In clock ticks since boot. It tells this process from a later one with the same pid."""
@@ -59,6 +61,8 @@ class Process(NamedTuple):
 
 
 class NodeProcesses:
+    """Starts one node, and signals it or all that it has started."""
+
     def __init__(self, layout: Layout, blueprint: Blueprint) -> None:
         self._layout = layout
         self._baseline = blueprint.options.policy == "kubernetes"

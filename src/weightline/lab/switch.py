@@ -32,6 +32,8 @@ _INODE_OFFSET = 84
 
 
 class Switch:
+    """A TCP proxy between etcd members that holds back the traffic of a node that is cut off."""
+
     def __init__(self, layout: Layout) -> None:
         self._blueprint = layout.read_blueprint()
         self._processes = NodeProcesses(layout, self._blueprint)

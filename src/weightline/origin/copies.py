@@ -25,6 +25,8 @@ class Place(msgspec.Struct):
 
 
 class Copies:
+    """Looks up and records the objects that hold each file at the origin."""
+
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self._linked_buckets: dict[tuple[object, ...], Bucket] = {}

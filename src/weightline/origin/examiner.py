@@ -24,6 +24,8 @@ _RANGE_S = 120.0
 
 
 class Examiner:
+    """Checks a version's files at the origin, by size or by content."""
+
     def __init__(self, bucket: Bucket, copies: Copies) -> None:
         self._bucket = bucket
         self._copies = copies

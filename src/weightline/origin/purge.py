@@ -22,6 +22,8 @@ _VERSIONS_AT_A_TIME = 500
 
 
 class Purge:
+    """The deletion of those files of a version that no other version needs."""
+
     def __init__(self, bucket: Bucket, copies: Copies) -> None:
         self._bucket = bucket
         self._copies = copies

@@ -24,6 +24,8 @@ _REMEMBER_S = 5.0
 
 
 class Origin:
+    """Reads files at the origin, claims versions' names there, and purges them."""
+
     def __init__(
         self, access: OriginAccess, gate: PartitionSwitch | None = None, *, token: str | None = None
     ) -> None:

@@ -21,6 +21,8 @@ CRASH_LOOP = "crash_loop"
 
 
 class RollLimits(Data):
+    """How far a roll may exceed or fall short of the count, and how long a replica drains."""
+
     max_surge: int | None = None
     """Replicas above the count during a roll. None is a quarter of the count, rounded up."""
     max_unavailable: int = 0

@@ -28,6 +28,8 @@ class FileEntry(Data):
 
 
 class Manifest(Data):
+    """A version's files, with their sizes and hashes."""
+
     format: int
     version: str
     files: tuple[FileEntry, ...]

@@ -36,6 +36,8 @@ def start_id(created_at: float, epoch: int = 0, number: int = 0) -> str:
 
 
 class StartSpec(Data):
+    """What a start asks for: its versions, GPUs and runtime, and where it may run."""
+
     version: str
     gpus: int | None = None
     """None takes the version's default. Always set in a Start."""
@@ -103,6 +105,8 @@ class Delay(Data):
 
 
 class Start(Data, tag="start"):
+    """The catalog's record of one replica."""
+
     name: str
     """The start's id. Ids sort by time of creation."""
     spec: StartSpec

@@ -34,6 +34,8 @@ class Archived(Data):
 
 
 class Version(Data, tag="version"):
+    """The catalog's record of a version: its manifest, and what operators have asked for it."""
+
     name: str
     manifest: Manifest
     gpus: int

@@ -31,6 +31,8 @@ class Delivery(NamedTuple):
 
 
 class Source(Protocol):
+    """A peer or the origin, as the fetch of a stripe uses it."""
+
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask, at that rate."""
 

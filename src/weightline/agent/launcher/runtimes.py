@@ -52,6 +52,8 @@ Command = Annotated[tuple[Word, ...], Meta(min_length=1)]
 
 
 class Readiness(Config, kw_only=True):
+    """How a runtime's server shows that it is ready: by an HTTP path, or by text in its output."""
+
     http: Text | None = None
     stdout: Text | None = None
 

@@ -11,7 +11,7 @@ REFUSALS_A_TURN = 256
 
 class Caller(NamedTuple):
     source: Hashable
-    """What a caller cannot vary at will."""
+    """The caller's address and token. Unlike its program's name, it cannot vary these at will."""
     program: Hashable
 
 
@@ -51,7 +51,11 @@ class ConcurrencyLimiter:
                 del self._held[caller.source], self._held_at[caller.source]
 
     def _backlog(self, caller: Caller) -> int:
-        """Its source's other calls, but no more than if each program there had as many as this one."""
+        """How many calls count against this caller.
+
+        They are the other calls from its address and token. The count is capped by its own calls times the
+        programs there, so that a modest program does not pay for a neighbour's flood.
+        """
         if programs := self._held.get(caller.source):
             held = programs[caller.program]
             return min(self._held_at[caller.source], (held + 1) * (len(programs) + (not held)) - 1)

@@ -10,7 +10,7 @@ from weightline.records.starts import State
 
 @dataclass
 class Burst:
-    """Starts that were cancelled before they were ready are left out."""
+    """Starts of one version that waited together, less those cancelled before they were ready."""
 
     version: str
     since: float

@@ -34,6 +34,8 @@ ENOUGH_RECENT = 500
 
 
 class Api:
+    """What every handler is given: the controller, its indexes and its log of events."""
+
     def __init__(self, core: Core) -> None:
         self.core = core
         self.state = core.catalog.state
@@ -154,7 +156,7 @@ class Api:
         if self._loads != self.core.catalog.loads:
             self._rebuild()
         if revision == self.events.newest.revision:
-            # Part of a load, all of which the rebuilding saw.
+            # This change belongs to a load of the mirror, which the rebuilt index already reflects.
             return
         if self.core.leader() == self.core.config.name:
             start_metrics.count(transitions, ended)

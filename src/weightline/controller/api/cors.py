@@ -6,7 +6,7 @@ from weightline.controller.core import Core
 
 
 def controller_origins(core: Core) -> list[str]:
-    """As a browser writes them."""
+    """The controllers' URLs in the form of a browser's `Origin` header."""
     return [member.api.lower().rstrip("/").removesuffix(":443") for member in core.catalog.members]
 
 

@@ -22,7 +22,10 @@ _ID = re.compile(r"([0-9]{1,18})-([0-9]{1,18})(?:-([0-9]{1,9}))?")
 
 
 class Position(NamedTuple):
-    """After the first `events` of a catalog revision. Every controller numbers events alike."""
+    """A place in the stream: after the first `events` of a catalog revision.
+
+    Every controller numbers events alike.
+    """
 
     generation: int
     revision: int

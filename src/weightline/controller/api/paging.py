@@ -18,6 +18,8 @@ SLICE_S = 0.001
 
 
 class PageQuery(Body):
+    """The parameters that every list takes."""
+
     limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_ITEMS)] = MAX_PAGE_ITEMS
     cursor: Annotated[str, Meta(description="The `next` of the previous page.")] | None = None
 
@@ -39,7 +41,7 @@ def cursor_after(key: str) -> str:
 
 
 class Pacer:
-    """However many long jobs there are, only one of them runs a slice in each turn of the event loop."""
+    """Lets long jobs take turns, so that each turn of the event loop runs one slice of one job."""
 
     def __init__(self) -> None:
         self._turn = asyncio.Lock()

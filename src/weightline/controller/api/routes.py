@@ -12,7 +12,10 @@ Role = Literal["metrics", "read", "start", "admin"]
 
 
 class Lane(StrEnum):
-    """Each has its own limit on calls in progress, so that a flood of one kind cannot shut out the others."""
+    """A kind of call.
+
+    Each has its own limit on calls in progress, so that a flood of one kind cannot shut out the others.
+    """
 
     READ = "read"
     LIST = "list"
@@ -47,6 +50,8 @@ class Route:
 
 
 class Routes(list[Route]):
+    """A module's calls. Used as a decorator, it declares a handler and adds it to the list."""
+
     def __call__(
         self, line: str, role: Role, lane: Lane, content_type: str = "application/json"
     ) -> Callable[[Handler], Handler]:

@@ -46,7 +46,10 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 6.0
-"""Of the 10 s that are promised. On a starved machine the call and its answer can take the rest."""
+"""A call's deadline.
+
+A starved machine may need the rest of the promised 10 s to carry the call and its answer.
+"""
 HANDSHAKE_WITHIN_S = 8.0
 """A caller that has waited this long for its turn is hung up on, so that it hears something within 10 s."""
 OPENING_PAUSE_S = 0.5

@@ -9,6 +9,8 @@ from weightline.records.views import MachineState, MachineView
 
 
 class FleetTally:
+    """The fleet's totals, brought up to date from only what has changed."""
+
     def __init__(self, state: CatalogState, render: Renderer) -> None:
         self.machines: dict[MachineState, set[str]] = {each: set() for each in MachineState}
         self.totals: Counter[str] = Counter()

@@ -28,7 +28,7 @@ FILE_PAUSE_S = 0.5
 """A file costs two requests, so the audit makes about four a second."""
 MOST_VERSION_PAUSE_S = 300.0
 UNCACHED_A_ROUND = 20
-"""Versions that no machine has can no longer be rescued, so they take turns."""
+"""How many versions with no copy each round examines. They come last, since no machine could rescue them."""
 SCRUB_BYTES_PER_S = 1024 * 1024
 SCRUB_AFTER_S = 3600.0
 """Files that were uploaded more recently have only just been hashed."""
@@ -46,6 +46,8 @@ log = logging.getLogger(__name__)
 
 
 class Audit:
+    """Looks for lost or damaged files at the origin, and records in the catalog which versions have them."""
+
     def __init__(
         self,
         catalog: Catalog,

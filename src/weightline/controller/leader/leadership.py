@@ -32,7 +32,10 @@ PATIENCE_IF_IN_TOUCH_S = 1.6
 PATIENCE_A_RECENT_TERM_S = 0.4
 """If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
 REMEMBER_OUSTING_S = 30.0
-"""For this long, each such leader that was replaced doubles that patience: the catalog itself is slow."""
+"""For this long, each replacement of a leader that was still in touch doubles PATIENCE_IF_IN_TOUCH_S.
+
+Repeated replacements mean that the catalog is slow, which no new leader can mend.
+"""
 CAMPAIGN_TIMEOUT_S = 2.0
 RECENT_S = 8.0
 STAGGER_S = 0.15
@@ -42,6 +45,8 @@ log = logging.getLogger(__name__)
 
 
 class Leadership:
+    """Follows the catalog with a standby scheduler, decides when to take the lead, and runs each term."""
+
     def __init__(
         self,
         config: ControllerConfig,
@@ -201,7 +206,10 @@ class Leadership:
 
     @contextmanager
     def _guard(self) -> Iterator[None]:
-        """A defect in deciding would stop every controller in turn. The scheduler is only derived state."""
+        """Catches a defect in the scheduler, and has it rebuilt from the catalog.
+
+        If it ended the process instead, it would end each controller in turn.
+        """
         try:
             yield
         except Exception:

@@ -38,7 +38,10 @@ MAX_BATCH_COMMANDS = 500
 START_BYTES = 600
 """About what a new start takes in a commit, apart from its spec."""
 YIELD_S_A_CALL = 0.004
-"""A command lets later ones pass for this long, for each call in its caller's backlog."""
+"""A command is held back this long for each other call that its caller has in progress.
+
+So a caller that floods the leader waits behind those that do not.
+"""
 
 DECIDING = Histogram("weightline_scheduler_decide_seconds", "Time to decide one batch")
 COMMITTING = Histogram("weightline_scheduler_commit_seconds", "Time to commit one batch")
@@ -58,6 +61,8 @@ class _Waiting:
 
 
 class Term:
+    """One period as leader: it batches commands, has the scheduler decide, commits, and answers."""
+
     def __init__(
         self,
         fence: Fence,

@@ -9,12 +9,14 @@ from weightline.policy.balance import surplus_of
 from weightline.policy.telemetry import Telemetry
 
 CALM_S = 3.0
-"""For this long the leader and the controllers in service must have been the same."""
+"""No agent is moved until the leader and the controllers in service have been the same for this long."""
 MOVES_A_TICK = 20
 """Each costs up to two handshakes."""
 
 
 class Balancer:
+    """Asks some of this controller's agents to move when it has more than its share."""
+
     def __init__(
         self,
         clock: Clock,

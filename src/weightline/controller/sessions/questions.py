@@ -20,6 +20,8 @@ VERIFY_TIMEOUT_S = 4 * 3600.0
 
 
 class Questions:
+    """Puts a question, such as a request for logs, to any agent, and waits for its answer."""
+
     def __init__(self, mesh: Mesh, sessions: AgentSessions, telemetry: Telemetry) -> None:
         self._mesh = mesh
         self._sessions = sessions

@@ -16,6 +16,8 @@ MACHINES_A_MESSAGE = 500
 
 
 class Relay:
+    """Exchanges agents' reports and presence with the other controllers."""
+
     def __init__(self, clock: Clock, mesh: Mesh, telemetry: Telemetry) -> None:
         self.on_news: Callable[[list[Report | Inventory]], None] = lambda _: None
         self.on_arrival: Callable[[str], None] = lambda _: None

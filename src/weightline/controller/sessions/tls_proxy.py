@@ -25,7 +25,7 @@ Event = tuple[int, dict[str, Subject] | bytes | None]
 
 HEARTBEAT = frame(Heartbeat())
 HEARTBEAT_WAIT_S = 0.02
-"""Heartbeats wait for company, so that thousands a second wake the controller only a few times."""
+"""Heartbeats are batched for this long, so that thousands a second wake the controller only a few times."""
 BATCH_BYTES = 256 * 1024
 _decoder = msgpack.Decoder(list[Event])
 

@@ -41,7 +41,7 @@ class Label(Data):
 
 
 class ReplicaDisk:
-    """Its methods block."""
+    """The folder that holds a replica's copies of the catalog. Its methods block."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder

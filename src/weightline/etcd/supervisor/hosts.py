@@ -18,6 +18,8 @@ REFRESH_S = 1.0
 
 
 class HostsFile:
+    """The file that etcd sees as /etc/hosts, kept up to date with the members' addresses."""
+
     def __init__(self, path: Path, peer_urls: Iterable[str]) -> None:
         self._path = path.absolute()
         hosts = {urlsplit(url).hostname or "localhost" for url in peer_urls} - {"localhost"}

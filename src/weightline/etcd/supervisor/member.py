@@ -19,7 +19,7 @@ from weightline.etcd.supervisor.roster import EtcdMember
 
 _FLUSH_S = 2.0
 _REST_S = 0.5
-"""While nothing changes, the header and the seats are read only this often."""
+"""While nothing changes, the catalog's header and etcd's members are read only this often."""
 log = logging.getLogger(__name__)
 
 
@@ -28,6 +28,8 @@ class WrongMemberError(Exception):
 
 
 class MemberSupervisor:
+    """Watches one run of an etcd member and, while that leads, changes etcd's membership."""
+
     def __init__(self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None

@@ -62,7 +62,10 @@ def _check_series(binary: Path, disk: ReplicaDisk, reopening: bool) -> None:
 
 
 class EtcdProcess:
-    """Joins by `invitation`. Without one it founds a cluster of one, on whatever `copy` holds."""
+    """A running etcd, which joins by `invitation`.
+
+    Without one it founds a cluster of one, on whatever `copy` holds.
+    """
 
     def __init__(
         self,

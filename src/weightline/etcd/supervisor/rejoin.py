@@ -62,7 +62,10 @@ Action = Survey | Promise | Join | Bootstrap | Stop
 
 
 class Rejoin:
-    """`own` is what to tell the others. After a Join or Found, `stopped` must follow once etcd is gone."""
+    """Decides, from the replicas' news, when this one may join or found a cluster and when it must stop.
+
+    `own` is what to tell the others. After a Join or Found, `stopped` must follow once etcd is gone.
+    """
 
     def __init__(
         self, name: str, membership: Membership, may_bootstrap: bool, new_run_id: Callable[[], str]

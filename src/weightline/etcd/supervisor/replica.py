@@ -61,6 +61,8 @@ def _tail_of(copy: Path) -> wal.Tail:
 
 
 class Replica:
+    """One controller's replica of the catalog: its disk, its etcd process and its news to the others."""
+
     def __init__(self, config: ControllerConfig, limits: Limits | None = None) -> None:
         self.config = config
         self.restoration: Restoration | None = None

@@ -75,7 +75,8 @@ def next_change(
             return None if awaited in _run_ids(heard).values() else Remove(learner.id)
         if heard[running[learner.id]].phase != ReplicaPhase.CAUGHT_UP:
             return None
-        # Where the count allows, the idle seat goes first: with both, the quorum would need the newcomer.
+        # If enough voters remain, the stopped member is removed before its successor is promoted. With both
+        # as voters, the quorum would depend on the newcomer.
         return Remove(idle[0].id) if idle and len(voters) > needed else Promote(learner.id)
 
     for name, run_id in _run_ids(heard).items():

@@ -21,6 +21,8 @@ log = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Limits:
+    """The catalog's quota, and how often it is compacted, checked and defragmented."""
+
     quota_bytes: int = 8 * 1024**3
     history_s: float = 120.0
     """How long a watch may be cut off before its revision is compacted."""

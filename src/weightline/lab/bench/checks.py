@@ -16,6 +16,8 @@ _ON_GPUS = (State.PLACED, State.RUNNING, State.STOPPING)
 
 
 class Checks:
+    """Is shown a run's events, lists and disks, and collects the promises that they break."""
+
     def __init__(self) -> None:
         self.violations: dict[tuple[str, str], str] = {}
         """By kind and subject, so that one lasting violation counts once."""

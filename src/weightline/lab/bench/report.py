@@ -18,6 +18,8 @@ _MOST_LISTED = 20
 
 
 class Waits(Struct, frozen=True):
+    """The waits of one group of starts."""
+
     starts: int
     ready: int
     mean_s: float
@@ -62,6 +64,8 @@ class Details(Struct, frozen=True):
 
 
 class RunReport(Struct, frozen=True):
+    """The result of `weightline bench`: the summary that `simulate` also gives, and further details."""
+
     summary: Summary
     details: Details
 

@@ -18,6 +18,8 @@ _DISKS_A_POLL = 50
 
 
 class Watcher:
+    """Follows the event stream and polls the cluster during a run."""
+
     def __init__(self, client: Client, checks: Checks, meters: Meters, disks: Mapping[str, Path]) -> None:
         """`disks` are the machines' folders, if they are on this machine."""
         self._client = client

@@ -7,6 +7,8 @@ from itertools import count
 
 
 class VirtualClock:
+    """A queue of callbacks by simulated time."""
+
     def __init__(self) -> None:
         self.now = 0.0
         self._due: list[tuple[float, int, Callable[..., None], tuple[object, ...]]] = []

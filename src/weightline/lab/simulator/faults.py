@@ -14,6 +14,8 @@ _CONTROLLERS = 3
 
 
 class Faults:
+    """Applies a workload's faults to the simulated cluster, and ends them on time."""
+
     def __init__(self, cluster: SimulatedCluster, racks: int, clock: VirtualClock) -> None:
         self._cluster = cluster
         self._racks = racks

@@ -28,6 +28,8 @@ class Flow:
 
 
 class Network:
+    """Shares the links and the origin among the fetches under way, and says when each ends."""
+
     def __init__(self, fleet: Fleet, clock: VirtualClock, has_source: Callable[[str], bool]) -> None:
         self._fleet = fleet
         self._clock = clock

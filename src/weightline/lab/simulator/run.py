@@ -23,6 +23,8 @@ _CHART_POINTS = 200
 
 @dataclass(frozen=True)
 class Result:
+    """What one simulated run measured."""
+
     summary: Summary
     samples: list[Sample]
     """Those that were measured."""

@@ -61,6 +61,8 @@ class ModelFile(Data):
 
 
 class Model(Data):
+    """One version in a workload."""
+
     version: str
     gpus: Count
     files: Annotated[tuple[ModelFile, ...], Meta(min_length=1)]
@@ -108,6 +110,8 @@ Event = PublishEvent | RetireEvent | StartEvent | FaultEvent
 
 
 class Workload(Data):
+    """The contents of a workload file."""
+
     name: str
     fleet: Fleet
     models: tuple[Model, ...]

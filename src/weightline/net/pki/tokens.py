@@ -16,6 +16,8 @@ _ROLES: tuple[TokenRole, ...] = ("admin", "start", "read", "metrics", "join")
 
 
 class TokenFile:
+    """A node's `tokens.toml`, read again whenever it changes."""
+
     def __init__(self, path: str) -> None:
         self._path = path
         self._reloading = threading.Lock()

@@ -8,11 +8,17 @@ from weightline.records.reasons import Code, Reason
 SLOW_OPERATION_S = 2.0
 """A well disk makes a folder, or syncs a few megabytes, in a small fraction of this."""
 STAY_SLOW_S = 30.0
-"""The scheduler avoids a slow disk, so it is soon idle, which says nothing of its health."""
+"""A disk counts as slow for this long after a slow operation.
+
+The scheduler leaves such a disk idle, so a lack of further slow operations does not show that it has
+recovered.
+"""
 EXPLAIN_AFTER_S = 3.0
 
 
 class DiskHealth:
+    """Judges the disk by how long its small operations take."""
+
     def __init__(self) -> None:
         self.now = -inf
         self._slow_at = -inf

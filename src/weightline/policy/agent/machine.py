@@ -23,7 +23,7 @@ from weightline.records.reports import Report
 
 KEEP_MANIFESTS_S = 60.0
 GUIDANCE_WAIT_S = 8.0
-"""With none this long after the first orders, the scheduler has nothing to say about this machine."""
+"""If no guidance has come this long after the first orders, the agent goes on without it."""
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
 
 
@@ -39,7 +39,10 @@ class AgentSettings(Data):
 
 
 class AgentState:
-    """`now` is wall-clock seconds as of process start, advanced monotonically."""
+    """The agent's state machine: it takes events and returns actions.
+
+    `now` is wall-clock seconds as of process start, advanced monotonically.
+    """
 
     def __init__(self, settings: AgentSettings) -> None:
         self.settings = settings
@@ -77,7 +80,7 @@ class AgentState:
             return []
         name, copies = self.settings.machine, self.store.listed_copies()
         news: list[Inventory | Report] = []
-        # While the ledger is in doubt, a running server's copy and pin must not vanish from view.
+        # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
             pinned = self.holdings.pinned() | self.holdings.recorded()

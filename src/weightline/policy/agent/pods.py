@@ -119,7 +119,10 @@ class Pods:
         return set(pod.spec.versions) <= set(hold.pin.versions)
 
     def is_abandoned(self, hold: Hold, now: float) -> bool:
-        """Of a start that has not been granted. One that no node has claimed is the gate's, and is kept."""
+        """Whether a start that has not been granted has lost its Pod.
+
+        One that no node has claimed belongs to the gate controller, and is kept.
+        """
         if not hold.start.claimed:
             return False
         pod = self._pod_of(hold)

@@ -25,9 +25,9 @@ from weightline.records.manifests import MANIFEST_FORMAT, Manifest
 class Recovery(NamedTuple):
     ledger: DiskUsage
     steps: list[Step]
-    """They tidy up. The ledger is an upper bound whether or not they succeed."""
+    """Clean-up work. The account of space is an upper bound whether or not it succeeds."""
     stray_bytes: int
-    """What the ledger counts only until the steps have succeeded."""
+    """What the account of space includes only until the steps have succeeded."""
     repairs: dict[str, Manifest]
 
 

@@ -33,7 +33,7 @@ MAX_EARLY_FILES = 256
 
 
 class Stages:
-    """The jobs under way on one ledger. `Store` decides which copies come and go; this carries that out."""
+    """Orders the disk jobs for each copy. `Store` decides which copies come and go; this carries that out."""
 
     def __init__(self, ledger: DiskUsage, actions_due: ActionQueue) -> None:
         self.ledger = ledger

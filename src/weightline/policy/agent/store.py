@@ -139,7 +139,7 @@ class Store:
         yield from (setback.work for setback in self._setbacks.values())
 
     def survey(self) -> None:
-        """Drops the ledger, which is rebuilt from the disk."""
+        """Drops the account of the store, which is rebuilt from a listing of the disk."""
         if self.ledger.by_digest:
             self._actions_due.add(Withdraw(tuple(self.ledger.by_digest)))
         for copy in self.ledger.copies.values():
@@ -181,10 +181,10 @@ class Store:
         if event.job == self._survey_job:
             self.condition, self._survey_failure = Condition.BROKEN, (event.reason, now)
         elif event.job == self._tidy_job:
-            # The ledger still counts whatever was not removed.
+            # The account still includes whatever was not removed.
             self.condition = Condition.SOUND
         elif (name := self._stages.removals.get(event.job)) is not None:
-            # Space was promised that did not come free, so the ledger is no longer true.
+            # Space was promised that did not come free, so the account is no longer true.
             self._stuck[name] = now + RETRY_REMOVAL_S
             for copy in self.ledger.copies.values():
                 if copy.stage is Stage.RESERVED:

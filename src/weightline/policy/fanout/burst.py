@@ -23,9 +23,9 @@ REVIEW_EVERY_S = 0.2
 SETTLE_S = 1.0
 """After machines have been moved, their reports take this long to show it."""
 TIER_CHUNKS = 48
-"""A tier's width: about twice what its trees hold in flight."""
+"""How far apart the machines of one tier may be: about twice what its trees hold in flight."""
 TIER_S = 0.6
-"""Or, on fast links, a little more than the age of a report."""
+"""The same as a time, for fast links: a little more than the age of a report."""
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken."""
 USUAL_UPLINK_LINKS = 4.0
@@ -180,7 +180,7 @@ class Burst:
         if is_due and not (self._crowded or judged):
             self._bring_forward(fit, now)
         if judged or (is_due and self._holders_grew and len(fit) < len(placed)):
-            # The slow feed each other, so they gain from every new holder.
+            # Slow machines are fed by other slow ones, so each new holder is a better source for them.
             self._holders_grew, self._regrouped_at = False, now
             return [member for member in placed if member.tier.demotion or self._demotion(member)]
         return []

@@ -18,7 +18,7 @@ class Tier(NamedTuple):
 
 
 NO_TIER = Tier(-1, 0)
-"""Of holders, and of newcomers until they are placed."""
+"""The tier of holders, and of new receivers until they are placed."""
 
 
 class Receiver(Data):

@@ -15,7 +15,7 @@ WARM_UP_CHUNKS = 4
 """A rate over the time of fewer chunks shows only when they happened to end."""
 MAX_WARM_UP_S = 5.0
 SLOW_RECEIVER = 3
-"""The least demotion of one. A machine that only sends slowly has 1 or 2."""
+"""The least demotion of a machine that receives slowly. One that only sends slowly has 1 or 2."""
 STALE_S = 1.5
 FULL_PACE = 0.9
 """The share of a healthy link below which a machine is falling short."""
@@ -112,7 +112,7 @@ class StragglerTracker:
         blame_at = partial(
             StragglerDetector, feeds, racks, self.receivers.guilty, self._history, self._stripes
         )
-        # A standard that blames much of the fleet says more about itself, so each gives way to a laxer one.
+        # If many machines fall short of a pace, that pace is too strict, so the next lower one is tried.
         standards = (
             (full, FULL_PACE, 1 / 3) if usual >= FULL_PACE * full else (full, UNSTEADY_PACE, 1 / 5),
             (full, STRAINED_PACE, 1 / 3),

@@ -32,7 +32,10 @@ class History:
 
 
 class StragglerDetector:
-    """`receivers` and `sources` are those that fall short of `bar` times `full`, a healthy feed's rate."""
+    """Finds the machines that are slow themselves, from one moment's rates.
+
+    `receivers` and `sources` are those that fall short of `bar` times `full`, a healthy feed's rate.
+    """
 
     def __init__(
         self,
@@ -86,7 +89,8 @@ class StragglerDetector:
         proven = self._history.proven
         if len({feed.source for feed in feeds}) > 1 or not ready:
             return sum(len(self._served[source]) == 1 or source in proven for source in ready) > 1
-        # With one source there is no telling, unless it has been seen at full speed or another was no better.
+        # With only one source, either end could be the slow one. The receiver is blamed only if that source
+        # has been seen at full speed, or another source was no better.
         (source,) = ready
         return source in proven or self._history.accused.setdefault(name, source) != source
 

@@ -14,7 +14,10 @@ from weightline.records.reports import Phase, Presence
 from weightline.records.starts import State
 
 SUSPICION_PATIENCE = 3
-"""Silence must last this many times longer to count while the controllers suspect themselves."""
+"""Silence must last this many times longer to count while over a third of the fleet is silent.
+
+The fault is then more likely the controllers' own.
+"""
 MIN_SUSPICIOUS_MACHINES = 3
 AWAITED_SHARE = 0.02
 REMOVE_DEAD_AFTER_S = 7 * 86_400.0

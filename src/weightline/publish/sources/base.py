@@ -40,6 +40,8 @@ class SourceFile(Data):
 
 
 class Source(ABC):
+    """A set of files to publish. Each kind of source lists and reads them in its own way."""
+
     local = False
     """Reading a file twice costs less than uploading it needlessly."""
     folders: Sequence[str] = ()

@@ -20,6 +20,8 @@ _SAMPLE_BYTES = 4096
 
 
 class Folder(Source):
+    """A source on the local file system."""
+
     local = True
 
     def __init__(self, path: str, selection: Selection) -> None:

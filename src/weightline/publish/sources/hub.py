@@ -32,6 +32,8 @@ class _Entry(msgspec.Struct):
 
 
 class Hub(Web):
+    """An `hf://` source: one commit of a repository."""
+
     most_bytes_a_request = 10**10
     """The hub sends no reply of over 50 GB."""
 

@@ -29,6 +29,8 @@ _Entry = tuple[int, int] | str | _Folder | None
 
 
 class Layers:
+    """An image's layers, unpacked into a temporary folder."""
+
     def __init__(self) -> None:
         self._bytes = TemporaryFile()  # noqa: SIM115
         self._entries: dict[str, _Entry] = {}

@@ -32,6 +32,8 @@ _PIECE_BYTES = 16 * 1024
 
 
 class Objects(Source):
+    """A source in a bucket."""
+
     def __init__(self, url: str, origin: OriginAccess, as_stored: bool = False) -> None:
         """The provider's environment variables apply, and in the origin's own bucket its options too.
 

@@ -186,6 +186,8 @@ class Web(Source):
 
 
 class OneUrl(Web):
+    """A source that is a single file at a URL."""
+
     def __init__(self, url: str, saved_as: str | None = None) -> None:
         """`saved_as` is the file's name in a version that is being published again."""
         super().__init__({}, as_stored=saved_as is not None)

@@ -30,7 +30,11 @@ class Budget:
         self._guesses: dict[tuple[MachineEntry, VersionState], int] = {}
 
     def guessed(self, host: MachineEntry, version: VersionState, size: int, refundable: bool) -> None:
-        """One is not refundable if a disk could have served, or if it evicts a copy that is in demand."""
+        """Books a fetch that no start waits for.
+
+        It stays charged even if a start uses it, when a disk could have served or when it evicts a copy that
+        is in demand.
+        """
         self._guesses[host, version] = size if refundable else 0
         self._pay(-size)
 

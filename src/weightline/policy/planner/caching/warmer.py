@@ -58,7 +58,7 @@ class Warmer:
     def fetch(
         self, version: VersionState, others: Mask, why: Purpose, now: float, worth: float = math.inf
     ) -> MachineEntry | None:
-        """Likewise, has one of the machines that lack it fetch it."""
+        """Has one of the machines that lack it fetch it, in place of copies that are worth less."""
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
         for relative, _ in index.shared_files.relatives(version):
             others = prefer(others, relative.holders)

@@ -17,7 +17,10 @@ from weightline.records.versions import Version
 
 COMPARED_MACHINES = 4
 EFFORT_PER_CALL = 400
-"""In machines compared or told. It bounds how long one call holds up the leader, without reading a clock."""
+"""How many machines one call of the planner may compare or advise.
+
+It bounds how long the call holds up the leader, without reading a clock.
+"""
 _PRIOR_SHARE = 0.15
 """A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
 

@@ -52,11 +52,11 @@ class Fleet:
         self.held_back: dict[str, MachineEntry] = {}
         """By deployment: the machine that is left to empty for its waiting replica."""
         self.by_free_gpus: list[Mask] = [0]
-        """Usable machines only."""
+        """The usable machines, by their number of free GPUs."""
         self.idle: Mask = 0
         """Usable, with every GPU free."""
         self.size = 0
-        """Of the machines that are alive, as is `disk_bytes`."""
+        """How many machines are alive. `disk_bytes` also counts only those."""
         self.disk_bytes = 0
         self.thinned: dict[VersionState, None] = {}
         """Versions that have lately lost slots or gained demand."""
