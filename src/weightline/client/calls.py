@@ -295,14 +295,17 @@ class Client:
 
     def wait_for_deployment(
         self,
-        deployment: views.DeploymentView,
+        deployment: views.DeploymentView | str,
         timeout_s: float | None = None,
         on_poll: Callable[[views.DeploymentView], None] = lambda _: None,
     ) -> views.DeploymentView:
         """Returns the deployment once it is `settled`, or raises TimeoutError.
 
-        It fails if the release halts, keeps failing or is replaced by another.
+        It fails if the release halts, keeps failing or is replaced by another. Given only a name, it waits
+        for the release that the deployment has now.
         """
+        if isinstance(deployment, str):
+            deployment = self.get_deployment(deployment)
         return wait_until_settled(deployment, self.get_deployment, timeout_s, on_poll)
 
     def endpoints(self, deployment: str) -> list[StartView]:
