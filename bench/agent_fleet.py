@@ -3,8 +3,8 @@
 python -m bench.agent_fleet [MACHINES]
 """
 
+import argparse
 import statistics
-import sys
 import tempfile
 import time
 
@@ -32,10 +32,13 @@ def measure(cluster: LocalCluster) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("machines", type=int, nargs="?", default=1000)
+    machines = parser.parse_args().machines
     with tempfile.TemporaryDirectory(prefix="agent-bench-", dir="/dev/shm") as name:
         cluster = LocalCluster(f"{name}/cluster")
         began = time.perf_counter()
-        cluster.up(machines=int(sys.argv[1]) if sys.argv[1:] else 1000, racks=10)
+        cluster.up(machines=machines, racks=10)
         print(f"up in {time.perf_counter() - began:.1f} s")
         try:
             measure(cluster)

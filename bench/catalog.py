@@ -5,13 +5,13 @@
 The supervisors and mirrors share one event loop, so its pauses add up.
 """
 
+import argparse
 import asyncio
 import logging
 import os
 import random
 import signal
 import statistics
-import sys
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
@@ -164,4 +164,7 @@ async def main(case: Callable[[Replicas], Awaitable[None]]) -> None:
 
 if __name__ == "__main__":
     logging.disable()
-    uvloop.run(main({"commits": commits, "size": size, "failover": failover}[sys.argv[1]]))
+    cases = {"commits": commits, "size": size, "failover": failover}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=cases)
+    uvloop.run(main(cases[parser.parse_args().case]))

@@ -3,8 +3,8 @@
 python -m bench.catalog_recovery DIR [CONTROLLERS] [ROUNDS]
 """
 
+import argparse
 import statistics
-import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,7 +26,7 @@ def seconds_until(call: Callable[[], object], since: float) -> float:
     return time.monotonic() - since
 
 
-def main(folder: str, size: int = 3, rounds: int = 3) -> None:
+def main(folder: str, size: int, rounds: int) -> None:
     cluster, names = LocalCluster(folder), [f"c{i}" for i in range(size)]
     cluster.up(machines=1, controllers=size)
     try:
@@ -55,4 +55,8 @@ def main(folder: str, size: int = 3, rounds: int = 3) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], *map(int, sys.argv[2:]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder")
+    parser.add_argument("size", type=int, nargs="?", default=3, help="how many controllers")
+    parser.add_argument("rounds", type=int, nargs="?", default=3)
+    main(**vars(parser.parse_args()))

@@ -3,6 +3,7 @@
 The handlers are the real ones. The catalog is a dictionary, so reads from etcd are not in the times.
 """
 
+import argparse
 import asyncio
 import gc
 import random
@@ -101,4 +102,5 @@ async def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     asyncio.run(main())

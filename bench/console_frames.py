@@ -1,8 +1,8 @@
 """Frame times of the web console during a made-up burst: python -m bench.console_frames [MACHINES...]"""
 
+import argparse
 import itertools
 import statistics
-import sys
 import tempfile
 from pathlib import Path
 
@@ -40,11 +40,14 @@ def measure(access: ClusterFile, machines: int) -> None:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("machines", type=int, nargs="*", default=[2000, 10000])
+    fleets = parser.parse_args().machines
     with tempfile.TemporaryDirectory() as folder:
         cluster = LocalCluster(Path(folder))
         cluster.up(machines=0, controllers=1)
         try:
-            for machines in map(int, sys.argv[1:] or ["2000", "10000"]):
+            for machines in fleets:
                 measure(ClusterFile.load(cluster.layout.cluster_file), machines)
         finally:
             cluster.down()

@@ -4,6 +4,7 @@ Each turn ends one small start and asks for as many as keep the load. Run it fro
 `python -m bench.holding_back`.
 """
 
+import argparse
 from random import Random
 from statistics import median
 
@@ -46,4 +47,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()

@@ -6,7 +6,7 @@ which the scheduler creates the replica, which is when it first hears the machin
 Usage: python -m bench.late_machines [MACHINES]
 """
 
-import sys
+import argparse
 import time
 from concurrent.futures import ThreadPoolExecutor
 from statistics import median
@@ -40,7 +40,9 @@ def measure(cluster: LocalCluster, names: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    machines = int(sys.argv[1]) if sys.argv[1:] else 32
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("machines", type=int, nargs="?", default=32)
+    machines = parser.parse_args().machines
     with TemporaryDirectory() as folder:
         cluster = LocalCluster(folder)
         try:

@@ -3,8 +3,8 @@
 Usage: python bench/planner_scale.py [SECONDS_OF_TRAFFIC]
 """
 
+import argparse
 import gc
-import sys
 import time
 from collections import defaultdict, deque
 from itertools import accumulate
@@ -22,6 +22,10 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("seconds", type=int, nargs="?", default=150, help="of traffic")
+SECONDS = parser.parse_args().seconds
 
 MACHINES, VERSIONS, COPIES_EACH = 10_000, 20_000, 50
 STARTS_PER_S, BATCHES_PER_S, LIVE_STARTS = 200, 10, 14_000
@@ -91,7 +95,7 @@ gc.freeze()
 gc.set_threshold(50_000, 20, 100)
 gc.callbacks.append(time_collection)
 timed("lead", planner.lead, now)
-for batch in range(BATCHES_PER_S * int(sys.argv[1] if len(sys.argv) > 1 else 150)):
+for batch in range(BATCHES_PER_S * SECONDS):
     now += 1 / BATCHES_PER_S
     requests = [
         (name, 1) for name in rng.choices(names, cum_weights=weights, k=STARTS_PER_S // BATCHES_PER_S)

@@ -1,7 +1,7 @@
 # The baseline
 
-`a256489c4535317725ea675ea10a8e790be605fa`, tagged `baseline`, is the first commit on which the main job was shown to work end to end.
-Later speed work is measured against it; docs/performance.md has the alternating runs.
+`a256489c4535317725ea675ea10a8e790be605fa` is the first commit on which the main job was shown to work end to end.
+Speed work up to release 0.3.0 was measured against it. That of 0.4.0 was measured against `2a279bf`, which is release 0.3.0.
 
 | Check | Result at the time |
 |---|---|

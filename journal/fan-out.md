@@ -137,7 +137,7 @@ One run each, so differences of a few hundredths mean little.
 | Uplinks 4 links wide | 1.147, on fresh memory and a contended host; 1.004 copies into a rack | not run |
 
 Of the standard burst's 1.8 s above the floor, about 0.3 s passes before the last fetch begins, 0.5 s fills the trees,
-and the rest is launching 300 servers at once (`bench/burst_timeline.py`).
+and the rest is launching 300 servers at once (`bench/burst_timeline.py` at commit `2a279bf`).
 
 ## Not built
 

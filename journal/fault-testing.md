@@ -3,7 +3,7 @@
 ## The problem
 
 A test written beside the code shares its blind spots. So the promise list (`docs/promises.md`), the load, the faults and the checker
-were written from the brief and the manual alone. The source was first opened afterwards, to find the lines that `sabotage.py` switches off
+were written from the requirements and the manual alone. The source was first opened afterwards, to find the lines that `sabotage.py` switches off
 and to explain violations. A few faults were added later.
 
 ## Decisions

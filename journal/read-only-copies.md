@@ -5,7 +5,7 @@ blobs that other versions, other servers and peers share. Agents often run as ro
 
 ## Options
 
-`python bench/agent_confinement.py`, as root, tries six deeds under each guard.
+`python bench/agent_confinement.py` at commit `2a279bf`, as root, tries six deeds under each guard.
 
 | Guard | Deeds that still worked | Other cost |
 |---|---|---|
