@@ -28,7 +28,10 @@ log = logging.getLogger(__name__)
 
 
 class Catalog(Mirror):
-    """Calls raise WeightlineError(CATALOG_UNAVAILABLE) instead of hanging. Callers retry."""
+    """One controller's access to the catalog: its mirror, barriers and commits.
+
+    Calls raise WeightlineError(CATALOG_UNAVAILABLE) instead of hanging. Callers retry.
+    """
 
     def __init__(self, replica: Replica) -> None:
         super().__init__()

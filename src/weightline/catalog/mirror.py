@@ -21,6 +21,8 @@ _STUCK_TURNS = 6
 
 
 class Mirror:
+    """Loads the catalog's live records, and keeps them current by watching etcd."""
+
     def __init__(self) -> None:
         self.state = CatalogState()
         self.revision = 0

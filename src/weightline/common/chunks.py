@@ -12,7 +12,11 @@ Buffer = bytes | bytearray | memoryview
 
 
 def chunk_bytes_for(file_bytes: int) -> int:
-    """Hundreds of chunks keep a pipeline's depth cheap, and large ones mean few turns at the GIL."""
+    """The chunk size for a file.
+
+    Each hop of a tree adds the time of one chunk, so a file has hundreds. Larger files get larger chunks,
+    which take fewer turns at the GIL.
+    """
     largest = MAX_CHUNK_BYTES if file_bytes >= LARGE_FILE_BYTES else MAX_CHUNK_BYTES // 2
     return min(largest, max(MIN_CHUNK_BYTES, 1 << (file_bytes // 256).bit_length()))
 

@@ -180,7 +180,10 @@ Token = Annotated[str, Meta(min_length=16)]
 
 
 class Tokens(Config, kw_only=True):
-    """Each role takes several, so that a new token can be handed out before the old one is withdrawn."""
+    """The contents of `tokens.toml`.
+
+    Each role takes several, so that a new token can be handed out before the old one is withdrawn.
+    """
 
     metrics: tuple[Token, ...] = ()
     read: tuple[Token, ...] = ()

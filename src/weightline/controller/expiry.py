@@ -14,7 +14,10 @@ WARNING_S = 180 * DAY_S
 
 
 class Expiry:
-    """Reads the files once, since replacing them takes a restart. The origin's is issued along with them."""
+    """Knows when the long-lived certificates expire.
+
+    It reads the files once, since replacing them takes a restart. The origin's is issued along with them.
+    """
 
     def __init__(self, config: ControllerConfig) -> None:
         nodes, etcd = Credentials(config.credentials), Credentials(config.etcd_credentials)

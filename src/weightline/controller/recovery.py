@@ -28,7 +28,10 @@ log = logging.getLogger(__name__)
 
 
 class Recovery:
-    """After a restore or an accepted loss, the header says `recovering` until some leader has finished."""
+    """Saves again what a restore or an accepted loss has dropped.
+
+    The catalog's header says `recovering` until some leader has finished.
+    """
 
     def __init__(
         self, config: ControllerConfig, catalog: Catalog, origin: Origin, submitter: Submitter

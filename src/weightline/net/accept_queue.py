@@ -13,7 +13,7 @@ HANDSHAKES_A_TURN = 8
 MAX_UNFINISHED = 100
 """The callers' replies can all arrive in one turn, and each costs another millisecond."""
 UNFINISHED_COUNTS_S = 1.0
-"""So that callers which never finish cannot shut the door."""
+"""An unfinished handshake counts only for this long, so that stuck callers cannot block others."""
 FULL_POLL_S = 0.002
 STALE_S = 0.4
 """A caller that has waited this long is about to try another controller."""

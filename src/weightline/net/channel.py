@@ -29,7 +29,10 @@ def frame(message: object) -> bytes:
 
 
 class Channel(asyncio.Protocol, Generic[In]):
-    """Length-prefixed MessagePack. Callbacks, not tasks, because a controller holds thousands of these."""
+    """One connection, which carries length-prefixed MessagePack.
+
+    It uses callbacks and not tasks, because a controller holds thousands of these.
+    """
 
     peer: Identity
     max_backlog_bytes = MAX_MESSAGE_BYTES

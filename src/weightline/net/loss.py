@@ -26,7 +26,10 @@ def counts_of(connection: socket.socket) -> Counts:
 
 
 class LossWatch:
-    """Loss towards one peer may be that peer's fault. Loss towards most of them is this host's."""
+    """Judges whether this host's link loses packets.
+
+    Loss towards one peer may be that peer's fault, but loss towards most of them is this host's.
+    """
 
     def __init__(self) -> None:
         self._samples: dict[object, deque[tuple[float, Counts]]] = {}

@@ -30,7 +30,10 @@ log = logging.getLogger(__name__)
 MISSED_BEATS = 2
 """Counted in beats, not seconds, so that a pause of the agent itself is not blamed on the controller."""
 MAX_WELCOME_BEATS = 12
-"""Each fruitless connection adds patience, in case every controller is merely busy."""
+"""The longest wait for a Welcome.
+
+The wait grows with each connection that brings none, in case every controller is merely busy.
+"""
 CONNECT_TIMEOUT_S = 5.0
 NEXT_DIAL_S = 0.5
 STANDBY_DELAY_S = (0.5, 5.0)
@@ -50,7 +53,10 @@ class _Connection(NamedTuple):
 
 
 class ControllerConnection:
-    """`on_message` gets every Welcome, and after one, all that follows it but heartbeats."""
+    """Keeps an agent connected to some controller.
+
+    `on_message` gets every Welcome, and after one, all that follows it but heartbeats.
+    """
 
     def __init__(
         self,
@@ -157,7 +163,11 @@ class ControllerConnection:
         return self._dials[address]
 
     async def _dial(self, address: str) -> None:
-        """Never called off, since the controller has paid for the handshake: the runner-up stands by."""
+        """Connects to one controller.
+
+        It is never cancelled, since the controller has already paid for the handshake. A connection that
+        comes second becomes the standby.
+        """
         try:
             channel = await connect(
                 address,

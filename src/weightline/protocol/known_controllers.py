@@ -12,7 +12,11 @@ _FILE = "controllers.json"
 
 
 class KnownControllers(Data):
-    """Kept with the credentials. The weights may be lost, or go to another cluster with the same names."""
+    """The saved list of controllers.
+
+    It is kept with the credentials, because the store's disk may be lost, or go to another cluster with the
+    same names.
+    """
 
     addresses: tuple[str, ...] = ()
     api: tuple[str, ...] = ()

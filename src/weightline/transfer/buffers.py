@@ -16,7 +16,7 @@ SMALL_BYTES = 16 * 1024
 HEADROOM_BYTES = 4096
 """Blocks are a power of two and this much, which leaves room for a frame's header and tag."""
 MAX_SPARE_BYTES = 128 * 1024 * 1024
-"""Of each size."""
+"""The most that the pool keeps in spare blocks of one size."""
 
 
 class BufferPool:

@@ -16,7 +16,7 @@ from weightline.transfer.wire import CHUNK_LIST, Keepalive
 from weightline.transfer.write_back import WriteBack
 
 CHECKING_THREADS = 4
-"""More of them only queue for the GIL."""
+"""The threads that hash bytes which are already on the disk. More would only queue for the GIL."""
 _CHECKERS = WorkerPool("check", CHECKING_THREADS - 1)
 
 

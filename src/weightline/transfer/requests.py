@@ -14,7 +14,7 @@ WINDOW_CHUNK_BYTES = 1024 * 1024
 """A larger chunk counts as several, so that reads of the origin stay within their memory."""
 MAX_WINDOW_PIECES = 1024
 REFILL_AT = 0.7
-"""Asking in batches saves messages and makes long ranges."""
+"""The window is refilled only at this level, since asking in batches saves messages and makes long ranges."""
 HELP_MARGIN_S = 0.1
 HELP_PAUSE_S = 0.05
 

@@ -11,7 +11,7 @@ from weightline.records.reasons import Code
 from weightline.transfer.wire import Keepalive
 
 SILENCE_S = 1.2
-"""Five missed keepalives."""
+"""A source that says nothing for this long, which is five keepalives, is given up."""
 LATE_PLAN_S = 1.5
 """A source may hear of the plan this much later than we did."""
 STARVED_S = 8.0
@@ -99,7 +99,10 @@ class Router:
         self.route = route
 
     def choose(self, now: float) -> Choice:
-        """None means wait: a moment without a source must not send a whole burst to the origin."""
+        """The source to use, or None to wait.
+
+        A moment without a source must not send a whole burst to the origin.
+        """
         if now < self._doubt_until:
             return ORIGIN
         silent = None

@@ -13,18 +13,31 @@ from weightline.transfer.stripe_events import Observed
 
 MIN_MEASURED_S = 0.3
 SURE_S = 0.7
-"""Over a shorter span, a few chunks that end together look faster than the link."""
+"""The least time over which the link's rate is measured.
+
+Over less, a few chunks that end together look faster than the link.
+"""
 STEP = 1.07
 FORWARDING_S = 3.0
 FORWARDING = 1.3
 """A stripe that peers wait for gets this much more, since a whole subtree is as slow as it is."""
 PEER_PACE = 0.9
-"""A stripe below this part of its share reaches for more. Nearer to 1, all stripes of a full link would."""
+"""A stripe that gets less than this part of its share is given a larger window.
+
+If this were nearer to 1, every stripe on a full link would get one, and the link's queue would grow.
+"""
 MOST_FROM_PEER = 1.4
 LEAST_FROM_ORIGIN = 0.65
-"""Under 1, since paced requests do not yield to a full queue, which slows the reader's own children."""
+"""The least rate of a stripe from the origin, in even shares.
+
+It is under 1 because paced requests do not yield to a full queue, which slows the machines that this one
+feeds.
+"""
 MOST_FROM_ORIGIN = 2.0
-"""BF16 needs 1.5, because the origin's bytes are plain and an even share is counted in packed ones."""
+"""The greatest rate of a stripe from the origin, in even shares.
+
+BF16 needs 1.5, because the origin's bytes are plain and an even share is counted in packed ones.
+"""
 ORIGIN_STEP = 1.025
 ROOM_FOR_ORIGIN = 0.8
 """In even shares. BF16 needs 0.5, and the rest keeps the queue short."""
@@ -33,7 +46,10 @@ FAST_BYTES_PER_S = 100e6
 
 
 class LinkShare:
-    """Ask it about ten times a second. It gives 0 until some stripe has been measured."""
+    """Works out one stripe's share of the link.
+
+    Ask it about ten times a second. It gives 0 until some stripe has been measured.
+    """
 
     def __init__(self, stripe: int) -> None:
         self._waited_for_at = -math.inf

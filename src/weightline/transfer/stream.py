@@ -29,7 +29,10 @@ from weightline.transfer.frames import (
 )
 
 QUEUE_S = 0.08
-"""Less starves a connection whose acknowledgements wait behind data that goes the other way."""
+"""How much of its share a stripe may have in flight, as a time.
+
+Less would starve a connection whose acknowledgements wait behind data that goes the other way.
+"""
 MIN_IN_FLIGHT_BYTES = 128 * 1024
 """Two of the largest packets, or each would wait for a delayed acknowledgement."""
 MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024

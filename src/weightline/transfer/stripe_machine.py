@@ -28,7 +28,10 @@ PACKED_BELOW = 0.95
 MAX_ORIGIN_BACK_OFF_S = 4.0
 ORIGIN_TRIES = 3
 TOO_SLOW = 1 / 16
-"""Of the stripe's share of the link. Smaller shortfalls are for the planner, which sees the whole tree."""
+"""A source is given up if it delivers less than this part of the stripe's share of the link.
+
+Smaller shortfalls are left to the planner, which sees the whole tree.
+"""
 PATIENCE_S = 4.0
 """How far a source may fall behind that rate. It doubles while no source does better."""
 SOLE_SOURCE_S = 60.0
@@ -206,7 +209,7 @@ class StripeMachine:
             self._judge_pace(source, event, now)
 
     def _is_worth_waiting_for(self, peer: Peer, event: events.Received, now: float) -> bool:
-        """If not, it has been left."""
+        """Whether to stay with a peer that has nothing to send. If not, this also gives the peer up."""
         self._quiet_s = 0.0 if event.arrived_bytes else self._quiet_s + event.waited_s
         if self._quiet_s and self._quiet_s >= self.router.timeout_s(now):
             self._leave_peer(Fault.SILENT, "timed out", now)
@@ -229,7 +232,8 @@ class StripeMachine:
         # The bytes of a keepalive are not progress.
         arrived_bytes = event.wire_bytes if event.keepalive else event.arrived_bytes
         lag.add(arrived_bytes, event.waited_s, 0.0 if self._source_is_slow else event.starved_s, required)
-        # A source that has not been judged yet gets the least, so that a long route is soon gone through.
+        # A source that has not been judged yet gets the least patience, so that a long list of slow sources
+        # is soon gone through.
         patience_s = PATIENCE_S * (2 ** min(self._slow_verdicts, 4) if self.router.is_slow(source) else 1)
         if self._slow_verdicts and lag.on_time_s > PATIENCE_S:
             self._slow_verdicts = self._own_slow_verdicts = 0

@@ -12,7 +12,10 @@ from weightline.transfer.files import ArrivingFile
 
 MIB = 1024 * 1024
 PAUSE_S = (0.01, 0.5)
-"""How long chunks gather while the disk keeps up: about as long as GATHER_BYTES take to arrive."""
+"""The least and most time between writes while the disk keeps up.
+
+Between them, it is the time that GATHER_BYTES take to arrive.
+"""
 GATHER_BYTES = 32 * MIB
 TURN_S = 0.25
 """A thread begins no further range after this long, so that fetches share it."""

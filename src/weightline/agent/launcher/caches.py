@@ -16,7 +16,10 @@ _DELETED = "@deleted-"
 
 
 class Caches:
-    """A server's writes cannot be capped, so the caches that are not in use are trimmed between starts."""
+    """Makes, fills and trims one machine's cache folders.
+
+    A server's writes cannot be capped, so the caches that are not in use are trimmed between starts.
+    """
 
     def __init__(self, root: Path, cap_bytes: int) -> None:
         self.root = root

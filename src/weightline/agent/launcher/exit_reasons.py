@@ -41,7 +41,7 @@ def exit_reason(status: int, output: str) -> Reason:
 
 
 def _telling_lines(output: str) -> list[str]:
-    """The errors that most likely ended it, and its last line. That line alone is often only an afterword."""
+    """The errors that most likely ended the server, and its last line, which alone seldom names the cause."""
     lines = [_PREFIX.sub("", line).rstrip() for line in _COLOUR.sub("", output).splitlines()]
     lines = [line for line in lines if line][-_NEARBY_LINES:]
     errors = []

@@ -12,7 +12,7 @@ log = logging.getLogger(__name__)
 
 
 class Gpus:
-    """Those that the configuration lists, or else those in the agent's own CUDA_VISIBLE_DEVICES."""
+    """The GPUs on offer: those that the configuration lists, or else those in CUDA_VISIBLE_DEVICES."""
 
     def __init__(self, config: AgentConfig) -> None:
         visible = os.environ.get("CUDA_VISIBLE_DEVICES")

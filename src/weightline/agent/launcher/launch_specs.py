@@ -24,7 +24,10 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start
 
 INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "LANG", "LC_ALL", "TZ", "TMPDIR", "LD_LIBRARY_PATH")
-"""All else in the agent's environment, such as a cloud key, stays there."""
+"""The variables that a server inherits.
+
+The rest of the agent's environment, such as a cloud key, is withheld.
+"""
 _KEY_FILE_VARIABLES = (
     "AWS_SHARED_CREDENTIALS_FILE",
     "AWS_WEB_IDENTITY_TOKEN_FILE",
@@ -92,7 +95,7 @@ class Allotment(NamedTuple):
 
 
 class LaunchSpecBuilder:
-    """Writes the launch_specs of one machine's servers."""
+    """Writes the launch specs of one machine's servers."""
 
     def __init__(self, config: AgentConfig, root: Path, config_file: Path | None) -> None:
         self._config = config

@@ -167,7 +167,10 @@ class Runtime(Config, kw_only=True):
             yield from map(str, words)
 
     def _refuse_slips(self, word: str) -> None:
-        """In JSON or a script, braces are a slip only if they hold a misspelling of a known name."""
+        """Refuses mistyped placeholders.
+
+        In JSON or a script, braces count as one only if they hold a misspelling of a known name.
+        """
         known = (*PLACEHOLDERS, *self.params)
         is_code = re.search(r"""[\s"'(;]""", _LOOKS_LIKE_PLACEHOLDER.sub("", word))
         for match in _LOOKS_LIKE_PLACEHOLDER.finditer(word):

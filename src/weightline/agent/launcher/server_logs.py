@@ -56,7 +56,7 @@ class ServerLogs:
         return start_id in self._live or start_id in self._ended
 
     def admit(self, start_id: str) -> int:
-        """How much a new server's log may hold. Most is left for the next."""
+        """How much a new server's log may hold. Most of the free log space is left for later servers."""
         unpromised = max(0, self._budget_bytes - sum(self._live.values()))
         share = min(max(unpromised // 16, _SMALLEST_LOG_BYTES), unpromised, MAX_LOG_BYTES)
         self._live[start_id] = share - share % _SMALLEST_LOG_BYTES

@@ -19,7 +19,10 @@ T = TypeVar("T")
 
 
 class Delays:
-    """Threads that use the disk write to it, and the event loop reads it without touching the disk."""
+    """A record of how long disk operations take.
+
+    Threads that use the disk write to it, and the event loop reads it without touching the disk.
+    """
 
     def __init__(self) -> None:
         self._began: dict[object, float] = {}

@@ -65,7 +65,7 @@ class Filling:
             self._fetch.update(steering.plan, steering.urgent)
 
     def admit_intruders(self) -> None:
-        """Whoever opens a leased file is held up until this has run."""
+        """Gives up the leases on files that another program is opening. That program waits until then."""
         for lease in self._leases.values():
             if not lease.intact:
                 lease.release()

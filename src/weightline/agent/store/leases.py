@@ -15,7 +15,7 @@ from weightline.agent.store.files import stamp_of
 from weightline.policy.agent.events import Stamps
 
 MAX_LEASES = 256
-"""For one job. They go to the largest files, since the others are cheap to read again."""
+"""The most leases for one job. They go to the largest files, since the others are cheap to read again."""
 SHARE_OF_DESCRIPTORS = 8
 """Each lease holds a descriptor, so all together take no more than one in this many."""
 

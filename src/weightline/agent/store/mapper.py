@@ -108,7 +108,10 @@ def _answer(ticket: int, call: str, *arguments: "Any") -> None:
 
 
 def _admit_writers() -> None:
-    """The kernel holds up whoever opens a leased file for writing, until the lease is dropped."""
+    """Drops the leases on files that another program is opening for writing.
+
+    That program waits until then.
+    """
     while True:
         signal.sigwait([kernel.LEASE_SIGNAL])
         for number in _drop_broken_leases():

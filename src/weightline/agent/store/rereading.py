@@ -174,7 +174,7 @@ def _in_thread() -> Iterator[_Hasher]:
 
 @contextmanager
 def _in_worker() -> Iterator[_Hasher]:
-    """Or in this thread after all, if no process is to be had."""
+    """Hashes in a worker process, or in this thread if none can be started."""
     with ExitStack() as cleanup:
         worker = None
         if _WORKER_SLOTS.acquire(blocking=False):

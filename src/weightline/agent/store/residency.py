@@ -105,7 +105,7 @@ class _Mapper:
         return result
 
     def mapped_bytes(self) -> int:
-        """It takes the kernel no work to say, unlike where the holes are."""
+        """How much is mapped in all. This is cheap to ask, unlike where the holes are."""
         with suppress(OSError), open(f"/proc/{self._process.pid}/statm", "rb") as file:
             return int(file.read().split()[2]) * mmap.PAGESIZE
         return 0

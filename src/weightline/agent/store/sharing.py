@@ -14,7 +14,10 @@ log = logging.getLogger(__name__)
 
 MEASURE_EVERY_S = 5.0
 MEASUREMENTS_KEPT = 3
-"""Evicted files look like others' until their blocks are freed, so one low measurement proves nothing."""
+"""Until their blocks are freed, evicted files look like other programs' files.
+
+So the cap follows several measurements, and not the last alone.
+"""
 STEP = 0.01
 """As a share of the file system. Each change of the cap is a write to the catalog."""
 LEAST_BYTES = 16 * 1024 * 1024

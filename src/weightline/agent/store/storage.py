@@ -31,7 +31,10 @@ LOOK_AT_MEMORY_EVERY_S = 3.0
 
 
 class Storage:
-    """It lives on the event loop, and leaves every disk call to a thread."""
+    """Carries out the state machine's actions on the store.
+
+    It lives on the event loop, and leaves every disk call to a thread.
+    """
 
     def __init__(
         self,

@@ -92,7 +92,10 @@ class Gap:
 
 
 class StartIndex:
-    """Holds live and ended starts alike, so one that ends while it is being listed keeps its one place."""
+    """The index by which starts are listed.
+
+    It holds live and ended starts alike, so one that ends while it is being listed keeps its one place.
+    """
 
     def __init__(self) -> None:
         self._summaries: dict[str, StartSummary] = {}

@@ -18,7 +18,10 @@ _UNDER_WAY = (State.QUEUED, State.PLACED)
 
 
 class Renderer:
-    """Pins and free GPUs are worked out from the same records as starts, so they cannot disagree."""
+    """Builds the API's views.
+
+    Pins and free GPUs are worked out from the same records as starts, so they cannot disagree.
+    """
 
     def __init__(self, core: Core) -> None:
         self._core = core

@@ -82,7 +82,7 @@ class DiskJob(Data):
 
 
 class ScanDisk(Data):
-    """Lists the whole store. Answered by Surveyed or Failed."""
+    """Lists the whole store. Answered by DiskScanned or Failed."""
 
     job: int
 

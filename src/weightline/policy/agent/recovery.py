@@ -1,4 +1,4 @@
-"""Rebuilds the ledger from whatever a crash, an old disk or another program left. It reads no weights."""
+"""Rebuilds the account of the store from what a crash, an old disk or another program left on the disk."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable

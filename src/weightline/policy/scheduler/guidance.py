@@ -17,9 +17,12 @@ from weightline.records.starts import State
 
 REPLAN_S = 0.25
 REST_S_A_FEED = 0.000_06
-"""Looking one over takes about 10 us, so routine replanning keeps to a sixth of the time."""
+"""The pause between plans, for each stripe of each receiver.
+
+Reviewing one takes about 10 us, so routine planning uses a sixth of the leader's time.
+"""
 REST_SAVED_S = 0.1
-"""So several small swarms can share a step, and large ones take turns."""
+"""How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
 MIN_HOLDERS_OFFERED = 32
 _NO_WANTS = Wants()
 
@@ -44,7 +47,7 @@ class _Swarm:
 
 
 class Guide:
-    """Lives for one term of leadership."""
+    """Works out each machine's guidance, and when to send it. It lives for one term of leadership."""
 
     def __init__(
         self, cache: SchedulerCache, planner: Planner, liveness: Liveness, fanout: Fanout, rng: Random

@@ -26,7 +26,10 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
 
 
 def suspect_among(cache: SchedulerCache, names: tuple[str, ...], reason: Reason) -> None:
-    """Suspects those of a start's versions that have a file of the name in the message, or else the first."""
+    """Marks as suspect those of a start's versions that have the file which the reason names.
+
+    If none has it, the first is marked.
+    """
     having = [
         name
         for name in names

@@ -12,7 +12,7 @@ from weightline.policy.planner.settings import Feature
 _HORIZON_FETCH_TIMES = 1.5
 _STARTS_PER_CLUMP = 35.0
 _GROWTH = 0.6
-"""A burst is trusted to bring that many more starts for each clump so far, and this share of its size."""
+"""A forecast is capped at this share of the burst so far, plus _STARTS_PER_CLUMP for each clump of starts."""
 _MEMORY_S = 30.0
 _QUIET_GAPS = 3.0
 """A burst is over once it has been quiet for this many of its usual gaps."""

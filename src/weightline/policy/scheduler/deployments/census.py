@@ -74,7 +74,10 @@ class Census:
         return (start.spec == self._deployment.target or self.is_spared(start)) and not self.is_evicted(start)
 
     def is_spared(self, start: Start) -> bool:
-        """A setting from a backup must not scale down, or roll back, what serves today."""
+        """Whether the replica must be left running because the deployment's setting came from a backup.
+
+        Such a setting may be out of date, so it must not scale down or roll back what serves today.
+        """
         return self._deployment.restored and start.state is not State.QUEUED
 
     def is_evicted(self, start: Start) -> bool:
