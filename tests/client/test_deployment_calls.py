@@ -1,12 +1,15 @@
 """Deployments on a real cluster, through HTTP, the Python client and the command line."""
 
+import os
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.support.api import Http
 from tests.support.clusters import PATIENCE_S, eventually, publish, weightline, weightline_json
+from weightline.agent.launcher.probes import PROBE_TIMEOUT_S
 from weightline.records.reasons import Code, WeightlineError
 
 RUNTIMES = """
@@ -83,6 +86,24 @@ def test_a_conditional_change_is_refused_once_the_deployment_has_changed(cluster
     assert client.scale("d", "m:2", 0, if_match=changed.body["etag"]).version == "m:2"
     for wrong in ({"replicas": None}, {"replica": 1}, {"max_surge": 0}, {"params": {"a": "\0"}}):
         assert http("PATCH", path, wrong).refusal == (400, "bad_request")
+
+
+def test_a_restart_of_its_agent_does_not_put_a_hung_server_back_in_traffic(cluster, client, folder):
+    client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="web"), PATIENCE_S)
+    (start,) = client.endpoints("d")
+    os.mkfifo(folder / "pipe")  # The server's open of it never returns.
+    (folder / "pipe").replace(folder / "health")
+    eventually(lambda: not client.endpoints("d"))
+
+    cluster.fault("crash", start.machine)
+    cluster.fault("restart", start.machine)
+    deadline = time.monotonic() + PROBE_TIMEOUT_S + 1
+    while time.monotonic() < deadline:
+        assert not client.endpoints("d")
+
+    (folder / "health").unlink()
+    (folder / "health").touch()
+    eventually(lambda: [replica.id for replica in client.endpoints("d")] == [start.id])
 
 
 def test_endpoints_leave_out_unhealthy_silent_and_draining_replicas(cluster, client, folder):

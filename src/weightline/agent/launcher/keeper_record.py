@@ -51,7 +51,9 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. This is the one note that an agent writes."""
+    """An agent has found the server ready. Agents write only this note and the next."""
+    unhealthy: bool = False
+    """Its latest health check failed."""
     stopped: bool = False
     """The keeper was told to stop the server, by an agent or by the machine's shutdown."""
     status: int | None = None

@@ -63,9 +63,9 @@ class Keeper:
         ended.register(self._handles[0])
         return None if ended.poll(0) and _session_of(self.session) is not None else self.session
 
-    def note_has_served(self) -> None:
+    def tell_next_agent(self, **notes: bool) -> None:
         with suppress(OSError):
-            add_notes(self._record, has_served=True)
+            add_notes(self._record, **notes)
 
     def stop(self) -> None:
         self._stopping = True

@@ -97,8 +97,9 @@ class Servers:
             self._hold_devices(launched.start.name, launched.devices or gpus, held)
             if launched.cache_dir:
                 self._hold_cache(launched.cache_dir, held)
-            adopted.append(events.Adoption(launched.start, *self._facts(launched)))
             self._supervise(keeper, launched, held)
+            trouble = self._supervisors[launched.start.name].trouble
+            adopted.append(events.Adoption(launched.start, *self._facts(launched), trouble))
         pins = tuple(start for start, _ in self._pins_before)
         self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
 

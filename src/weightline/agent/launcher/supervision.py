@@ -33,6 +33,7 @@ EXPLAIN_AFTER_S = 5.0
 _FEWEST_FAILURES = 3
 _DISK_WAIT_S = 5.0
 _COMMAND_TIMEOUT_S = 60.0
+_UNHEALTHY_BEFORE = Reason(Code.NOT_READY, "its health check failed before its agent restarted", "unhealthy")
 
 
 class Supervisor:
@@ -54,10 +55,15 @@ class Supervisor:
         self._logs = logs
         self._emit = emit
         self._probe = Probe(host, launched.port, launched.ready_http) if launched.port else None
-        self._has_listened = False
+        self._has_listened = self._unhealthy = keeper.notes.unhealthy
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()
-        self._trouble: Reason | None = None
+        self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
+
+    @property
+    def trouble(self) -> Reason | None:
+        """An adopted server that was unhealthy stays so until a probe succeeds."""
+        return self._trouble
 
     def stop(self) -> None:
         self._trouble = None
@@ -93,14 +99,20 @@ class Supervisor:
             log.info("%s: %s", self._id, reason.message if reason else "its probe succeeds")
             self._emit(events.ServerTrouble(self._id, reason))
 
+    def _report_health(self, failure: Failure | None) -> None:
+        if self._unhealthy != (failure is not None):
+            self._unhealthy = not self._unhealthy
+            self._keeper.tell_next_agent(unhealthy=self._unhealthy)
+        self._report(_unhealthy(failure) if failure else None)
+
     async def _watch(self) -> None:
         if not self._keeper.notes.has_served:
             await self._await_ready()
             log.info("%s is ready", self._id)
-            self._keeper.note_has_served()
+            self._keeper.tell_next_agent(has_served=True)
             self._report(None)
-        elif failure := await self._check():
-            self._report(_unhealthy(failure))
+        else:
+            self._report_health(await self._check())
         self._emit(events.ServerReady(self._id))
         await self._check_health()
 
@@ -158,7 +170,7 @@ class Supervisor:
             await asyncio.sleep(HEALTH_PERIOD_S)
             if (failure := await self._check()) is None:
                 failures, failing_s = 0, 0.0
-                self._report(None)
+                self._report_health(None)
                 continue
             # A pause of the whole machine is not the server's failure.
             failing_s += min(time.monotonic() - began, HEALTH_PERIOD_S + PROBE_TIMEOUT_S) if failures else 0
@@ -167,7 +179,7 @@ class Supervisor:
                 message = f"the server was stopped after {failing_s:.0f} s of failed health checks"
                 reason = Reason(Code.NOT_READY, f"{message}: {failure.message}", "unhealthy")
                 return self._emit(events.ServerTrouble(self._id, reason, fatal=True))
-            self._report(_unhealthy(failure))
+            self._report_health(failure)
         return None
 
     async def _explain_ending(self, watching: asyncio.Task[None]) -> None:

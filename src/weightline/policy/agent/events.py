@@ -55,6 +55,7 @@ class Adoption(Data):
     ready_timeout_s: float
     runtime_digest: str | None = None
     cache_dir: str | None = None
+    trouble: Reason | None = None
 
 
 class Booted(Data):

@@ -60,7 +60,9 @@ class Holdings:
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:
-            self.holds[server.start.name] = Hold(server.start, Phase.STARTING, launched=True)
+            self.holds[server.start.name] = Hold(
+                server.start, Phase.STARTING, launched=True, trouble=server.trouble
+            )
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
             self.launched(ServerLaunched(server.start.name, *facts), now)
 
