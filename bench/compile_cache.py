@@ -51,7 +51,7 @@ def main() -> None:
                 client.publish("smol:1", on_cpu.small_model(), warm=0)
                 for run in range(options.runs):
                     empty_s, folder = timed_start(client, f"m{2 * run}")
-                    cache = client.publish(f"smol-cache:{run}", folder, warm=0)
+                    cache = client.publish(f"smol-cache:{run}", folder, warm=0, include=["*", ".*"])
                     size = f"{len(cache.files)} files, {cache.bytes / 1e6:.0f} MB"
                     print(f"empty cache {empty_s:.1f} s; it built {size}", flush=True)
                     filled_s, _ = timed_start(client, f"m{2 * run + 1}", cache=cache.version)

@@ -26,6 +26,9 @@ def runtime(*arguments: str, threads: int = 1) -> dict[str, Any]:
         "OMP_NUM_THREADS": str(threads),
         # This build cannot load what it compiled ahead of time.
         "VLLM_USE_AOT_COMPILE": "0",
+        # For a CPU, PyTorch also precompiles C++ headers at every start, unless it finds them under TMPDIR.
+        "TMPDIR": "{cache_dir}",
+        "VLLM_RPC_BASE_PATH": "{scratch_dir}",
     }
     return shipped
 

@@ -13,6 +13,7 @@ import tomli_w
 
 from tests.conftest import Up
 from tests.support.clusters import eventually, weightline_json
+from tests.support.launcher import marked
 from tests.vllm import on_cpu
 from tests.vllm.install import FOLDER
 from tests.vllm.on_cpu import complete, stream
@@ -67,12 +68,8 @@ def running(client: Client, starts: list[StartView]) -> StartView:
 
 
 def processes_of(start: StartView) -> list[psutil.Process]:
-    """Only the front end can be found by its environment: vLLM's workers overwrite theirs."""
-    front = next(
-        process
-        for process in psutil.process_iter(["environ"])
-        if (process.info["environ"] or {}).get("WEIGHTLINE_START_ID") == start.id
-    )
+    """The workers overwrite their environment, so they are found as the oldest process's descendants."""
+    front = min(marked("WEIGHTLINE_START_ID", start.id), key=psutil.Process.create_time)
     return [front, *front.children(recursive=True)]
 
 
