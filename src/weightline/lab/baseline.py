@@ -14,7 +14,10 @@ _MOST_SHARE_OF_DISK = 1000 * 2**20 / 3.8e12
 
 
 class Baseline(PlannerSettings):
-    """Every lever is off, so nothing is warmed and agents evict what they used least recently."""
+    """The Kubernetes-like policy.
+
+    Every feature of the planner is off, so nothing is warmed and agents evict what they used least recently.
+    """
 
     without: frozenset[Feature] = frozenset(Feature)
 

@@ -26,7 +26,10 @@ _SERVER_GRACE_S = 10.0
 
 
 class LocalCluster:
-    """Keeps no state but its folder, so any number of threads and processes may act on one cluster."""
+    """A cluster on this machine.
+
+    It keeps no state but its folder, so any number of threads and processes may act on one cluster.
+    """
 
     def __init__(self, root: Path | str) -> None:
         self.layout = Layout(root)

@@ -45,7 +45,11 @@ _ATTEMPTS = 4
 
 
 class Bucket:
-    """A node (it has a gate) hears of trouble within seconds and tries elsewhere. A client waits it out."""
+    """Requests to one bucket.
+
+    On a node, which passes a partition switch, they fail within seconds so that it can try elsewhere. For a
+    client they wait the trouble out.
+    """
 
     def __init__(
         self,

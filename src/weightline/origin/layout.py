@@ -66,7 +66,10 @@ class Claim(Data):
 
 
 class StoredCopy(Data):
-    """All of this is spelt out in the copy's key, so that a listing is enough to build a manifest."""
+    """One stored copy of a file.
+
+    All of this is spelt out in the copy's key, so that a listing is enough to build a manifest.
+    """
 
     sha256: str
     kind: Kind

@@ -13,7 +13,7 @@ _FIRST_PART_S = 60.0
 
 
 class MultipartUpload:
-    """Every part but the last has the size of the first."""
+    """One upload in parts. Every part but the last has the size of the first."""
 
     def __init__(self, key: str, draft: Draft) -> None:
         self.key = key

@@ -33,7 +33,7 @@ _RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
 
 
 class StandIn:
-    """Answers requests, from many threads at once."""
+    """The own origin's S3 calls. It answers requests from many threads at once."""
 
     def __init__(self, config: OriginConfig) -> None:
         self._disk = ObjectFiles(Path(config.dir))

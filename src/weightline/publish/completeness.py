@@ -21,7 +21,10 @@ _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".
 
 
 class Completeness:
-    """Each method yields a path and what is wrong with it. Any of these gaps could also be a choice."""
+    """Finds the parts that a model lacks.
+
+    Each method yields a path and what is wrong with it. Any of these gaps could also be a choice.
+    """
 
     def __init__(self, sizes: Mapping[str, int], left_out: Collection[str]) -> None:
         """`sizes` are of the files that are taken. `left_out` are those that the patterns leave out."""

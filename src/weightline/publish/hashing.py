@@ -23,7 +23,10 @@ def hash_whole(data: Buffer) -> Hashes:
 
 
 class Hasher:
-    """SHA-256 cannot be split, and is the slowest stage for one file. So it has a thread that never waits."""
+    """Hashes one file's parts as they go by.
+
+    SHA-256 cannot be split, and is the slowest stage for one file. So it has a thread that never waits.
+    """
 
     def __init__(self, file_bytes: int, on_part: Callable[[int], None]) -> None:
         self._chunk_bytes = chunk_bytes_for(file_bytes)

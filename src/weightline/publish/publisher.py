@@ -30,7 +30,10 @@ log = logging.getLogger(__name__)
 
 
 class Publisher:
-    """Keeps its connections to the origin between calls. Several threads may use one."""
+    """Uploads sources to the origin.
+
+    It keeps its connections between calls, and several threads may use one.
+    """
 
     def __init__(
         self,

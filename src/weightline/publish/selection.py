@@ -21,7 +21,10 @@ _PARTS_OF_MODELS = (
 
 
 class Selection:
-    """A pattern matches a path, a file's or folder's name, or a folder that holds the path. `*` spans `/`."""
+    """The patterns of `--include` and `--exclude`.
+
+    A pattern matches a path, a file's or folder's name, or a folder that holds the path. `*` spans `/`.
+    """
 
     def __init__(
         self,

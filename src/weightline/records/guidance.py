@@ -22,7 +22,7 @@ class Wants(Data):
 
 
 class Guidance(Data, tag="guidance"):
-    """Replaces all earlier guidance."""
+    """The leader's advice to one agent. It replaces all earlier guidance."""
 
     epoch: int
     sequence: int

@@ -6,7 +6,7 @@ from weightline.records.starts import Start
 
 
 class Orders(Data, tag="orders"):
-    """Replaces all orders with a lower (generation, revision)."""
+    """The starts that one agent should hold. It replaces all orders with a lower (generation, revision)."""
 
     generation: int
     revision: int

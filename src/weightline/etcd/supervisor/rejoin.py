@@ -64,7 +64,7 @@ Action = Survey | Promise | Join | Bootstrap | Stop
 class Rejoin:
     """Decides, from the replicas' news, when this one may join or found a cluster and when it must stop.
 
-    `own` is what to tell the others. After a Join or Found, `stopped` must follow once etcd is gone.
+    `own` is what to tell the others. After a Join or Bootstrap, `stopped` must follow once etcd is gone.
     """
 
     def __init__(

@@ -30,7 +30,10 @@ SWEEP_EVERY_S = 5.0
 
 
 class Driver:
-    """It keeps no state that matters, so it may restart at any moment. The agent remembers the targets."""
+    """Answers the kubelet's calls for volumes.
+
+    It keeps no state that matters, so it may restart at any moment. The agent remembers the targets.
+    """
 
     def __init__(self, agent_socket: str, client: AsyncClient, progress: Progress) -> None:
         self._agent_socket = agent_socket

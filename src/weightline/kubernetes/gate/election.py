@@ -25,7 +25,10 @@ log = logging.getLogger(__name__)
 
 
 class Election:
-    """A lease has expired when it has not changed for its duration, so no two clocks are compared."""
+    """Takes and renews the Lease.
+
+    It has expired when it has not changed for its duration, so no two clocks are compared.
+    """
 
     def __init__(self, kube: AsyncClient, namespace: str) -> None:
         self._kube = kube

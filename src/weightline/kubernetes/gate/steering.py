@@ -63,7 +63,10 @@ class _Gated:
 
 
 class Steering:
-    """Every replica follows the gated Pods, and the one that leads calls `run`."""
+    """Finds each gated Pod a node, and lifts its gate.
+
+    Every replica follows the gated Pods, and the one that leads calls `run`.
+    """
 
     def __init__(
         self,

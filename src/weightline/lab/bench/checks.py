@@ -16,7 +16,7 @@ _ON_GPUS = (State.PLACED, State.RUNNING, State.STOPPING)
 
 
 class Checks:
-    """Is shown a run's events, lists and disks, and collects the promises that they break."""
+    """Takes a run's events, lists and disk sizes, and collects the promises that they break."""
 
     def __init__(self) -> None:
         self.violations: dict[tuple[str, str], str] = {}

@@ -17,7 +17,10 @@ _UNDO: dict[Action, Action] = {"kill": "restart", "pause": "resume", "cut": "hea
 
 
 class Faults:
-    """Faults may overlap: a node is mended when the last fault of that kind on it ends."""
+    """Begins and ends a workload's faults.
+
+    They may overlap: a node is mended when the last fault of that kind on it ends.
+    """
 
     def __init__(self, cluster: LocalCluster, client: Client, before_kill: Callable[[list[str]], None]):
         self._cluster = cluster

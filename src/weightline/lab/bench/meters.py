@@ -16,7 +16,10 @@ _ORIGIN_COUNTER = "weightline_origin_sent_bytes_total"
 
 
 class Meters:
-    """Each node's counter begins again with its process, so the steps between readings are added up."""
+    """Totals of the nodes' byte counters.
+
+    Each begins again with its process, so the steps between readings are added up.
+    """
 
     def __init__(self, client: Client, cluster: ClusterFile) -> None:
         self.fetched_bytes = 0

@@ -37,7 +37,10 @@ _SETTLE_S = 1.0
 
 
 class Player:
-    """Its threads mostly sleep in calls; one event stream tells it of every start."""
+    """Plays a workload's events.
+
+    Its threads mostly sleep in calls, and one event stream tells it of every start.
+    """
 
     def __init__(
         self, client: Client, workload: Workload, sources: Mapping[str, Path], tag: str, do_fault: DoFault

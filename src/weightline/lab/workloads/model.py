@@ -23,7 +23,7 @@ class SlowMachine(Data):
 
 
 class Fleet(Data):
-    """Machine `i` is `m<i>`, in rack `r<i mod racks>`."""
+    """A workload's machines and links. Machine `i` is `m<i>`, in rack `r<i mod racks>`."""
 
     machines: Count
     racks: Count

@@ -178,7 +178,7 @@ class CancelInspection(Data):
 
 
 class PrepareServer(Data):
-    """A launch is likely: do what can be done without running the server. Ends with Launch or Discard."""
+    """A launch is likely: do what can be done without running the server. Launch or DiscardServer follows."""
 
     start: Start
 
@@ -186,7 +186,7 @@ class PrepareServer(Data):
 class RecordPin(Data):
     """Comes before the report of the pin. `start.incarnation` is this agent's.
 
-    A later agent must find the record, in Booted, only if neither Launch nor Discard has followed.
+    A later agent must find the record, in Booted, only if neither Launch nor DiscardServer has followed.
     """
 
     start: Start

@@ -62,7 +62,7 @@ class _Manifest(msgspec.Struct):
 
 
 class Registry(Web):
-    """Its tag is resolved once, and every layer is checked against its digest."""
+    """An `oci://` source. Its tag is resolved once, and every layer is checked against its digest."""
 
     def __init__(self, url: str) -> None:
         """`oci://HOST/REPOSITORY`, with an optional `:TAG` or `@DIGEST` and then an optional `/FOLDER`."""

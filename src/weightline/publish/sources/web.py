@@ -29,7 +29,7 @@ _ERROR_BYTES = 1024
 
 
 class Web(Source):
-    """Reads in one stream for each file, and resumes it where it broke."""
+    """A source behind HTTP. It reads each file in one stream, and resumes that where it broke."""
 
     most_bytes_a_request = sys.maxsize
 
