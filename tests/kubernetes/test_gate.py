@@ -187,6 +187,12 @@ def test_a_refused_pod_stays_gated_with_the_reason_until_that_is_mended(scene: S
     scene.bound("p")
 
 
+def test_a_pod_with_too_many_volumes_is_refused_and_never_reaches_the_catalog(scene: Scene) -> None:
+    scene.kube.create(pod("huge", *["small:1"] * 2_000))
+    assert "too many Weightline volumes" in scene.shows("huge", "BadRequest").message
+    assert "huge" not in [start.owner.name for start in scene.client.starts() if start.owner]
+
+
 def test_other_gates_go_first_and_a_pod_with_no_volume_is_let_through(scene: Scene) -> None:
     scene.kube.create(pod("bare", gpus=1))
     scene.kube.create(pod("queued", "small:1", schedulingGates=[{"name": "queue/admit"}, {"name": GATE}]))

@@ -144,6 +144,20 @@ def test_a_refused_pod_says_why_and_holds_nothing(site: Installation) -> None:
     site.plane.kubectl("delete", "pod", "stranger", "--namespace=other")
 
 
+@pytest.mark.parametrize("gated", [False, True])
+def test_a_volume_that_is_not_read_only_is_refused(site: Installation, gated: bool) -> None:
+    """From 1.2 on, runc would make the container's own mount of it writable."""
+    site.publish(version := f"ok/writable:{gated:d}")
+    volume = {"name": "v0", "csi": {"driver": "weightline", "volumeAttributes": {"version": version}}}
+    site.create(name := f"writable-{gated:d}", version, gated=gated, volumes=[volume])
+
+    eventually(
+        lambda: "`csi.readOnly: true`" in site.describe(name) + str(site.api.get(Pod, name).status), 30
+    )
+    assert site.api.get(Pod, name).status.phase == "Pending"
+    assert list(site.client.copies(version=version)) == []
+
+
 def test_a_pod_without_room_says_so_and_starts_once_there_is(site: Installation) -> None:
     hashes = run_pod(site, "first", 5 * MB)
     try_to_evict_everything(site, "too-large")
@@ -329,9 +343,10 @@ def test_the_chart_grants_and_takes_no_more_than_it_needs(site: Installation) ->
         ("gate", "get", "secrets"),
         ("gate", "create", "pods"),
         ("gate", "delete", "nodes"),
+        ("gate", "update", "leases/another"),
     ]:
-        who = f"--as=system:serviceaccount:weightline:weightline-{account}"
-        assert site.plane.kubectl("auth", "can-i", verb, resource, who, check=False).strip() == "no"
+        who = f"--as=system:serviceaccount:weightline:weightline-{account}", "--namespace=weightline"
+        assert site.plane.kubectl("auth", "can-i", verb, resource, *who, check=False).strip() == "no"
     for process in (*site.node.processes("node-agent"), *site.node.processes("gate")):
         assert re.search(r"CapEff:\s+0+\n", Path(f"/proc/{process.pid}/status").read_text())
     containers = [c for pod in site.api.list(Pod, namespace="weightline") for c in pod.spec.containers]

@@ -6,7 +6,7 @@ from lightkube.models.core_v1 import Container
 from lightkube.resources.core_v1 import Pod
 from lightkube.utils.quantity import parse_quantity
 
-from weightline.records.limits import MAX_GPUS
+from weightline.records.limits import MAX_GPUS, MAX_SPEC_BYTES
 from weightline.records.names import check_version
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner, StartSpec
@@ -35,11 +35,21 @@ def spec_of(pod: Pod) -> StartSpec | None:
                 message = f"volume {volume.name} needs `volumeAttributes.version`, such as llama:v1"
                 raise WeightlineError(Code.BAD_REQUEST, message)
             check_version(version)
+            if not volume.csi.readOnly:
+                # Our own mount is read-only, but from 1.2 on runc clears that flag unless the Pod sets it.
+                message = f"volume {volume.name} needs `csi.readOnly: true`, since Pods share the copy"
+                raise WeightlineError(Code.BAD_REQUEST, message)
             versions[volume.name] = version
     if not versions:
         return None
     main = versions.pop(next(iter(versions)))
-    return StartSpec(main, gpus_of(pod), with_versions=versions)
+    spec = StartSpec(main, gpus_of(pod), with_versions=versions)
+    try:
+        spec.check()
+    except WeightlineError:
+        message = f"too many Weightline volumes: their names and versions may take {MAX_SPEC_BYTES} bytes"
+        raise WeightlineError(Code.BAD_REQUEST, message) from None
+    return spec
 
 
 def gpus_of(pod: Pod) -> int:

@@ -15,7 +15,7 @@ rules:
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
   # To nominate a node and show progress.
   - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
-  # For a Pod whose copy is damaged or cannot be had.
+  # For a Pod whose copy is damaged.
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   # `patch` removes the taint weightline/not-ready.
   - {apiGroups: [""], resources: [nodes], verbs: [list, watch, patch]}
@@ -34,7 +34,8 @@ metadata:
   name: {{ $name }}
   namespace: {{ .Release.Namespace }}
 rules:
-  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [get, create, update]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], resourceNames: [weightline-gate], verbs: [get, update]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
