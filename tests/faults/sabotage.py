@@ -24,6 +24,7 @@ class Sabotage:
     """The run must report at least one of these."""
     options: tuple[str, ...] = ()
     seconds: int = 60
+    suite: str = "tests.faults"
 
 
 SAFEGUARDS = {
@@ -109,6 +110,37 @@ SAFEGUARDS = {
         ("--hosts",),
         seconds=150,
     ),
+    "mount-scan": Sabotage(
+        "policy/agent/holdings.py",
+        {"self.versions(PINNING) | self.pods.mounted": "self.versions(PINNING)"},
+        ["lose_pin_files"],
+        {"pinned_copy_changed"},
+        seconds=40,
+        suite="tests.faults.pods",
+    ),
+    "namespace-check": Sabotage(
+        "policy/scheduler/pods.py",
+        {"replace(self._accepted(request), labels={})": "replace(_as_pod(request.spec), labels={})"},
+        ["crash"],
+        {"mount_not_allowed"},
+        seconds=30,
+        suite="tests.faults.pods",
+    ),
+    "pod-events": Sabotage(
+        "kubernetes/csi/progress.py",
+        {"if now >= story.due_at:": "if False:"},
+        ["kill_all", "cut"],
+        {"silent_pod"},
+        suite="tests.faults.pods",
+    ),
+    "pod-release": Sabotage(
+        "policy/agent/pods.py",
+        {"pod.granted.phase = Phase.STOPPING": "pass"},
+        ["crash_driver"],
+        {"no_convergence"},
+        seconds=10,
+        suite="tests.faults.pods",
+    ),
 }
 
 
@@ -130,7 +162,7 @@ def is_caught(name: str) -> bool:
         options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
         options += [f"--only={fault}" for fault in sabotage.faults]
         result = subprocess.run(
-            [sys.executable, "-m", "tests.faults", "run", *options],
+            [sys.executable, "-m", sabotage.suite, "run", *options],
             cwd=ROOT,
             env=os.environ | {"PYTHONPATH": str(source)},
             capture_output=True,
