@@ -87,13 +87,19 @@ def time_start(options: argparse.Namespace, folder: Path, exits: ExitStack) -> d
     agents = [each for each in psutil.process_iter() if is_agent_in(each, folder)]
     tracker = exits.enter_context(client.tracker())
     touch_free_memory(options.size * options.replicas)
+    used = shutil.disk_usage(folder).used
     cpu_s, began = -cpu_of(agents), time.time()
     starts = client.start("cold:1", replicas=options.replicas, gpus=8)
-    peak_bytes = 0
+    peak_bytes, arrived = 0, []
     while not all(client.get_start(start.id).placed_at for start in starts):
         peak_bytes = max(peak_bytes, *(agent.memory_info().rss for agent in agents))
         assert time.time() < began + 120
+        if options.timeline:
+            stored = shutil.disk_usage(folder).used - used
+            arrived.append(f"{time.time() - began:.1f}: {stored / 1e9:.2f}")
         time.sleep(0.2)
+    if arrived:
+        print(*arrived, sep=" | ", file=sys.stderr)
     cpu_s += cpu_of(agents)
     starts = tracker.wait(starts, timeout_s=120)
     assert all(start.state is State.RUNNING for start in starts), starts
@@ -209,39 +215,44 @@ def run_reader(
 
 
 def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> dict[str, float]:
-    source, origin = write_model(folder / "model", options.size), None
+    source, origins = write_model(folder / "model", options.size), []
     if options.s3:
         server = exits.enter_context(s3_server(folder))
-        access = OriginAccess(url="s3://ready", options=server.options)
-        manifest = asyncio.run(save(Origin(access), "cold:1", source))
+        accesses = [OriginAccess(url="s3://ready", options=server.options)]
+        manifest = asyncio.run(save(Origin(accesses[0]), "cold:1", source))
     else:
         origin = configure_origin(folder / "origin")
         with origin_process(origin):
             manifest = asyncio.run(save(origin.writer(), "cold:1", source))
-        settings, ca_file = {"far": not options.near}, None
+        settings, ca_file = {"far": not options.near, "listen": "127.0.0.1:0"}, None
         if options.tls:
             issued = Authority.create(folder / "ca").issue(folder / "id", Role.CONTROLLER, "o", ["127.0.0.1"])
             settings["credentials"] = str(issued.folder)
             os.environ["SSL_CERT_FILE"] = ca_file = str(issued.authority)
-        origin.config = msgspec.structs.replace(origin.config, **settings)
-        exits.enter_context(origin_process(origin))
-        access = msgspec.structs.replace(origin.access, ca_file=ca_file)
+        for _ in range(options.origins):
+            another = StandInOrigin(
+                "", msgspec.structs.replace(origin.config, **settings), origin.admin_token
+            )
+            origins.append(exits.enter_context(origin_process(another)))
+        accesses = [msgspec.structs.replace(origin.access, ca_file=ca_file) for origin in origins]
     shutil.rmtree(source)
     spawn, figures = multiprocessing.get_context("spawn"), {}
     for client in options.client:
         barrier, results = spawn.Barrier(options.readers), spawn.Queue()
-        sent = origin.counter("sent") if origin else 0
-        serving = [psutil.Process(origin.process.pid)] if origin else []
+        sent = sum(origin.counter("sent") for origin in origins)
+        serving = [psutil.Process(origin.process.pid) for origin in origins]
         touch_free_memory(min(options.size, 2**32))
         origin_cpu_s = -cpu_of(serving)
         for number in range(options.readers):
+            access = accesses[number % len(accesses)]
             arguments = client, access, manifest, range(number, STRIPES, options.readers), barrier, results
             spawn.Process(target=run_reader, args=arguments, daemon=True).start()
         took_s, cpu_s = zip(*(results.get() for _ in range(options.readers)), strict=True)
         figures[f"{client}_gb_per_s"] = options.size / max(took_s) / 1e9
         figures[f"{client}_cpu_s_per_gb"] = sum(cpu_s) / options.size * 1e9
-        if origin:
-            figures[f"{client}_copies"] = (origin.counter("sent") - sent) / options.size
+        if origins:
+            sent = sum(origin.counter("sent") for origin in origins) - sent
+            figures[f"{client}_copies"] = sent / options.size
             figures[f"{client}_origin_cpu_s_per_gb"] = (origin_cpu_s + cpu_of(serving)) / options.size * 1e9
     return figures
 
@@ -254,9 +265,11 @@ def main() -> None:
     add("--near", action="store_true")
     add("--dir", type=Path, default=Path("/dev/shm"))
     add("--gbit", type=float, default=25, help="for start: each machine's link")
+    add("--timeline", action="store_true", help="for start: print the GB stored by each time")
     add("--replicas", type=int, default=1, help="for start")
     add("--release", type=Path, default=Path(sys.prefix).parent, help="for start")
     add("--readers", type=int, default=8, choices=[1, 2, 4, 8], help="for read")
+    add("--origins", type=int, default=1, help="for read: stand-ins on one folder, shared out among readers")
     add("--client", nargs="+", default=["ours"], choices=["ours", "crt"], help="for read")
     add("--tls", action="store_true", help="for read")
     add("--s3", action="store_true", help="for read")

@@ -4,10 +4,11 @@ Object storage takes a second over about one request in a hundred, and a fetch m
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
@@ -18,6 +19,7 @@ LEAST_BYTES = 64 * 1024
 FIRST_CREDIT_BYTES = 8 * LEAST_BYTES
 MOST_CREDIT_BYTES = 80 * 1024 * 1024
 MOST_ATTEMPTS = 3
+_TICK_S = 0.01
 _SAMPLES = 100
 _LEAST_SAMPLES = 10
 
@@ -33,6 +35,7 @@ class Hedger:
         self._took_s: deque[float] = deque(maxlen=_SAMPLES)
         self._answered = 0
         self._credit_bytes: float = FIRST_CREDIT_BYTES
+        self._alarms: dict[tuple[object, int], asyncio.Future[Any]] = {}
 
     async def first(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
         """The first attempt to end decides, also if it fails. The others are cancelled."""
@@ -42,8 +45,8 @@ class Hedger:
         try:
             while True:
                 late_s = max(self._margin * self.usual_s, self._least_s)
-                ended, _ = await asyncio.wait(attempts, timeout=late_s, return_when=asyncio.FIRST_COMPLETED)
-                if ended:
+                await asyncio.wait([*attempts, self._alarm(late_s)], return_when=asyncio.FIRST_COMPLETED)
+                if ended := [attempt for attempt in attempts if attempt.done()]:
                     return ended.pop().result()
                 if len(attempts) < MOST_ATTEMPTS and self._credit_bytes >= cost:
                     self._credit_bytes -= cost
@@ -52,6 +55,15 @@ class Hedger:
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()  # Or asyncio would log it as overlooked.
+
+    def _alarm(self, after_s: float) -> asyncio.Future[Any]:
+        """Requests that are due in the same tick share a timer. uvloop takes the GIL to close each one."""
+        loop = asyncio.get_running_loop()
+        key = loop, math.ceil((loop.time() + after_s) / _TICK_S)
+        if key not in self._alarms:
+            self._alarms[key] = loop.create_future()
+            loop.call_at(key[1] * _TICK_S, lambda: self._alarms.pop(key).set_result(None))
+        return self._alarms[key]
 
     async def _timed(self, request: Callable[[], Awaitable[T]]) -> T:
         began_at = time.monotonic()

@@ -21,6 +21,7 @@ from http.server import BaseHTTPRequestHandler
 from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, unquote
 
+from weightline.common.config import is_loopback
 from weightline.common.threads import try_to_start
 
 log = logging.getLogger(__name__)
@@ -181,6 +182,10 @@ class HttpServer:
 
     def serve(self, stop: threading.Event) -> None:
         self._listener.settimeout(_POLL_S)
+        if is_loopback(self._listener.getsockname()[0]):
+            # Connections inherit it. BBR would wake a reader for every few packets that it paces.
+            with suppress(OSError):
+                self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
         sweep_at = 0.0
         while not stop.is_set():
             try:

@@ -18,8 +18,8 @@ from weightline.origin.store import Origin
 
 T = TypeVar("T")
 
-MEMORY_BYTES = 1024**3
-"""A third of a second at 25 Gbit/s. A slower link never asks for as much."""
+MEMORY_BYTES = 1200 * 1024**2
+"""0.4 s at 25 Gbit/s. A slower link never asks for as much."""
 MAX_READS = 320
 """Each has a connection, with buffers in the origin's client."""
 _M_ARENA_MAX = -8
@@ -76,8 +76,12 @@ class OriginReader:
             self._loop.call_soon_threadsafe(self._loop.call_later, IDLE_S + 2, self._return_memory)
 
     @property
+    def source_count(self) -> int:
+        return max(len(self._sources), 1)
+
+    @property
     def share_bytes(self) -> float:
-        return MEMORY_BYTES / max(len(self._sources), 1)
+        return MEMORY_BYTES / self.source_count
 
     def book(self, count: int) -> int:
         """Returns what to release once the read's bytes are used: 0 if there is no room for it."""

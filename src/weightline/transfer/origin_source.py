@@ -21,6 +21,10 @@ from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
 RANGE_BYTES = 8 * 1024 * 1024
 """Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
+REQUESTS_PER_S = 100
+"""Ranges grow to keep all stripes together near this. Each request takes many turns at the GIL."""
+FIRST_READS = 32
+"""For all stripes together, until each has had a range. Those are small, and come in costly pieces."""
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
 """It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
@@ -54,7 +58,9 @@ class OriginSource:
 
     def __init__(self, reader: OriginReader) -> None:
         self._reader = reader
-        self._unsent: deque[list[Piece]] = deque()
+        self._unsent: deque[Piece] = deque()
+        self._window_bytes = 0.0
+        self._has_had_range = False
         self._reads: deque[_Read] = deque()
         self._unread = memoryview(b"")
         self._unread_booked = self._received_bytes = 0
@@ -80,7 +86,8 @@ class OriginSource:
         self._paced_bytes_per_s = bytes_per_s or math.inf
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        self._unsent += runs(pieces, min(window_bytes / 8, RANGE_BYTES))
+        self._unsent += pieces
+        self._window_bytes = window_bytes
 
     def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
         if not self._unread:
@@ -93,8 +100,11 @@ class OriginSource:
                 read = self._reads.popleft()
                 self._unread_booked = read.booked_bytes
                 self._unread = read.outcome.result()
+                self._has_had_range |= asked[0].chunk != CHUNK_LIST
                 self._measure(read)
         answers: list[Answer] = []
+        # The caller's rate lags behind a rise, and short runs would hold that rise back.
+        run_bytes = max(run_bytes, int(min(self._bytes_per_request / 2, RANGE_BYTES)))
         for piece in asked:
             run_bytes -= piece.size
             if not self._unread or (answers and run_bytes < 0):
@@ -117,6 +127,11 @@ class OriginSource:
             self._reader.release(read.booked_bytes)
         self._reader.leave(self)
 
+    @property
+    def _bytes_per_request(self) -> float:
+        """It takes the other stripes to be as fast as this one."""
+        return self._peak_bytes_per_s * self._reader.source_count / REQUESTS_PER_S
+
     def _measure(self, read: _Read) -> None:
         """What was delivered while that read was out. Ranges that end together do not inflate this rate."""
         now = time.monotonic()
@@ -131,17 +146,26 @@ class OriginSource:
 
     def _send_reads(self) -> None:
         while self._unsent:
-            run = self._unsent[0]
+            if not self._has_had_range and len(self._reads) > max(FIRST_READS / self._reader.source_count, 1):
+                return
+            run = self._next_range()
             booked = self._reader.book(sum(piece.size for piece in run))
             if not booked and (self._reads or self._unread):
                 return
-            self._unsent.popleft()
             # A stripe's thread is allowed one piece, so it gets on even while others have all the room.
-            if not booked and len(run) > 1:
-                self._unsent.appendleft(run[1:])
-                run = run[:1]
+            run = run if booked else run[:1]
+            for _ in run:
+                self._unsent.popleft()
             outcome = self._reader.submit(self._read(run))
             self._reads.append(_Read(outcome, booked, time.monotonic(), self._received_bytes))
+
+    def _next_range(self) -> list[Piece]:
+        """Neighbouring pieces are cut into equal ranges, since a short remainder costs a whole request."""
+        window = self._window_bytes
+        aim_bytes = min(max(window / 8, min(self._bytes_per_request, window / 2)), RANGE_BYTES)
+        near = next(runs(self._unsent, 3 * aim_bytes))
+        ranges = max(round(len(near) * near[0].size / max(aim_bytes, 1)), 1)
+        return near[: -(-len(near) // ranges)]
 
     async def _read(self, run: list[Piece]) -> memoryview:
         file = run[0].file.entry
@@ -186,11 +210,13 @@ class OriginSource:
 
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
         buffers = []
+        # Only a range that may take long has to show that it is moving. Others come in one buffer.
+        at_once = length <= self._ahead_bytes
         async with asyncio.timeout(LOST_S) as silence:
-            # Only a range that may take long has to show that it is moving. Others come in one buffer.
-            async for buffer in self._reader.origin.read(file, offset, length, length <= self._ahead_bytes):
+            async for buffer in self._reader.origin.read(file, offset, length, at_once):
                 buffers.append(buffer)
                 self._arrived_bytes += len(buffer)
                 self._first_bytes_at = min(self._first_bytes_at, time.monotonic())
-                silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
+                if not at_once:
+                    silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
         return buffers
