@@ -20,10 +20,8 @@ UNSERVED = Counter(
 )
 
 # Prometheus sees no increase in a series that begins above zero, so it would miss the first burst.
-for _source in CopySource:
-    WAIT.labels(_source)
-for _phase in ("fetching", "verifying", "pinning", "starting"):
-    PHASES.labels(_phase)
+_WAIT_BY_SOURCE = {source: WAIT.labels(source) for source in CopySource}
+_PHASE_BY_NAME = {phase: PHASES.labels(phase) for phase in ("fetching", "verifying", "pinning", "starting")}
 for _state in _UNSERVED:
     for _code in Code:
         UNSERVED.labels(_state, _code)
@@ -35,14 +33,14 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
         if (
             isinstance(new, Start)
             and new.running_at
-            and new.source
+            and new.source in _WAIT_BY_SOURCE
             and isinstance(old, Start)
             and not old.running_at
         ):
-            WAIT.labels(new.source).observe(max(0.0, new.running_at - new.created_at))
+            _WAIT_BY_SOURCE[new.source].observe(max(0.0, new.running_at - new.created_at))
             for phase, seconds in new.seconds(new.running_at).items():
                 if phase != "running":
-                    PHASES.labels(phase).observe(seconds)
+                    _PHASE_BY_NAME[phase].observe(seconds)
     for start in ended:
         if start.state in _UNSERVED and start.reason:
             UNSERVED.labels(start.state, start.reason.code).inc()
