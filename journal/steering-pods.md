@@ -12,7 +12,7 @@ but each Pod that lands beside no copy waits for a fetch, and nothing is fetched
 | How to steer | A scheduling gate, then a nomination and a preferred affinity | An extender needs the scheduler's configuration. A required affinity cannot change, so a Pod waits for good if its node fills; it is the option `strict`. A preferred affinity alone put about a third of 300 Pods on the chosen node, because the scheduler samples |
 | A Pod's record | A start with an owner, which the gate creates and the node claims | A second kind of record, which would need its own purge, death, adoption and history |
 | Where free GPUs and suitable Nodes are kept | Committed in the machine's record, and shown to the planner as an ordinary machine with labels | Advice sent to the leader. A new leader would be blind until the gate controller noticed, and standbys could not explain a placement |
-| How selectors reach the planner | The gate controller evaluates each distinct set of constraints once, as a group, and a Node lists its groups | A list of Nodes with each Pod, which is 2,000 names a Pod and tells warming nothing. Our way has a cost too: the first Pod of a new group waits while the records of all its Nodes are rewritten |
+| How selectors reach the planner | The gate controller evaluates each distinct set of constraints once, as a group, whose record lists its Nodes | A list of Nodes with each Pod, which is 2,000 names a Pod and tells warming nothing |
 | Who counts a Pod's GPUs | Its start does, and the gate controller subtracts only Pods that have none | Subtracting every bound Pod, which rewrites a machine's record at each binding and counts a Pod twice until its start knows |
 | When to lift the gate | Half a second before the copy is whole, and earlier by the time that the scheduler needs to bind all waiting Pods at its default 50 calls a second | When the copy is pinned. Binding 300 Pods takes 4 s, which would come on top of the fetch. An early lift loses only the chance to move a fetch that is nearly done |
 | A Pod that is refused | It stays gated with the reason, unless it lacks only room | Lifting every gate. The Pod would hold its GPUs in `ContainerCreating` |

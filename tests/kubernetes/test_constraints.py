@@ -62,5 +62,23 @@ def test_idle_groups_are_bounded() -> None:
     cluster.set_node(node("n"))
     specs = (pod("p", tolerations=[{"key": str(i)}]).spec for i in range(MAX_IDLE_GROUPS + 10))
     groups = [cluster.group_for(Constraints.of(spec)) for spec in specs]
+    cluster.set_node(node("late"))
     cluster.drop_idle_groups({groups[0]})
-    assert set(cluster.describe("n").groups) == {groups[0], *groups[-MAX_IDLE_GROUPS:]}
+    kept = {groups[0], *groups[-MAX_IDLE_GROUPS:]}
+    assert set(cluster.groups) == set(cluster.describe("late").exceptions) == kept
+
+
+def test_a_new_group_changes_no_node_and_a_changed_node_changes_no_group() -> None:
+    cluster = Cluster()
+    for name, zone in (("stays", "a"), ("leaves", "a"), ("deleted", "a"), ("joins", "b")):
+        cluster.set_node(node(name, labels={"zone": zone}))
+    cluster.changed.clear()
+    group = cluster.group_for(Constraints.of(pod("p", nodeSelector={"zone": "a"}).spec))
+    assert not cluster.changed
+    cluster.set_node(node("leaves", labels={"zone": "b"}))
+    cluster.set_node(node("joins", labels={"zone": "a"}))
+    cluster.remove_node("deleted")
+    assert cluster.groups[group].machines == ("deleted", "leaves", "stays")
+    names = ["stays", "leaves", "deleted", "joins"]
+    assert [cluster.describe(name).exceptions for name in names] == [(), (group,), (group,), (group,)]
+    assert [cluster.fits(name, group, 1) for name in names] == [True, False, False, True]

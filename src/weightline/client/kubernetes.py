@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from weightline.client.calls import Client
 from weightline.records import pods
 from weightline.records.machines import Node
-from weightline.records.pods import KubernetesView, PodRequest, PodStarts
+from weightline.records.pods import KubernetesView, PodGroup, PodRequest, PodStarts
 
 
 class KubernetesCalls:
@@ -25,6 +25,10 @@ class KubernetesCalls:
         for first in range(0, len(listed), pods.MAX_NODES_A_CALL):
             body = pods.NodesBody(dict(listed[first : first + pods.MAX_NODES_A_CALL]))
             self._client.call("PATCH", "/v1/kubernetes/nodes", pods.Described, body)
+
+    def describe_groups(self, groups: Sequence[PodGroup], dropped: Sequence[str]) -> None:
+        body = pods.NodesBody(groups=tuple(groups), dropped=tuple(dropped))
+        self._client.call("PATCH", "/v1/kubernetes/nodes", pods.Described, body)
 
     def steer(self, requests: Sequence[PodRequest], released: Sequence[str] = ()) -> PodStarts:
         body = pods.SteerBody(tuple(requests), tuple(released))

@@ -8,7 +8,7 @@ from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment, Inventory, Machine
-from weightline.records.pods import PodAccess
+from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.starts import Start
 from weightline.records.versions import Version
 
@@ -42,6 +42,7 @@ class CatalogState:
         self.deployments: dict[str, Deployment] = {}
         self.demand: dict[str, Demand] = {}
         self._pod_access: dict[str, PodAccess] = {}
+        self.pod_groups: dict[str, PodGroup] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -51,6 +52,7 @@ class CatalogState:
             Deployment: self.deployments,
             Demand: self.demand,
             PodAccess: self._pod_access,
+            PodGroup: self.pod_groups,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)

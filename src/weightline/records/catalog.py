@@ -5,7 +5,7 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
-from weightline.records.pods import PodAccess
+from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.versions import PurgedManifest, Version
@@ -39,7 +39,9 @@ class Expiry(Data, tag="expiry"):
     """How large their records are."""
 
 
-MirroredRecord = Version | Machine | Inventory | Enrolment | Start | Deployment | Demand | PodAccess
+MirroredRecord = (
+    Version | Machine | Inventory | Enrolment | Start | Deployment | Demand | PodAccess | PodGroup
+)
 Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
 
 

@@ -4,7 +4,7 @@ from weightline.records.base import Data
 from weightline.records.deployments import DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
-from weightline.records.pods import PodAccess, PodRequest
+from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec
@@ -142,6 +142,9 @@ class ClaimPod(Data, tag=True):
 class DescribeNodes(Data, tag=True):
     nodes: dict[str, Node]
     """By machine."""
+    groups: tuple[PodGroup, ...] = ()
+    dropped: tuple[str, ...] = ()
+    """The names of groups to delete."""
 
 
 class AllowVersions(Data, tag=True):

@@ -43,8 +43,8 @@ class Node(Data):
     """Tells a new Node from a deleted one of the same name."""
     gpus: int = 0
     """Less those of Pods that have no start."""
-    groups: tuple[str, ...] = ()
-    """The groups of Pods that it suits. Pods with the same selectors and tolerations form a group."""
+    exceptions: tuple[str, ...] = ()
+    """The groups of Pods that list it but that it does not suit, and those that it suits unlisted."""
 
 
 class Duty(StrEnum):

@@ -28,6 +28,19 @@ class PodRequest(Data):
     spec: StartSpec
 
 
+class PodGroup(Data, tag="pod_group"):
+    """Pods with the same selectors and tolerations, and the machines that suited them when they first came.
+
+    A later change to a Node goes into its machine's `exceptions`. So a new group writes one record, however
+    many Nodes there are, and a new Node writes one record, however many groups there are.
+    """
+
+    name: str
+    machines: tuple[str, ...]
+    digest: str
+    """Of `machines`, so that the gate controller can compare its list with this one without reading it."""
+
+
 class PodAccess(Data, tag="pod_access"):
     """Which versions the Pods of each namespace may mount. There is one, and without it none may."""
 
@@ -54,7 +67,11 @@ class AccessBody(Body):
 
 
 class NodesBody(Body):
-    nodes: Annotated[dict[str, Node], Meta(max_length=MAX_NODES_A_CALL)]
+    """`dropped` names the groups that are no longer needed."""
+
+    nodes: Annotated[dict[str, Node], Meta(max_length=MAX_NODES_A_CALL)] = {}
+    groups: Annotated[tuple[PodGroup, ...], Meta(max_length=MAX_NODES_A_CALL)] = ()
+    dropped: Names = ()
 
 
 class Described(View):
@@ -86,6 +103,7 @@ class KubernetesView(View):
     """`nodes` has every machine that is a Kubernetes node, with null until it has been described.
 
     `unclaimed` lists the UIDs of Pods whose starts wait for them, and `damaged` the Pods on a damaged copy.
+    `groups` has the digest of each group of Pods.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -93,3 +111,4 @@ class KubernetesView(View):
     silent: tuple[str, ...]
     unclaimed: tuple[str, ...]
     damaged: tuple[Owner, ...]
+    groups: dict[str, str]

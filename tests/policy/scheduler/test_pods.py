@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.support.scheduling import Fleet, holding
 from weightline.records import commands
 from weightline.records.machines import Duty, Node
-from weightline.records.pods import NOT_ALLOWED, POD_RUNTIME, PodAccess, PodRequest
+from weightline.records.pods import NOT_ALLOWED, POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, Start, StartSpec, State
@@ -28,7 +28,8 @@ class Nodes(Fleet):
         self.spec = replace(self.spec, kubernetes=True)
         for index in range(count):
             self.join(f"k{index}")
-        self.describe(**{f"k{index}": Node("uid", 8, ("all",)) for index in range(count)})
+        self.describe(**{f"k{index}": Node("uid", 8) for index in range(count)})
+        self.submit(commands.DescribeNodes({}, (PodGroup("all", tuple(f"k{i}" for i in range(count)), ""),)))
         self.publish("m:1", "m:2", "secret:1")
         self.submit(commands.AllowVersions(PodAccess({"team": ("m:*",)})))
 
@@ -119,12 +120,30 @@ def test_pods_and_our_own_starts_never_share_a_machine() -> None:
 
 def test_steering_counts_gpus_and_groups() -> None:
     fleet = Nodes(3)
-    fleet.describe(k0=Node("uid", 3, ("all",)), k1=Node("uid", 8, ("other",)))
+    fleet.describe(k0=Node("uid", 3), k1=Node("uid", 8, ("all", "other")))
     starts = fleet.steer(*(request(str(i), gpus=2) for i in range(6)))
     assert sorted(start.machine or "" for start in starts) == ["", "k0", "k2", "k2", "k2", "k2"]
     assert starts[-1].reason.code is Code.NO_CAPACITY
     # Kubernetes knows better, so a node that looks full can still claim.
     assert fleet.mounted("k0", request("late", gpus=8)).machine == "k0"
+
+
+def test_a_group_has_its_listed_machines_but_for_their_exceptions() -> None:
+    fleet = Nodes(3)
+
+    def machines(batch: str) -> set[str]:
+        starts = fleet.steer(*(request(f"{batch}{i}", gpus=1, group="g") for i in range(32)))
+        fleet.submit(commands.SteerPods((), tuple(start.owner.uid for start in starts)))
+        fleet.run(1)
+        return {start.machine for start in starts if start.machine}
+
+    fleet.submit(commands.DescribeNodes({}, (PodGroup("g", ("k0", "k1", "late"), ""),)))
+    assert machines("a") == {"k0", "k1"}
+    fleet.join("late")
+    fleet.describe(late=Node("uid", 8), k1=Node("uid", 8, ("g",)), k2=Node("uid", 8, ("g",)))
+    assert machines("b") == {"k0", "k2", "late"}
+    fleet.submit(commands.DescribeNodes({"k1": Node("uid", 8), "k2": Node("uid", 8)}, dropped=("g", "none")))
+    assert machines("c") == set()
 
 
 def test_only_unclaimed_starts_are_released_by_the_gate_or_expire() -> None:

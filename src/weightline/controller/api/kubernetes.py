@@ -35,6 +35,7 @@ async def read_kubernetes(api: Api) -> pods.KubernetesView:
             for start in starts.values()
             if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
         ),
+        groups={name: group.digest for name, group in state.pod_groups.items()},
     )
 
 
@@ -49,7 +50,7 @@ async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> po
 async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pods.Described:
     """Say how many GPUs these machines have for Pods, and which groups of Pods they suit."""
     _check_gpus(node.gpus for node in body.nodes.values())
-    await _submit(api, DescribeNodes(body.nodes), key)
+    await _submit(api, DescribeNodes(body.nodes, body.groups, body.dropped), key)
     machines = filter(None, map(api.state.machines.get, body.nodes))
     return pods.Described(tuple(machine.name for machine in machines if machine.spec.kubernetes))
 

@@ -1,5 +1,6 @@
 """What the gate controller knows of the Kubernetes cluster. It does no I/O."""
 
+import hashlib
 from collections import Counter
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from lightkube.resources import core_v1
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
 from weightline.kubernetes.pods import DRIVER, MACHINE_LABEL, count_gpus, gpus_of, owner_of
 from weightline.records.machines import Node
+from weightline.records.pods import PodGroup
 
 MAX_IDLE_GROUPS = 256
 """Groups with no gated Pod are remembered too, so that warming still knows their Nodes."""
@@ -22,6 +24,13 @@ class _Bound:
     has_start: bool
 
 
+@dataclass(slots=True)
+class _Group:
+    constraints: Constraints
+    record: PodGroup
+    listed: frozenset[str]
+
+
 class Cluster:
     """Works out, for each machine, the GPUs left to Pods with starts, and the groups that it suits."""
 
@@ -33,22 +42,29 @@ class Cluster:
         self.mounting: set[str] = set()
         """The UIDs of bound Pods with GPUs and Weightline volumes that have not started yet."""
         self._machine_of: dict[str, str] = {}
-        self._groups: dict[str, Constraints] = {}
+        self._groups: dict[str, _Group] = {}
         """Least recently used first."""
-        self._suited: dict[str, set[str]] = {}
+        self._exceptions: dict[str, set[str]] = {}
+        """By machine: the groups whose lists are wrong about it. It has no entry if there are none."""
         self._bound: dict[str, _Bound] = {}
         self._used: Counter[str] = Counter()
         self._used_without_start: Counter[str] = Counter()
 
-    def describe(self, machine: str) -> Node | None:
+    @property
+    def groups(self) -> dict[str, PodGroup]:
+        return {name: group.record for name, group in self._groups.items()}
+
+    def describe(self, machine: str) -> Node:
+        """A machine with no Node has no UID and no GPUs, and suits no group."""
+        exceptions = tuple(sorted(self._exceptions.get(machine, ())))
         if (node := self.nodes.get(machine)) is None:
-            return None
-        gpus = max(0, node.gpus - self._used_without_start[node.name])
-        return Node(node.uid, gpus, tuple(sorted(self._suited[machine])))
+            return Node(exceptions=exceptions)
+        return Node(node.uid, max(0, node.gpus - self._used_without_start[node.name]), exceptions)
 
     def fits(self, machine: str, group: str, gpus: int) -> bool:
-        node = self.nodes.get(machine)
-        return bool(node and group in self._suited[machine] and node.gpus - self._used[node.name] >= gpus)
+        node, known = self.nodes.get(machine), self._groups.get(group)
+        suits = known and (machine in known.listed) != (group in self._exceptions.get(machine, ()))
+        return bool(node and suits and node.gpus - self._used[node.name] >= gpus)
 
     def set_node(self, node: core_v1.Node) -> None:
         assert node.metadata and node.metadata.name and node.spec
@@ -64,14 +80,28 @@ class Cluster:
         if self.nodes.get(machine) != facts:
             self.remove_node(facts.name)
             self.nodes[machine], self._machine_of[facts.name] = facts, machine
-            self._suited[machine] = {group for group, each in self._groups.items() if each.suit(facts)}
-            self.changed.add(machine)
+            self._review(machine)
 
     def remove_node(self, name: str) -> None:
         machine = self._machine_of.pop(name, "")
         if machine in self.nodes and self.nodes[machine].name == name:
-            del self.nodes[machine], self._suited[machine]
-            self.changed.add(machine)
+            del self.nodes[machine]
+            self._review(machine)
+
+    def _review(self, machine: str) -> None:
+        node = self.nodes.get(machine)
+        wrong = {
+            name
+            for name, group in self._groups.items()
+            if (machine in group.listed) != (node is not None and group.constraints.suit(node))
+        }
+        self._set_exceptions(machine, wrong)
+
+    def _set_exceptions(self, machine: str, groups: set[str]) -> None:
+        self._exceptions[machine] = groups
+        if not groups:
+            del self._exceptions[machine]
+        self.changed.add(machine)
 
     def set_pod(self, pod: core_v1.Pod) -> None:
         assert pod.spec
@@ -102,23 +132,21 @@ class Cluster:
             self._count(bound, 1)
 
     def group_for(self, constraints: Constraints) -> str:
-        group = constraints.group
-        if self._groups.pop(group, None) is None:
-            for machine, node in self.nodes.items():
-                if constraints.suit(node):
-                    self._suited[machine].add(group)
-                    self.changed.add(machine)
-        self._groups[group] = constraints
-        return group
+        name = constraints.group
+        if (group := self._groups.pop(name, None)) is None:
+            suited = tuple(sorted(machine for machine, node in self.nodes.items() if constraints.suit(node)))
+            digest = hashlib.blake2b(" ".join(suited).encode(), digest_size=8).hexdigest()
+            group = _Group(constraints, PodGroup(name, suited, digest), frozenset(suited))
+        self._groups[name] = group
+        return name
 
     def drop_idle_groups(self, in_use: set[str]) -> None:
         dropped = set([group for group in self._groups if group not in in_use][:-MAX_IDLE_GROUPS])
         for group in dropped:
             del self._groups[group]
-        for machine, groups in self._suited.items() if dropped else ():
+        for machine, groups in list(self._exceptions.items()) if dropped else ():
             if groups & dropped:
-                groups -= dropped
-                self.changed.add(machine)
+                self._set_exceptions(machine, groups - dropped)
 
     def _count(self, bound: _Bound, sign: int) -> None:
         for counter in (self._used,) if bound.has_start else (self._used, self._used_without_start):

@@ -28,6 +28,8 @@ PERIOD_S = 1.0
 FORGET_AFTER_S = 5.0
 """How long a machine must be both silent and without its Node."""
 FORGOTTEN_A_PASS = 50
+GROUPS_A_CALL = 16
+"""Each may list every machine."""
 SAME_MACHINE_AFTER_S = 10.0
 """A machine that still answers this long after its Node was replaced has only registered again."""
 
@@ -52,6 +54,8 @@ class Upkeep:
         self._settings = settings
         self._described: dict[str, Node | None] | None = None
         """What the catalog has, for each machine that is a Kubernetes node."""
+        self._digests: dict[str, str] = {}
+        """What the catalog has, for each group of Pods."""
         self._silent: set[str] = set()
         self._orphaned_at: dict[str, float] = {}
         self._replaced_at: dict[str, float] = {}
@@ -65,10 +69,11 @@ class Upkeep:
             await asyncio.sleep(PERIOD_S)
 
     async def describe_nodes(self) -> None:
-        """Returns once the catalog knows of every change to the Nodes so far, and of the settings."""
+        """Returns once the catalog knows of the settings, and of every change to Nodes and groups so far."""
         async with self._writing:
             if self._described is None:
                 await self._adopt(await asyncio.to_thread(self._calls.read))
+            await self._describe_groups()
             described = self._described or {}
             names, self._cluster.changed = self._cluster.changed, set()
             changes = {
@@ -84,6 +89,20 @@ class Upkeep:
                     self._cluster.changed.update(changes)
                     raise
                 described.update(changes)
+
+    async def _describe_groups(self) -> None:
+        while True:
+            groups = self._cluster.groups
+            differing = (group for name, group in groups.items() if self._digests.get(name) != group.digest)
+            written = list(islice(differing, GROUPS_A_CALL))
+            dropped = list(islice(self._digests.keys() - groups.keys(), MAX_PODS_A_CALL))
+            if not (written or dropped):
+                return
+            self._writes += 1
+            await asyncio.to_thread(self._calls.describe_groups, written, dropped)
+            self._digests |= {group.name: group.digest for group in written}
+            for name in dropped:
+                del self._digests[name]
 
     async def _compare(self) -> None:
         writes = self._writes + self._writing.locked()
@@ -110,13 +129,15 @@ class Upkeep:
         self._described = {
             name: (node and before.get(name, node)) if stale else node for name, node in view.nodes.items()
         }
+        if not stale:
+            self._digests = dict(view.groups)
         self._cluster.changed.update(view.nodes)
 
     def _description(self, machine: str, described: Node | None) -> Node:
         """A machine keeps a deleted Node's UID until it is forgotten, or proves to be the new Node too."""
         node, old_uid = self._cluster.describe(machine), described.uid if described else ""
-        if node is None:
-            return Node(old_uid)
+        if machine not in self._cluster.nodes:
+            return replace(node, uid=old_uid)
         if old_uid not in ("", node.uid):
             since = self._replaced_at.setdefault(machine, time.monotonic())
             if machine in self._silent or time.monotonic() - since < SAME_MACHINE_AFTER_S:

@@ -32,6 +32,7 @@ from weightline.records.demand import Demand
 from weightline.records.guidance import Wants
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.machines import Inventory, Machine
+from weightline.records.pods import PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Start, StartSpec
@@ -97,6 +98,8 @@ class Planner:
                 self._fleet.thinned[version] = None
             if version in self._requests.in_force or version.fetches:
                 index.dirty_versions[version] = None
+        elif isinstance(record, PodGroup):
+            self._fleet.set_group(record.name, record.machines if new else ())
         elif isinstance(new, Demand) and not index.leading:
             self._histories.restore(new, now)
 

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.starts import Starts
-from weightline.records.catalog import MirroredRecord
+from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
 from weightline.records.levels import require_format
 from weightline.records.machines import Machine, Node
-from weightline.records.pods import POD_RUNTIME, PodAccess, PodRequest
+from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -78,6 +78,11 @@ class Pods:
     def describe(self, command: DescribeNodes) -> None:
         """Passes over machines that have gone, or are not Kubernetes nodes."""
         self._require_upgrade()
+        for group in command.groups:
+            self._cache.write(group)
+        for name in command.dropped:
+            if name in self._cache.state.pod_groups:
+                self._cache.write(Deletion(PodGroup, name))
         for name, node in command.nodes.items():
             machine = self._cache.state.machines.get(name)
             if machine and machine.spec.kubernetes and machine.node != node:
@@ -121,7 +126,7 @@ def as_planned(record: MirroredRecord | None) -> MirroredRecord | None:
         record.spec,
         gpus=node.gpus,
         gpu_indexes=(),
-        labels=dict.fromkeys(node.groups, ""),
+        labels=dict.fromkeys(node.exceptions, ""),
         runtimes={POD_RUNTIME: ()},
         default_runtime=None,
     )

@@ -63,6 +63,8 @@ class Fleet:
         self.freed: dict[MachineEntry, None] = {}
         """Machines whose GPUs, disk or link have lately come free."""
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
+        self._groups: dict[str, frozenset[str]] = {}
+        """The machines that each group of Pods lists."""
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
         self._further_names: set[str] = set()
         self._spare_indexes: list[int] = []
@@ -108,13 +110,27 @@ class Fleet:
             self.by_free_gpus += [0] * (each.gpus + 1 - len(self.by_free_gpus))
             self._further_names.update(*each.runtime_versions.values())
             for trait in set(_traits(each)):
-                self._traits[trait] ^= host.bit
-                if not self._traits[trait]:
-                    del self._traits[trait]
+                self._toggle(trait, host.bit)
+        for group, listed in self._groups.items() if None in (host.spec, spec) else ():
+            if host.name in listed:
+                self._toggle(("label", group, ""), host.bit)
         host.spec = spec
         self._disk_digits = max(self._disk_digits, host.disk_bytes.bit_length())
         self.room_changed(host)
         self.reindex(host)
+
+    def set_group(self, group: str, machines: Iterable[str]) -> None:
+        """Gives the machines the group's name as a label, or takes it from those that carry it themselves."""
+        listed = frozenset(machines)
+        changed = listed ^ self._groups.pop(group, frozenset())
+        self._toggle(("label", group, ""), self.mask(changed) & self.registered)
+        if listed:
+            self._groups[group] = listed
+
+    def _toggle(self, trait: Trait, machines: Mask) -> None:
+        self._traits[trait] ^= machines
+        if not self._traits[trait]:
+            del self._traits[trait]
 
     def reindex(self, host: MachineEntry) -> None:
         """After a change to its GPUs or to whether it is usable."""
