@@ -286,6 +286,10 @@ def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scen
 
 def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene: Scene) -> None:
     """Last, since it uses machines up."""
+    before = KubernetesCalls(scene.client).read().groups
+    scene.kube.create(pod("grouped", "unknown:1", tolerations=[{"key": "new", "operator": "Exists"}]))
+    (group,) = eventually(lambda: KubernetesCalls(scene.client).read().groups.keys() - before.keys())
+    assert group not in scene.described()["m0"].exceptions
     scene.cluster.fault("kill", "m1", "m2", "m3")
     eventually(lambda: len(KubernetesCalls(scene.client).read().silent) == 3)
     for name in ("m0", "m1", "m2"):
@@ -293,6 +297,6 @@ def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene:
     scene.kube.create(node("m2"))
     # One still answers, and the other's Node is still there.
     eventually(lambda: set(scene.described()) == {"m0", "m3"})
-    assert scene.described()["m0"].groups == ()
+    assert (scene.described()["m0"].gpus, group in scene.described()["m0"].exceptions) == (0, True)
     scene.kube.create(node("m0"))
     eventually(lambda: scene.described()["m0"].uid == scene.kube.get(Node, "m0").metadata.uid)
