@@ -1,5 +1,6 @@
 """What a Pod asks of Weightline, read from its manifest."""
 
+import re
 from collections.abc import Mapping
 
 from lightkube.models.core_v1 import Container
@@ -66,7 +67,15 @@ def gpus_of(pod: Pod) -> int:
 def count_gpus(resources: Mapping[str, str] | None) -> int:
     """Of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
     amounts = (amount for name, amount in (resources or {}).items() if name.endswith("/gpu"))
-    return min(MAX_GPUS, sum(int(parse_quantity(amount) or 0) for amount in amounts))
+    return min(MAX_GPUS, sum(map(_count, amounts)))
+
+
+def _count(amount: str) -> int:
+    """Kubernetes accepts two forms that lightkube does not: a capital exponent, and over 25 digits."""
+    try:
+        return int(parse_quantity(re.sub(r"E(?=[-+\d])", "e", amount)) or 0)
+    except ValueError:
+        return MAX_GPUS
 
 
 def _gpus_for(container: Container) -> int:
