@@ -1,6 +1,7 @@
 """The gate controller with the real API server and scheduler, and real agents. No kubelet runs."""
 
 import asyncio
+import json
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -191,6 +192,27 @@ def test_a_pod_with_too_many_volumes_is_refused_and_never_reaches_the_catalog(sc
     scene.kube.create(pod("huge", *["small:1"] * 2_000))
     assert "too many Weightline volumes" in scene.shows("huge", "BadRequest").message
     assert "huge" not in [start.owner.name for start in scene.client.starts() if start.owner]
+
+
+def test_a_pod_says_so_while_an_admission_policy_keeps_its_gate_from_being_lifted(scene: Scene) -> None:
+    rule = {"apiGroups": [""], "apiVersions": ["v1"], "operations": ["UPDATE"], "resources": ["pods"]}
+    denial = {"expression": "object.metadata.name != 'frozen'", "message": "this Pod is frozen"}
+    specs = {
+        "ValidatingAdmissionPolicy": {"matchConstraints": {"resourceRules": [rule]}, "validations": [denial]},
+        "ValidatingAdmissionPolicyBinding": {"policyName": "freeze", "validationActions": ["Deny"]},
+    }
+    for kind, spec in specs.items():
+        head = {"apiVersion": "admissionregistration.k8s.io/v1", "kind": kind, "metadata": {"name": "freeze"}}
+        scene.plane.kubectl("create", "--filename=-", stdin=json.dumps(head | {"spec": spec}))
+    scene.kube.create(pod("frozen", "thawed:1"))
+    eventually(lambda: not scene.plane.answers("label", "pod", "frozen", "a=b", "--dry-run=server"))
+    publish(scene.cluster, "thawed:1", 50_000, warm=0)
+
+    eventually(lambda: scene.condition("frozen").reason == "CannotLiftGate", 40)
+    assert "this Pod is frozen" in scene.condition("frozen").message
+    scene.plane.kubectl("delete", "validatingadmissionpolicybinding", "freeze")
+    scene.bound("frozen")
+    eventually(lambda: scene.condition("frozen").status == "True")
 
 
 def test_other_gates_go_first_and_a_pod_with_no_volume_is_let_through(scene: Scene) -> None:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
-from httpx2 import HTTPError
+from httpx2 import HTTPError, TransportError
 from lightkube.resources.core_v1 import Pod
 from msgspec.structs import replace
 
@@ -52,6 +52,8 @@ class _Gated:
     shown: Verdict | None = None
     shown_at: float = 0.0
     patching: bool = False
+    denial: str | None = None
+    """Why the API server last refused to lift the gate. The condition shows this instead of the verdict."""
 
     @property
     def lifted(self) -> bool:
@@ -240,15 +242,34 @@ class Steering:
 
     async def _show(self, gated: _Gated) -> None:
         """The nomination goes first, since the scheduler acts as soon as the gate is lifted."""
-        owner, verdict = owner_of(gated.pod), gated.verdict
+        verdict = gated.verdict
         assert verdict
-        node = self._cluster.nodes.get(verdict.machine or "")
-        status = verdicts.status_patch(gated.pod, verdict, node.name if node else None)
-        await self._connection.patch_pod(owner, status, "/status")
+        if gated.denial is None:
+            await self._write_status(gated.pod, verdict)
         if verdict.lift:
-            lift = verdicts.lift_patch(gated.pod, self._preferred(gated), self._settings().strict)
-            await self._connection.patch_pod(owner, lift)
+            await self._lift(gated, verdict)
         gated.shown, gated.shown_at = verdict, time.monotonic()
+
+    async def _lift(self, gated: _Gated, verdict: Verdict) -> None:
+        """An admission policy may refuse. The Pod then says so until a later try succeeds."""
+        lift = verdicts.lift_patch(gated.pod, self._preferred(gated), self._settings().strict)
+        try:
+            await self._connection.patch_pod(owner_of(gated.pod), lift)
+        except HTTPError as error:
+            if not isinstance(error, TransportError) and gated.denial != str(error):
+                message = f"the API server refuses to lift the gate: {error}"
+                await self._write_status(
+                    gated.pod, Verdict(False, "CannotLiftGate", message, verdict.machine)
+                )
+                gated.denial = str(error)
+            raise
+        if gated.denial is not None:
+            await self._write_status(gated.pod, verdict)
+
+    async def _write_status(self, pod: Pod, verdict: Verdict) -> None:
+        node = self._cluster.nodes.get(verdict.machine or "")
+        status = verdicts.status_patch(pod, verdict, node.name if node else None)
+        await self._connection.patch_pod(owner_of(pod), status, "/status")
 
     def _preferred(self, gated: _Gated) -> list[str]:
         """The chosen machine, then other holders in case Kubernetes passes the nomination over."""
