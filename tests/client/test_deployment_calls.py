@@ -111,6 +111,7 @@ def test_endpoints_leave_out_unhealthy_silent_and_draining_replicas(cluster, cli
         return {start.id for start in client.endpoints("d")}
 
     client.wait_for_deployment(client.scale("d", "m:1", 2, runtime="web", drain_s=600), PATIENCE_S)
+    assert client.wait_for_deployment("d", PATIENCE_S).serving == 2
     first, second = client.endpoints("d")
     assert first.endpoint
     assert first.machine != second.machine
