@@ -45,6 +45,8 @@ class Reply(NamedTuple):
 
 
 class Refusal(Exception):
+    """Raised by a handler to answer with an HTTP error."""
+
     def __init__(self, status: HTTPStatus, message: str) -> None:
         super().__init__(message)
         self.status = status

@@ -20,7 +20,7 @@ STILL_RECOVERING = Reason(
 
 
 class Fence(Data):
-    """Compared and replaced by every scheduler transaction."""
+    """Names the leader and its last commit. Every transaction of the scheduler compares and replaces it."""
 
     leader: str
     epoch: int
