@@ -45,7 +45,7 @@ SAFEGUARDS = {
     ),
     "chunk-check": Sabotage(
         "transfer/mover.py",
-        {"if not piece.file.matches(piece.chunk, data):": "if False:"},
+        {"if not piece.file.has_hash(piece.chunk, digest):": "if False:"},
         ["lie", "change_origin"],
         {"wrong_bytes"},
     ),

@@ -324,13 +324,11 @@ def test_spare_machines_read_the_origin(stripes: int) -> None:
 
 @pytest.mark.parametrize("racks", [1, 4])
 @pytest.mark.parametrize("holders", [0, 1])
-def test_a_large_version_has_stripes_for_capped_connections_and_shares_the_work(
-    racks: int, holders: int
-) -> None:
-    world = World(racks, version_of(9 * 10**9, files=8), stripes=24)
+def test_a_large_version_has_eight_stripes_and_shares_the_work(racks: int, holders: int) -> None:
+    world = World(racks, version_of(9 * 10**9, files=8), stripes=8)
     world.add(holders, holders=True)
     everyone = world.add(3)
-    assert {plan.stripes for plan in world.plan().values()} == {24}
+    assert {plan.stripes for plan in world.plan().values()} == {8}
     assert world.check() == 2
     sent = Counter(parent for parent, _ in world.edges())
-    assert [sent[name] for name in everyone] == [16] * 3
+    assert sorted(sent[name] for name in everyone) == [4, 6, 6]

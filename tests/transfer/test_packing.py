@@ -12,16 +12,24 @@ from weightline.common.chunks import Buffer
 class Zlib:
     name = "zlib"
 
-    def pack(self, plain: Buffer, into: memoryview) -> int:
+    def pack_one(self, plain: Buffer, into: memoryview) -> int:
         packed = zlib.compress(plain, 1)
         if len(packed) > len(into):
             return 0
         into[: len(packed)] = packed
         return len(packed)
 
-    def unpack(self, packed: Buffer, into: memoryview) -> None:
+    def pack(self, chunks: list[Buffer], into: memoryview) -> list[int]:
+        sizes = []
+        for chunk in chunks:
+            sizes.append(self.pack_one(chunk, into[: len(chunk) - 1]))
+            into = into[sizes[-1] or len(chunk) :]
+        return sizes
+
+    def unpack(self, jobs: list[tuple[Buffer, memoryview]]) -> None:
         try:
-            into[:] = zlib.decompress(packed)
+            for packed, into in jobs:
+                into[:] = zlib.decompress(packed)
         except zlib.error as error:
             raise ValueError(str(error)) from None
 
@@ -77,7 +85,7 @@ async def test_progress_counts_plain_bytes_and_the_planner_hears_of_wire_bytes(
 )
 async def test_a_source_that_packs_wrongly_costs_only_time(rig: Rig, model: Model, packed: bytes) -> None:
     class Broken(Zlib):
-        def pack(self, plain: Buffer, into: memoryview) -> int:
+        def pack_one(self, plain: Buffer, into: memoryview) -> int:
             into[: len(packed)] = packed[: len(into)]
             return len(packed) if len(packed) <= len(into) else 0
 

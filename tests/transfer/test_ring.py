@@ -23,9 +23,9 @@ NO_SOURCE = FetchPlan((Route(origin_after_s=600.0),))
 class Counting(Zlib):
     packed = 0
 
-    def pack(self, plain: Buffer, into: memoryview) -> int:
+    def pack_one(self, plain: Buffer, into: memoryview) -> int:
         self.packed += 1
-        return super().pack(plain, into)
+        return super().pack_one(plain, into)
 
 
 @pytest.fixture
@@ -89,14 +89,14 @@ async def test_no_wrong_chunk_passes_a_relay_and_any_peer_can_follow(
     with open(bad.path(model.digest("w")), "r+b") as file:
         file.seek(17 * 65536)
         file.write(b"rot")
-    checked, matches = [], files.StoredFile.matches
+    checked, matches = [], files.StoredFile.has_hash
 
     def noted(file: files.StoredFile, index: int, data: Buffer) -> bool:
         checked.append((file, matches(file, index, data)))
         assert relay.transfers.context.ring.bytes <= ring_bytes + 8_000_000
         return checked[-1][1]
 
-    monkeypatch.setattr(files.StoredFile, "matches", noted)
+    monkeypatch.setattr(files.StoredFile, "has_hash", noted)
     fetch, below = await followed(relay, children, model)
     fetch.update(via(bad, good), True)
     for child, each in zip([relay, *children], [fetch, *below], strict=True):

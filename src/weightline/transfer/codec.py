@@ -1,18 +1,12 @@
 """The codec for floating-point weights. codec.c has the format."""
 
-from enum import IntEnum
+from collections.abc import Sequence
 
 from weightline.common.chunks import Buffer
-from weightline.transfer.native import library, pointer
+from weightline.transfer.native import Instructions, Job, fastest, run_each
 
 LEAST_GAIN = 0.02
 """A chunk that shrinks by less travels plain, which spares every receiver a pass over it."""
-
-
-class Instructions(IntEnum):
-    PORTABLE = 0
-    AVX2 = 1
-    AVX512 = 2
 
 
 class FloatCodec:
@@ -21,17 +15,14 @@ class FloatCodec:
     name = "exponent-tiers-1"
 
     def __init__(self, at_most: Instructions = Instructions.AVX512) -> None:
-        self._native = library()
-        self.instructions = Instructions(min(at_most, self._native.codec_fastest()))
+        self.instructions = min(at_most, fastest())
 
-    def pack(self, plain: Buffer, into: memoryview) -> int:
-        room = min(len(into), int(len(plain) * (1 - LEAST_GAIN)))
-        return int(
-            self._native.codec_pack(self.instructions, pointer(plain), len(plain), pointer(into), room)
-        )
+    def pack(self, chunks: Sequence[Buffer], into: memoryview) -> list[int]:
+        if len(into) < sum(map(len, chunks)):
+            raise ValueError("there must be room for the plain bytes")
+        jobs = [(chunk, into[: int(len(chunk) * (1 - LEAST_GAIN))]) for chunk in chunks]
+        return run_each("codec_pack", self.instructions, jobs, abut=True)
 
-    def unpack(self, packed: Buffer, into: memoryview) -> None:
-        if self._native.codec_unpack(
-            self.instructions, pointer(packed), len(packed), pointer(into), len(into)
-        ):
+    def unpack(self, jobs: Sequence[Job]) -> None:
+        if any(run_each("codec_unpack", self.instructions, jobs)):
             raise ValueError("its lengths do not add up")

@@ -10,7 +10,7 @@ from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
-from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
+from weightline.common.chunks import HASH_BYTES, Buffer
 from weightline.records.manifests import FileEntry
 from weightline.transfer.descriptors import SPARE
 from weightline.transfer.pump import read_file
@@ -82,9 +82,12 @@ class StoredFile:
             raise OSError(errno.EIO, "it has the wrong size", self._paths[-1])
 
     def matches(self, index: int, data: Buffer) -> bool:
+        return self.has_hash(index, blake3(data).digest())
+
+    def has_hash(self, index: int, digest: bytes) -> bool:
         if index == CHUNK_LIST:
-            return digest_of(data) == self.entry.digest
-        return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
+            return digest.hex() == self.entry.digest
+        return self._load_chunk_list().startswith(digest, index * HASH_BYTES)
 
     def _with_descriptor(self, flags: int, use: Callable[..., T], *arguments: Any) -> T:
         if handle := self.handle:

@@ -8,6 +8,7 @@ from weightline.common.chunks import Buffer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.frames import Frame
+from weightline.transfer.hashes import hash_each
 from weightline.transfer.packing import Packer
 from weightline.transfer.ring import KeptFrame
 from weightline.transfer.source import Delivery, follows
@@ -38,12 +39,13 @@ class Mover:
         kept: list[bool] = []
         runs: list[tuple[Piece, list[Buffer]]] = []
         wire_bytes, disk_s, due, last, forwarded, wrong = 0, 0.0, 0.0, None, False, False
-        for piece, answer in zip(asked, delivery.answers, strict=False):
+        hashes = hash_each([answer.data or b"" for answer in delivery.answers])
+        for piece, answer, digest in zip(asked, delivery.answers, hashes, strict=False):
             if (data := answer.data) is None:
                 kept.append(False)
                 continue
             due = self._context.inbound.reserve(answer.wire_bytes, piece.size, rack)
-            if not piece.file.matches(piece.chunk, data):
+            if not piece.file.has_hash(piece.chunk, digest):
                 wrong = True
                 break
             forwarded |= self._context.served.is_awaited(piece.file.entry.digest, piece.chunk)

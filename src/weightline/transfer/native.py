@@ -2,7 +2,9 @@
 
 import ctypes
 import zlib
+from collections.abc import Sequence
 from ctypes import c_char_p, c_int, c_int64, c_void_p
+from enum import IntEnum
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
@@ -16,9 +18,25 @@ _ARGUMENTS = {
     "pump_read": [c_char_p, c_void_p, c_int64, c_int64],
     "pump_thread_ns": [],
     "codec_fastest": [],
-    "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
-    "codec_unpack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
+    "batch_run": [c_void_p, c_int64, c_void_p, c_int64, c_int],
 }
+_BufferView = c_void_p * 11
+"""Python's `Py_buffer`, which begins with the address."""
+_get_buffer = ctypes.PYFUNCTYPE(c_int, ctypes.py_object, c_void_p, c_int)(
+    ("PyObject_GetBuffer", ctypes.pythonapi)
+)
+_release_buffer = ctypes.PYFUNCTYPE(None, c_void_p)(("PyBuffer_Release", ctypes.pythonapi))
+
+Job = tuple[Buffer, memoryview]
+"""What a native step reads, and where it writes."""
+
+
+class Instructions(IntEnum):
+    """As in codec.h."""
+
+    PORTABLE = 0
+    AVX2 = 1
+    AVX512 = 2
 
 
 @cache
@@ -37,15 +55,23 @@ def library() -> ctypes.CDLL:
     return loaded
 
 
-def pointer(data: Buffer) -> object:
-    """What ctypes passes as the address of `data`, which the caller must keep until the call returns."""
-    if not data or isinstance(data, bytes):
-        return bytes(data)
-    if not memoryview(data).readonly:
-        return ctypes.byref(ctypes.c_char.from_buffer(data))
-    # ctypes itself refuses a read-only view. A `Py_buffer` begins with the address.
-    described = (c_void_p * 16)()
-    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(data), described, 0)
-    address = described[0]
-    ctypes.pythonapi.PyBuffer_Release(described)
-    return address
+def pointer(data: Buffer) -> int:
+    """The address of `data`, even if it is read-only. The caller keeps `data` until the C call returns."""
+    view = _BufferView()
+    _get_buffer(data, view, 0)
+    address = view[0] or 0
+    _release_buffer(view)
+    return int(address)
+
+
+@cache
+def fastest() -> Instructions:
+    return Instructions(library().codec_fastest())
+
+
+def run_each(step: str, instructions: Instructions, jobs: Sequence[Job], *, abut: bool = False) -> list[int]:
+    """The results of that C function on each job. batch.c gives its signature, and what `abut` does."""
+    fields = [field for job in jobs for buffer in job for field in (pointer(buffer), len(buffer))]
+    table = (c_int64 * len(fields))(*fields)
+    library().batch_run(getattr(library(), step), instructions, table, len(jobs), abut)
+    return list(table[3::4])

@@ -6,6 +6,7 @@ from typing import Protocol
 from weightline.common.chunks import Buffer
 from weightline.transfer import buffers
 from weightline.transfer.frames import Frame, Kind, ProtocolError
+from weightline.transfer.native import Job
 
 PATIENCE_CHUNKS = 8
 """After so many of a file's chunks in a row have not shrunk, only one run in SAMPLE_RUNS is tried."""
@@ -13,16 +14,16 @@ SAMPLE_RUNS = 8
 
 
 class Codec(Protocol):
-    """Packs one chunk at a time. It is called from many threads at once."""
+    """Packs each chunk of a run by itself. It is called from many threads at once."""
 
     name: str
     """A sender packs only for a receiver whose codec has the same name."""
 
-    def pack(self, plain: Buffer, into: memoryview) -> int:
-        """Returns the packed length, or 0 if the result would not fit or packing is not worth it."""
+    def pack(self, chunks: Sequence[Buffer], into: memoryview) -> list[int]:
+        """Writes them end to end, and returns their lengths: 0 and a gap for one that gains nothing."""
 
-    def unpack(self, packed: Buffer, into: memoryview) -> None:
-        """Fills `into` exactly, or raises ValueError. `packed` comes from a peer, and may be anything."""
+    def unpack(self, jobs: Sequence[Job]) -> None:
+        """Fills each job's room exactly, or raises ValueError. Its bytes may be anything."""
 
 
 class Packer:
@@ -40,36 +41,37 @@ class Packer:
         self._runs += 1
         if self._misses >= PATIENCE_CHUNKS and self._runs % SAMPLE_RUNS:
             return None
-        room, at = buffers.take(sum(map(len, chunks))), 0
-        sizes, unpacked = [], []
-        for chunk in chunks:
-            if not (size := self._codec.pack(chunk, room[at : at + len(chunk) - 1])):
-                size = len(chunk)
-                unpacked.append((at, chunk))
-            sizes.append(size)
-            at += size
-        if len(unpacked) == len(chunks):
+        room = buffers.take(sum(map(len, chunks)))
+        sizes = self._codec.pack(chunks, room)
+        if not any(sizes):
             self._misses += len(chunks)
             return None
-        self._misses = 0
-        for start, chunk in unpacked:
-            room[start : start + len(chunk)] = chunk
+        self._misses = at = 0
+        for index, chunk in enumerate(chunks):
+            if not sizes[index]:
+                sizes[index] = len(chunk)
+                room[at : at + len(chunk)] = chunk
+            at += sizes[index]
         return Frame(Kind.PIECES, room[:at], 0.0, sizes)
 
 
 def unpack(frame: Frame, plain_sizes: Sequence[int], codec: Codec | None) -> list[Buffer]:
     """The plain bytes of each piece in the frame. A piece is packed if it is shorter than those."""
-    pieces, body = [], memoryview(frame.body)
+    pieces: list[Buffer] = []
+    jobs: list[Job] = []
+    body = memoryview(frame.body)
     room = buffers.take(0 if len(body) == sum(plain_sizes) else sum(plain_sizes))
     for size, plain_size in zip(frame.sizes, plain_sizes, strict=True):
         piece, body = body[:size], body[size:]
         if size != plain_size:
             if codec is None or size > plain_size or not room:
                 raise ProtocolError(f"unexpected piece of {size} bytes instead of {plain_size}")
-            try:
-                codec.unpack(piece, room[:plain_size])
-            except ValueError as error:
-                raise ProtocolError(f"a packed piece is damaged: {error}") from None
+            jobs.append((piece, room[:plain_size]))
             piece, room = room[:plain_size], room[plain_size:]
         pieces.append(piece)
-    return [*pieces]
+    if codec and jobs:
+        try:
+            codec.unpack(jobs)
+        except ValueError as error:
+            raise ProtocolError(f"a packed piece is damaged: {error}") from None
+    return pieces
