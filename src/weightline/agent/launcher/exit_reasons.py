@@ -2,6 +2,7 @@
 
 import re
 import signal
+from itertools import takewhile
 
 from weightline.agent.launcher.keeper_record import CANNOT_LAUNCH
 from weightline.records.reasons import Code, Reason
@@ -13,7 +14,9 @@ KEEPER_KILLED = Reason(Code.SERVER_EXITED, "the server's keeper process was kill
 _LINE_CHARACTERS = 300
 _NEARBY_LINES = 400
 _COLOUR = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
-_PREFIX = re.compile(r"^(\([\w ]+ pid=\d+\) ?)*(\[rank\d+\]: ?)?((ERROR|CRITICAL) [\d:. -]+\[[^]]*\] ?)?")
+_PREFIX = re.compile(
+    r"^(\([\w ]+ pid=\d+\) ?)*(\[rank\d+\]: ?)?((?P<level>ERROR|CRITICAL) [\d:. -]+\[[^]]*\] ?)?"
+)
 """What vLLM and PyTorch put before each line of a traceback."""
 _EXCEPTION = re.compile(r"^([\w.]*\.)?(\w*(Error|Exception))(: .*)$")
 _ERROR = re.compile(r"(?i)\b(error|fatal|panic\w*|failed|out of memory|cannot|unable to)\b")
@@ -42,8 +45,8 @@ def exit_reason(status: int, output: str) -> Reason:
 
 def _telling_lines(output: str) -> list[str]:
     """The errors that most likely ended the server, and its last line, which alone seldom names the cause."""
-    lines = [_PREFIX.sub("", line).rstrip() for line in _COLOUR.sub("", output).splitlines()]
-    lines = [line for line in lines if line][-_NEARBY_LINES:]
+    whole = [line for line in _COLOUR.sub("", output).splitlines() if _bare(line)][-_NEARBY_LINES:]
+    lines = [_bare(line) for line in whole]
     errors = []
     for line, following in zip(lines, [*lines[1:], ""], strict=False):
         if (match := _EXCEPTION.match(line)) and not _POINTS_ELSEWHERE.search(line):
@@ -51,6 +54,20 @@ def _telling_lines(output: str) -> list[str]:
             errors.append(match[2] + match[4] + (f": {following.strip()}" if following[:1] == " " else ""))
     errors = errors or [line for line in lines if _ERROR.search(line) and not _HARMLESS.search(line)]
     # The first error is usually the cause of the later ones, unless the server got over it.
-    chosen = [line.strip() for line in (*errors[:1], *errors[-1:])]
-    last = [line.strip() for line in lines[-1:] if not _EXCEPTION.match(line) or not errors]
+    chosen = [line.strip() for line in (*_logged_errors(whole)[:1], *errors[:1], *errors[-1:])]
+    last = [
+        line.strip()
+        for line in lines[-1:]
+        if not (errors and (_EXCEPTION.match(line) or _HARMLESS.search(line)))
+    ]
     return list(dict.fromkeys(chosen + last))
+
+
+def _logged_errors(lines: list[str]) -> list[str]:
+    """The errors logged before any traceback. vLLM reports a dead worker only in this way."""
+    before = takewhile(lambda line: not _bare(line).startswith("Traceback"), lines)
+    return [_bare(line) for line in before if (prefix := _PREFIX.match(line)) and prefix["level"]]
+
+
+def _bare(line: str) -> str:
+    return _PREFIX.sub("", line).rstrip()
