@@ -169,3 +169,16 @@ async def test_a_catalog_that_reached_etcds_quota_reopens_and_says_that_it_is_fu
         await replicas.write(note("stop"))
         await replicas.settled()
         assert any("nearly full" in notice for notice in replicas.catalogs["c1"].notices())
+
+
+async def test_small_records_that_follow_a_large_kind_are_read_in_large_pages(replicas: Replicas) -> None:
+    """etcd counts all remaining keys for each page, so small pages would take quadratic time."""
+    await replicas.write(*(Request(f"key-{i}", "", ()) for i in range(20_000)), through="c0")
+    catalog = replicas.catalogs["c0"]
+    await retried(catalog.barrier)
+    counts = [
+        sum(pair.key.startswith(b"request/") for pair in page)
+        async for page in catalog.connection().pages(codec.ALL_KEYS, 0)
+    ]
+    assert sum(counts) == 20_000
+    assert sum(map(bool, counts)) <= 3

@@ -219,8 +219,12 @@ class Etcd:
 
 
 def most_keys(key: bytes) -> int:
-    """How many records of this key's kind one reply may hold."""
-    return _PAGE_KEYS_OF_LARGE_KINDS.get(key.partition(b"/")[0] + b"/", _MAX_PAGE_KEYS)
+    """How many records one reply may hold, from this key on. The end of a kind's range is outside it."""
+    for prefix, most in _PAGE_KEYS_OF_LARGE_KINDS.items():
+        start, end = codec.prefix_range(prefix)
+        if start <= key < end:
+            return most
+    return _MAX_PAGE_KEYS
 
 
 def add_put(transaction: Any, key: bytes, value: bytes) -> None:
