@@ -124,6 +124,27 @@ at 10,000 showed why: replicas rejoin one after another, 6.2 s each, and the cat
 at that point, and [keeping the leader free](free-leader.md) follows them up: a controller that lost its agents, a leader whose core was
 full, and failovers of over 3 s.
 
+## The cost of a start after release 0.3.0
+
+With a new planner, wait records, metrics and more added to every start, `throughput` gave 1,437 placements a second, where 0.3.0 had given about 5,000.
+We took that for a regression of over three times. It was mostly the host: at a like load (60 to 90), 0.3.0 gave 1,475. The watch for slow controllers was
+suspected too, but the logs of a slow run show no verdict from it. Profiles of the leader and a standby did find four things to remove, none of which changes a decision.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| The machines with a large enough disk were remembered for 64 sizes. With 400 versions in use, many requests scanned all 10,000 machines, on every controller. `bench/planner_scale.py` missed it, since its versions are all of one size | One set of machines for each binary digit of a disk's size, and no cache | A lookup fell from 2,500 us to 2, or from 4,500 to 9 if all disks differ. It had been 21 to 22% of both profiles |
+| The index of starts sorted each id in just to take it out again | An id stays unsorted until a list asks for it | 39 to 26 us a start |
+| The watch usually showed a commit before etcd answered, so the leader decoded its own writes | It knows its commit by the receipt | Decoding had been 6% of the leader's profile. Not timed by itself |
+| The wait metrics looked up each series by its label | They are looked up once | 11 to 5 us a start, on the leader |
+
+To cancel the host's noise, three clusters of 2,000 machines ran side by side, once, each taking 10,625 starts to `running`. The first cause grows with the fleet, so it is small here.
+
+| CPU for a start, us | Leader | Two standbys |
+|---|---|---|
+| 0.3.0 | 504 | 452, 473 |
+| Before | 569 | 482, 460 |
+| With the first three changes | 537 | 466, 461 |
+
 ## Why a replica takes 6 s to rejoin
 
 It has the catalog after 1.5 s, and then does nothing. A starting etcd proposes an entry that names itself, and opens its client port once it has applied that entry.

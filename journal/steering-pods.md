@@ -28,8 +28,20 @@ Each Pod takes two patches and about five watch events. The figures are for one 
 | aiohttp as its transport | 62 to 67% at 200 a second. The answers' p99 was 305, 602 and 660 ms |
 | Also patches sent directly, `managedFields` skipped, and fewer collections | 48 to 52% at 200 a second, where we had hoped to halve it. The p99 was 406, 417 and 735 ms, and the median 50 to 71 ms |
 
-In those last runs, on 2,000 Nodes, the whole tail is in the first two seconds, whose worst answers took 552 to 925 ms. That is when the Pods' group is new, and every
-machine's record is rewritten. After it, no answer took over 237 ms. A record for each group, in place of a list in each machine's record, should remove this; it is not built.
+In those last runs, on 2,000 Nodes, the whole tail is in the first two seconds, whose worst answers took 552 to 925 ms. That was when the Pods' group was new, and every
+machine's record was rewritten to list it. After it, no answer took over 237 ms.
+
+## A record for each group
+
+| Option | A new group writes | A new or changed Node writes | Verdict |
+|---|---|---|---|
+| Each machine lists its groups | Every suitable machine's record | One record | The first design, with the tail above |
+| Each group lists its machines | One record | Up to 256 lists of every machine | Not built, because an autoscaled cluster adds Nodes all day |
+| Groups hold selectors, machines hold labels and taints, and the planner matches them | One record | One record | Not built, because every controller would need Kubernetes' rules and all Nodes' labels |
+| **A group lists the machines that suited it at first, and a machine notes the lists that are wrong about it** | One record | One record | Built. The planner combines the two with one exclusive or |
+
+On 2,000 Nodes, a new group took the leader 143 to 151 ms of CPU and a commit of 2,000 records (0.4 MB). It now takes 2 to 3 ms and one record of 11 kB.
+The gate controller's part fell from 9 ms to 3. These are three groups each, timed in one process without etcd, so they do not show the answers' p99.
 
 ## What was wrong at first
 
