@@ -34,6 +34,18 @@ def test_the_reason_shows_the_cause(cause):
     assert message.startswith("the server exited with status 1: ") and cause in message
 
 
+def test_a_logged_error_is_quoted_and_a_closing_warning_is_not():
+    output = f"""{ENGINE}Worker proc VllmWorker-1 died unexpectedly
+{ENGINE}EngineCore encountered a fatal error.
+{ENGINE}Traceback (most recent call last):
+{ENGINE}RuntimeError: Executor failed.
+resource_tracker.py:254: UserWarning: There appear to be 1 leaked semaphore objects
+  warnings.warn('resource_tracker: There appear to be %d '
+"""
+    quoted = "Worker proc VllmWorker-1 died unexpectedly ... RuntimeError: Executor failed."
+    assert exit_reason(0, output).message == f"the server exited with status 0: {quoted}"
+
+
 def test_the_reason_is_one_short_line_whatever_the_output():
     message = exit_reason(-9, "".join(f"Error: {i}\x00\x07" + "x" * 5000 + "\r" for i in range(9))).message
     assert "signal 9" in message and message.isprintable() and len(message) < 1100
