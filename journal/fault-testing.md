@@ -342,13 +342,66 @@ The other ten were caught at once. All runs shared 32 cores with other work, at 
 | 181, `accept_loss` only, which now always loses a retirement | 2 | 908 | **`retirement_ignored`,** the same fault. Clean after its fix |
 | 191, `--hosts` | 50 | 2,381 | Clean |
 
+### Slow nodes on separate machines
+
+Commit a7a98e4 with etcd 3.4.16, on 23 virtual machines with packets of 1,500 bytes. Two clusters ran side by side, once each, under `host` and `load` for 22 minutes.
+Controllers and agents had two cores. **The run was not clean: it found two faults in the product.** No server read a wrong byte, and no decision was lost or doubled.
+
+From outside came delay of 100 ms to 2 s, loss of 2 to 30%, links of 1 to 10 Mbit/s, disks of 10 to 20 operations or 4 to 8 MiB a second, trickles, firewalls, freezes,
+partitions (one-way and three-way too) and power losses, five of them of all controllers. Controllers had `host`'s own faults for half of the run only, so that a slow minority could be timed in the other half.
+For the second cluster the load's file sizes were raised, so that servers could start before a write-back.
+
+| | Seed 7101 | Seed 7202 |
+|---|---|---|
+| Controllers, agents, and clients in the crowd | 5, 6, 400 | 3, 5, 50 |
+| Versions | 0.6 to 3 MB | 3 to 88 MB |
+| Faults, starts, servers | 393, 39,177, 20,899 | 291, 34,180, 15,433 |
+| Bytes on the link for each byte fetched, packed and plain together | 0.93 | 0.92 |
+| Longest wait beside a slow minority (3 s allowed), and calls timed | 2.8 s, 104,393 | 1.2 s, 13,917 |
+| Longest silence of a start (10 s allowed) | 4.6 s | 4.1 s |
+| From the last controller's boot to the first read (the aim is 5 s), by minutes of load | **7.7 s** at 3, **12.7 s** at 10, **39.5 s** at 18 | **10.4 s** at 10, **20.3 s** at 21 |
+| Longest wait of a Python client after a fault (15 s allowed) | **36.9 s** | **19.1 s** |
+| Violations of three checks with the notes of faults removed | 429 | 105 |
+
+| Reported | Cause |
+|---|---|
+| **`slow_return` x853** | The product. A founder checks every key before it invites anyone. The range that follows `purged/` was given that kind's page of 32 keys, and it holds every request's key. etcd counts all remaining keys for each page, so the time grows with their square. On a live replica, 110,000 keys took 17.9 s, and 1.7 s with full pages. Runs of a few minutes have too few keys to show it |
+| **`unwell_offered` x1** | The product. A restarted agent said nothing of an adopted server until a probe had timed out, so a hung one was offered again. Fixed in 309aff6 |
+| `running_unpinned` x13 | Each was a copy of 88 MB on a slow disk, within 3 s of its launch. The manual then allowed a pin to be unlisted before the write-back, but the check did not. Since 4f967e1 such pins are listed |
+| `ended_without_cause` x1 | The suite. The client saw a keeper's death 30 ms before the time at which the keeper's host, by its own clock, killed it. This rule allows nothing for clocks. It was left as it is |
+
+No fix has been run on separate machines. Joins took 2.5 to 3.6 s each at the end, so full pages alone should leave five controllers about 13 s, close to the 15 s.
+
+The witnesses do not note a partition between the origin and its agents, so one of 15 s showed as a crawl of 14.8 s. The line "longest reopening" is 0 for such runs, because each host's
+power loss is a fault of its own; the times above come from the witnesses' boots. The final `verify` and the comparison of disks with the catalog run only on one machine.
+
+### A second reading of the changed checks
+
+| Change since 0.3.0 | Finding |
+|---|---|
+| The final `verify` is one command | Looser: nothing required an answer. It is now repeated until it gets one |
+| Delay, loss and a slow link excuse a late raw call and a `lost` start | Too wide, since even 100 ms did. Up to 300 ms, up to 2% and from 1 MB/s they now excuse nothing. Both runs above were judged so |
+| Ended starts may expire after `fill_catalog` | Documented, but it also excused a start that was shown again later. It no longer does |
+| An ill server may be stopped | Follows `unhealthy_timeout`, and only for a server that noted its own illness. When it is stopped is not judged |
+| A restore counts as done if the generation has changed | As strict: what the restore must bring back is still judged |
+| GPU locks are for each host | As strict. A record without clones shows one set of locks for each machine |
+| The injector in `test_passing_errors.py` | The same faults at the same byte, on the new server |
+| Threads in `test_bounds.py` | The bound had grown from 228 to 836 with the reads in flight, and 175 are used. It is 226 plus the origin client's threads again |
+| Memory in `test_bounds.py` | From 280 to 601 MB, of which 450 to 500 are used. The manual's limits have changed to match |
+| Read-ahead in `test_fetch.py` | It follows the [new reader](origin-reader.md), but is weak: twelve times what has arrived soon covers a model of 4 MB, so it bounds little but the first window |
+| An unlisted pin in `tests/agent/scene.py` | Only on a slow disk, and only for the start's main version, as the manual says |
+
+The 30 s test once reported `slow_return` (18.2 s) at a load average of 110 to 230 on 32 cores. That was the host. The catalog had had only 400 keyed requests, too few for the fault above.
+Every step of reopening was slow: 5.3 s to the first invitation and 4.6 s for the first join, against 0.8 and 0.3 s when the same run began. The client, which does little, itself stood still for 5.7 of the 18 s,
+and not at all before. In that test's user namespace controllers may not raise their priority, so it can fail again on such a host.
+
 ## Not covered
 
 - An origin in a bucket. Every run here uses Weightline's own.
 - Whether a deployment's replica was stopped for a good reason. The load changes deployments too often to tell.
-- Files here are 0.3 to 1.5 MB. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
+- Files here are 0.3 to 1.5 MB, and up to 44 MB in one run. `--link 500kB/s` makes fetches last seconds, but nothing here tries large files or large fleets.
 - Servers that a daemon runs, and disks whose reads are slow.
-- Thousands of clients on controllers that have one core. `--crowd` has run with 200.
+- Thousands of clients on controllers that have one core. `--crowd` has run with 400.
 - Wrong clocks on most controllers at once.
 - etcd reads the clock without libc, so it sees no jumps.
 - An upgrade that replaces the files beneath a running node, as `pip install --upgrade` does just before the restart.
