@@ -365,7 +365,7 @@ For the second cluster the load's file sizes were raised, so that servers could 
 
 | Reported | Cause |
 |---|---|
-| **`slow_return` x853** | The product. A founder checks every key before it invites anyone. The range that follows `purged/` was given that kind's page of 32 keys, and it holds every request's key. etcd counts all remaining keys for each page, so the time grows with their square. On a live replica, 110,000 keys took 17.9 s, and 1.7 s with full pages. Runs of a few minutes have too few keys to show it |
+| **`slow_return` x853** | The product. A founder checks every key before it invites anyone. The range that follows `purged/` was given that kind's page of 32 keys, and it holds every request's key. etcd counts all remaining keys for each page, so the time grows with their square. On a live replica, 110,000 keys took 17.9 s, and 1.7 s with full pages. Runs of a few minutes have too few keys to show it. Fixed in a726c82 |
 | **`unwell_offered` x1** | The product. A restarted agent said nothing of an adopted server until a probe had timed out, so a hung one was offered again. Fixed in 309aff6 |
 | `running_unpinned` x13 | Each was a copy of 88 MB on a slow disk, within 3 s of its launch. The manual then allowed a pin to be unlisted before the write-back, but the check did not. Since 4f967e1 such pins are listed |
 | `ended_without_cause` x1 | The suite. The client saw a keeper's death 30 ms before the time at which the keeper's host, by its own clock, killed it. This rule allows nothing for clocks. It was left as it is |
