@@ -98,10 +98,11 @@ class Open:
 
 @dataclass(slots=True)
 class Read:
-    """Asks for `new`, and then receives and stores the oldest of `asked`, which ends with those."""
+    """Asks the source for the `new` pieces, and then receives and stores the oldest outstanding ones."""
 
     new: Sequence[Piece]
     asked: Sequence[Piece]
+    """Every outstanding piece, oldest first. It includes `new`."""
     window_bytes: float
     run_bytes: int
 

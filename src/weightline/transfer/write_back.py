@@ -85,7 +85,10 @@ class WriteBack:
         return False
 
     def _write(self) -> bool:
-        """Keeps a window of ranges at the disk until it has caught up, or the turn is over."""
+        """Writes pending ranges back, with about `_window_bytes` in flight at a time.
+
+        It starts no more after TURN_S, and returns whether that time was used up.
+        """
         self.advanced_at = began_at = time.monotonic()
         batch, begun, begun_bytes = self._take_batch(), 0, 0
         try:

@@ -91,7 +91,8 @@ class UnsyncedFiles:
     def _sync(self) -> None:
         for descriptor, size in self._sizes.items():
             for offset in range(0, size, _STEP_BYTES):
-                # When ext4 cannot allocate blocks it discards even locked pages, so no failure may wait.
+                # Every file is checked at each step, so that a failed write is reported at once. Locking is
+                # not enough, because ext4 discards even locked pages when it cannot allocate blocks.
                 self._check()
                 kernel.write_back(descriptor, offset, _STEP_BYTES, kernel.WRITE_AND_WAIT)
             os.fsync(descriptor)

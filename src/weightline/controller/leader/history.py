@@ -55,7 +55,7 @@ class _Series:
 
 
 class History:
-    """Lives for one term of leadership.
+    """Deletes ended starts and request keys from the catalog once they are old. Each term has its own.
 
     Records age by a clock that each leader takes over from the last, so no wrong wall clock can expire them.
     """
