@@ -45,7 +45,7 @@ class Share:
 
 
 class LightAgent:
-    def __init__(self, index: int, share: Share, authority: Authority, gate: PartitionSwitch) -> None:
+    def __init__(self, index: int, share: Share, authority: Authority, switch: PartitionSwitch) -> None:
         self._name = name = f"m{index}"
         self._sizes = share.sizes
         self._copies = dict.fromkeys(share.copies[index])
@@ -63,7 +63,7 @@ class LightAgent:
             spec = replace(spec, kubernetes=True, level=LEVEL)
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = ControllerConnection(
-            share.controllers, context, gate, spec, self._hear, Random(), self._advance
+            share.controllers, context, switch, spec, self._hear, Random(), self._advance
         )
 
     def _hear(self, message: ToAgent) -> None:
@@ -140,10 +140,11 @@ class LightAgent:
 
 def run_share(share: Share, together: Barrier) -> None:
     async def run() -> None:
-        authority, gate = Authority(share.configs / "authorities" / "nodes"), PartitionSwitch(share.gate_file)
+        authority = Authority(share.configs / "authorities" / "nodes")
+        switch = PartitionSwitch(share.gate_file)
         first_rack = PartitionSwitch(share.first_rack_gate_file)
         agents = [
-            LightAgent(index, share, authority, gate if index >= share.rack_size else first_rack)
+            LightAgent(index, share, authority, switch if index >= share.rack_size else first_rack)
             for index in share.copies
         ]
         gc.freeze()

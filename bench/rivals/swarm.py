@@ -117,8 +117,8 @@ def write(stream: Stream, data: bytes | memoryview) -> None:
 class Swarm:
     """Stands in for Transfers. It serves only what it has fetched."""
 
-    def __init__(self, config: AgentConfig, gate: PartitionSwitch) -> None:
-        self.context = TransferContext(config, gate)
+    def __init__(self, config: AgentConfig, switch: PartitionSwitch) -> None:
+        self.context = TransferContext(config, switch)
         self._fetches: dict[str, Fetch] = {}
 
     @property

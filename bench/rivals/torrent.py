@@ -116,7 +116,7 @@ class Tracker(Planner):
 class Torrent:
     """Stands in for Transfers, and for the one fetch that a machine makes."""
 
-    def __init__(self, config: AgentConfig, gate: PartitionSwitch) -> None:
+    def __init__(self, config: AgentConfig, switch: PartitionSwitch) -> None:
         self._config = config
         self._folder = Path(config.dir)
         self._handle = None

@@ -17,7 +17,7 @@ def run_beside_a_stuck_fetch(scene: Scene, big, small) -> tuple[str, str]:
     start, agent = scene.queue(small), scene.agent
 
     def all_but_the_big_fetch():
-        copy = agent.state.store.ledger.copies[big.version]
+        copy = agent.state.store.usage.copies[big.version]
         return [chore for chore in agent.chores() if getattr(chore, "args", (0, 0))[1] != copy.job]
 
     scene.settle(all_but_the_big_fetch)

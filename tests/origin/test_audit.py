@@ -25,19 +25,19 @@ FILES = {"a": noise(200_000, "a"), "b/a": noise(200_000, "b")}
 async def leader(origin, tmp_path, monkeypatch):
     for name in ("POLL_S", "ROUND_PAUSE_S", "FILE_PAUSE_S"):
         monkeypatch.setattr(f"weightline.controller.leader.audit.{name}", 0.01)
-    ledger, writer = SchedulerCache(), origin.writer()
+    cache, writer = SchedulerCache(), origin.writer()
 
     async def submit(command):
-        versions.record_damage(ledger, command)
+        versions.record_damage(cache, command)
 
-    catalog = SimpleNamespace(state=ledger.state, loaded=True, format=2)
+    catalog = SimpleNamespace(state=cache.state, loaded=True, format=2)
     audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time)
-    ledger.listeners.append(lambda old, new: audit.catalog_changed([(old, new)]))
+    cache.listeners.append(lambda old, new: audit.catalog_changed([(old, new)]))
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
-    ledger.write(Version("m:1", manifest, 1, time.time()))
-    ledger.write(Inventory("m0", 1, 1, ("m:1",), ""))
+    cache.write(Version("m:1", manifest, 1, time.time()))
+    cache.write(Inventory("m0", 1, 1, ("m:1",), ""))
     running = asyncio.create_task(audit.run())
-    yield ledger
+    yield cache
     running.cancel()
     await asyncio.wait([running])
 
@@ -62,12 +62,12 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
     assert await asyncio.gather(first, *later) == [({"m:1": []}, 0)] + [({"m:1": found}, 0)] * 10
 
 
-def report(ledger: SchedulerCache, message: str) -> None:
-    versions.suspect(ledger, "m:1", Reason(Code.ORIGIN_CHANGED, message))
+def report(cache: SchedulerCache, message: str) -> None:
+    versions.suspect(cache, "m:1", Reason(Code.ORIGIN_CHANGED, message))
 
 
-def damaged(ledger: SchedulerCache) -> list[str]:
-    return [each.path for each in ledger.version("m:1").damage]
+def damaged(cache: SchedulerCache) -> list[str]:
+    return [each.path for each in cache.version("m:1").damage]
 
 
 async def test_the_scrub_finds_rot_that_no_machine_has_met(origin, leader, monkeypatch):

@@ -90,12 +90,12 @@ async def test_readers_share_the_rate_in_turns(tmp_path):
 @pytest.mark.parametrize("flags", [CUT_INBOUND, CUT_OUTBOUND])
 async def test_a_cut_holds_nodes_but_not_clients(origin, tmp_path, flags, monkeypatch):
     monkeypatch.setattr("weightline.origin.bucket._NODE_SILENCE_S", 0.7)
-    origin.set_gate(flags)
+    origin.set_switch(flags)
     (file,) = await upload(write_folder(tmp_path / "m", {"w": b"weights"}), origin.writer())
     with pytest.raises(WeightlineError, match="does not answer") as refusal:
         await read_range(origin.reader(), file, 0, 7)
     assert refusal.value.reason.code is Code.ORIGIN_UNAVAILABLE
-    origin.set_gate(0)
+    origin.set_switch(0)
     assert await read_range(origin.reader(), file, 0, 7) == b"weights"
     (tmp_path / "own-gate").write_bytes(bytes([flags]))
     with pytest.raises(WeightlineError, match="does not answer"):

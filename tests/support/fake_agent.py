@@ -221,7 +221,7 @@ class FakeAgent:
     def _lose_proof(self, file: File) -> None:
         """What the agent counts as resident gets none of the grace of a recent hash."""
         self._proven.discard(file)
-        held = self.state.store.ledger.mapped
+        held = self.state.store.usage.mapped
         if any(mapped is file and n in held and held[n].resident for n, mapped in self.mapped.items()):
             self._hashed_at.pop(file, None)
 
@@ -242,7 +242,7 @@ class FakeAgent:
         assert start.name not in self.launches, "launched twice"
         assert not any({*start.gpus} & {*server.start.gpus} for server in self.servers.values()), "GPU taken"
         files = self._files_of(start)
-        manifests = [self.state.store.ledger.copies[version].manifest for version in start.spec.versions]
+        manifests = [self.state.store.usage.copies[version].manifest for version in start.spec.versions]
         assert files.keys() == {f"{layout.copy_path(m.version)}/{f.path}" for m in manifests for f in m.files}
         assert {*files.values()} <= self._hashed_at.keys(), "launched on bytes that were not checked"
         oldest = min(self._hashed_at[file] for file in files.values())
@@ -280,7 +280,7 @@ class FakeAgent:
         assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
             "deleted but mapped"
         )
-        assert sum(f.entry.bytes for f in self.state.store.ledger.mapped.values()) <= self.memory_bytes
+        assert sum(f.entry.bytes for f in self.state.store.usage.mapped.values()) <= self.memory_bytes
         for server in self.servers.values():
             assert self._files_of(server.start) == server.files, "pin broken"
         for version, files in self.mounts.values():

@@ -34,8 +34,8 @@ class StandInOrigin:
         """As an agent has it."""
         return OriginAccess(url=self.url, token_file=self.config.read_token_file)
 
-    def reader(self, gate: PartitionSwitch | None = None) -> Origin:
-        return Origin(self.access, gate or PartitionSwitch())
+    def reader(self, switch: PartitionSwitch | None = None) -> Origin:
+        return Origin(self.access, switch or PartitionSwitch())
 
     def writer(self) -> Origin:
         return Origin(OriginAccess(url=self.url), token=self.admin_token)
@@ -51,9 +51,9 @@ class StandInOrigin:
         (found,) = (path for path in self.objects() if path.read_bytes() == content)
         return found
 
-    def set_gate(self, flags: int) -> None:
-        with open(str(self.config.gate_file), "r+b") as gate:
-            gate.write(bytes([flags]))
+    def set_switch(self, flags: int) -> None:
+        with open(str(self.config.gate_file), "r+b") as file:
+            file.write(bytes([flags]))
 
     def counter(self, name: str) -> float:
         """Blocks, so with an origin in this event loop call it on a thread."""

@@ -59,9 +59,9 @@ class Machine:
     async def get(self, model: Model, plan: FetchPlan | None) -> None:
         await self.finish(self.fetch(model, plan), model)
 
-    def set_gate(self, flags: int) -> None:
-        with open(str(self.config.gate_file), "r+b") as gate:
-            gate.write(bytes([flags]))
+    def set_switch(self, flags: int) -> None:
+        with open(str(self.config.gate_file), "r+b") as file:
+            file.write(bytes([flags]))
 
 
 class Rig:

@@ -47,7 +47,7 @@ async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
     holder.hold(model)
     for each in stalled:
         cut.hold(each)
-    cut.set_gate(CUT_INBOUND | CUT_OUTBOUND)
+    cut.set_switch(CUT_INBOUND | CUT_OUTBOUND)
     fetches = [machine.fetch(each, via(cut)) for each in stalled]
     working, most, take_turn = set(), [], stripe_fetcher.StripeFetcher.take_turn
 
@@ -60,7 +60,7 @@ async def test_stalled_versions_share_few_threads_and_hold_up_no_other(
     monkeypatch.setattr(stripe_fetcher.StripeFetcher, "take_turn", counted)
     await machine.get(model, via(holder))
     await fetches.pop().close()
-    cut.set_gate(0)
+    cut.set_switch(0)
     await asyncio.gather(*map(machine.finish, fetches, stalled))
     assert max(most) == 3
 

@@ -32,7 +32,7 @@ async def holder_of(rig: Rig, model: Model, **settings: object) -> Machine:
 
 async def test_stale_holders_are_passed_over(rig: Rig, model: Model) -> None:
     silent, evicted, good = [await holder_of(rig, model) for _ in range(3)]
-    silent.set_gate(CUT_INBOUND | CUT_OUTBOUND)
+    silent.set_switch(CUT_INBOUND | CUT_OUTBOUND)
     for digest in model.content:
         evicted.transfers.withdraw(digest)
     await (await rig.machine()).get(model, via(silent, evicted, good))
@@ -48,7 +48,7 @@ async def test_a_source_fails_midway(rig: Rig, model: Model, fault: str) -> None
     if fault == "closes":
         await first.transfers.close()
     else:
-        first.set_gate(CUT_OUTBOUND if fault == "cannot send" else CUT_INBOUND)
+        first.set_switch(CUT_OUTBOUND if fault == "cannot send" else CUT_INBOUND)
     await machine.finish(fetch, model)
     assert second.transfers.sent_bytes > 0
     assert machine.transfers.fetched_bytes < 1.02 * model.manifest.bytes
@@ -62,12 +62,12 @@ async def test_with_every_peer_gone_it_reads_the_origin(rig: Rig, model: Model) 
 
 async def test_a_cut_machine_says_why_and_carries_on_when_healed(rig: Rig, model: Model) -> None:
     holder, machine = await holder_of(rig, model), await rig.machine()
-    machine.set_gate(CUT_INBOUND | CUT_OUTBOUND)
+    machine.set_switch(CUT_INBOUND | CUT_OUTBOUND)
     fetch = machine.fetch(model, via(holder))
     await until(lambda: fetch.work().reason)
     assert holder.peer.name in fetch.work().reason.message
     assert machine.transfers.fetched_bytes == 0
-    machine.set_gate(0)
+    machine.set_switch(0)
     await machine.finish(fetch, model)
 
 
@@ -124,7 +124,7 @@ async def test_complete_leftovers_need_no_source(rig: Rig, model: Model) -> None
     machine = await rig.machine()
     for digest, content in model.content.items():
         machine.path(digest).write_bytes(content)
-    machine.set_gate(CUT_INBOUND | CUT_OUTBOUND)
+    machine.set_switch(CUT_INBOUND | CUT_OUTBOUND)
     await machine.get(model, None)
 
 

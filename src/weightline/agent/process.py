@@ -113,8 +113,8 @@ class Agent:
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory, lockable)
         )
-        gate = PartitionSwitch(config.gate_file)
-        self._transfers = Transfers(config, gate, FloatCodec())
+        switch = PartitionSwitch(config.gate_file)
+        self._transfers = Transfers(config, switch, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
         disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)
@@ -127,7 +127,7 @@ class Agent:
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()
         self._link = ControllerConnection(
-            controllers, context, gate, self._spec(), self._hear, Random(), self._tick
+            controllers, context, switch, self._spec(), self._hear, Random(), self._tick
         )
         self._link.barred.update(self._known.barred)
 
@@ -185,7 +185,7 @@ class Agent:
             case actions.DiscardServer():
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
-                copy = self._state.store.ledger.copies[start.spec.version]
+                copy = self._state.store.usage.copies[start.spec.version]
                 lender = self._storage.flush_of(copy.job).lend if copy.staged else None
                 self._servers.launch(start, copy.manifest, lender)
             case actions.StopServer():

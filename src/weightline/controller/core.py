@@ -49,7 +49,7 @@ class Core:
     ) -> None:
         self.config = config
         self._clock = clock = clock or Clock()
-        self._gate = PartitionSwitch(config.gate_file)
+        self._switch = PartitionSwitch(config.gate_file)
         self._credentials = Credentials(config.credentials)
         # Unusable credentials should stop the controller, not each of its proxies in turn.
         self._credentials.server_context()
@@ -61,10 +61,10 @@ class Core:
         self._loaded_s = 0.0
         self.replica = Replica(config)
         self.catalog = catalog = Catalog(self.replica)
-        self.origin = Origin(config.origin, self._gate)
+        self.origin = Origin(config.origin, self._switch)
         self._origin_probe = OriginProbe(config.name, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
-        self._mesh = mesh = Mesh(config.name, self._credentials, self._gate, clock, self.replica, catalog)
+        self._mesh = mesh = Mesh(config.name, self._credentials, self._switch, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
@@ -155,7 +155,7 @@ class Core:
             self.config.name,
             self.config.listen or self.config.member.address,
             self._credentials,
-            lambda: Channel(agents.DECODER, self._gate, None, self._accept),
+            lambda: Channel(agents.DECODER, self._switch, None, self._accept),
         )
 
     async def _tick(self) -> None:

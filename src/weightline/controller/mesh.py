@@ -32,7 +32,7 @@ class Mesh:
         self,
         name: str,
         credentials: Credentials,
-        gate: PartitionSwitch,
+        switch: PartitionSwitch,
         clock: Clock,
         replica: Replica,
         catalog: Catalog,
@@ -43,7 +43,7 @@ class Mesh:
         self.is_fit: Callable[[], bool] = lambda: False
         self.pulses: dict[str, PeerHeartbeat] = {}
         self._credentials = credentials
-        self._gate = gate
+        self._switch = switch
         self._clock = clock
         self._replica = replica
         self._catalog = catalog
@@ -139,7 +139,7 @@ class Mesh:
             with suppress(OSError):
                 context = self._credentials.client_context()
                 channel = await connect(
-                    address, context, lambda: Channel(DECODER, self._gate, Role.CONTROLLER), DIAL_TIMEOUT_S
+                    address, context, lambda: Channel(DECODER, self._switch, Role.CONTROLLER), DIAL_TIMEOUT_S
                 )
                 if channel.peer.name == name:
                     log.info("connected to controller %s", name)

@@ -109,7 +109,7 @@ class Layout:
     def pid(self, node: str) -> Path:
         return self.run / f"{node}.pid"
 
-    def gate(self, node: str) -> Path:
+    def gate_file(self, node: str) -> Path:
         return self.run / f"{node}.gate"
 
     def rack_link(self, rack: str) -> Path:

@@ -20,7 +20,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 Action = Literal["kill", "crash", "restart", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
 
-_GATES = {"cut": CUT_INBOUND | CUT_OUTBOUND, "cut-in": CUT_INBOUND, "cut-out": CUT_OUTBOUND, "heal": 0}
+_SWITCH_FLAGS = {"cut": CUT_INBOUND | CUT_OUTBOUND, "cut-in": CUT_INBOUND, "cut-out": CUT_OUTBOUND, "heal": 0}
 _FIXED_OPTIONS = ("machines", "controllers", "racks")
 _SERVER_GRACE_S = 10.0
 
@@ -87,8 +87,8 @@ class LocalCluster:
         blueprint = self.layout.read_blueprint()
         nodes = _select(blueprint, names)
         processes = NodeProcesses(self.layout, blueprint)
-        if action in _GATES:
-            self._set_gates(nodes, _GATES[action])
+        if action in _SWITCH_FLAGS:
+            self._set_switches(nodes, _SWITCH_FLAGS[action])
             return
         launch = Launch(self.layout, blueprint, processes)
         with self._lock():
@@ -153,7 +153,7 @@ class LocalCluster:
 
     def _start_all(self, blueprint: Blueprint, is_new: bool) -> None:
         processes = NodeProcesses(self.layout, blueprint)
-        self._set_gates(blueprint.nodes, 0)
+        self._set_switches(blueprint.nodes, 0)
         stopped = [node for node in blueprint.nodes if not processes.own(node.name)]
         self._clear_remains(processes, stopped)
         processes.resume(_names(blueprint.nodes))
@@ -184,13 +184,13 @@ class LocalCluster:
         for folder in (self.layout.disks, self.layout.configs):
             shutil.rmtree(folder, ignore_errors=True)
 
-    def _set_gates(self, nodes: Sequence[Node], flags: int) -> None:
+    def _set_switches(self, nodes: Sequence[Node], flags: int) -> None:
         for node in nodes:
-            path = self.layout.gate(node.name)
+            path = self.layout.gate_file(node.name)
             path.touch()
             # In place and never truncated: the node has it mapped.
-            with open(path, "r+b") as gate:
-                gate.write(bytes([flags]))
+            with open(path, "r+b") as file:
+                file.write(bytes([flags]))
 
     @contextmanager
     def _lock(self) -> Iterator[None]:

@@ -56,7 +56,7 @@ def amend(layout: Layout, blueprint: Blueprint) -> None:
 
 def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any]:
     options, addresses = blueprint.options, node.addresses
-    common = {"dir": str(layout.disk(node.name)), "gate_file": str(layout.gate(node.name))}
+    common = {"dir": str(layout.disk(node.name)), "gate_file": str(layout.gate_file(node.name))}
     if node.role is Kind.ORIGIN:
         pace = {"bytes_per_s": options.origin_bytes_per_s, "far": options.far_origin}
         return common | {"listen": addresses["http"]} | pace

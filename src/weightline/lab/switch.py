@@ -1,7 +1,7 @@
-"""Carries the traffic between a local cluster's etcd members, which cannot read a gate themselves.
+"""Carries the traffic between a local cluster's etcd members, which cannot read a partition switch.
 
 It listens on the members' advertised peer addresses, works out which node is calling, and holds the
-bytes that either node's gate forbids.
+bytes that either node's switch forbids.
 """
 
 import asyncio
@@ -38,7 +38,9 @@ class Switch:
         self._blueprint = layout.read_blueprint()
         self._processes = NodeProcesses(layout, self._blueprint)
         self._controllers = self._blueprint.of(Kind.CONTROLLER)
-        self._gates = {node.name: PartitionSwitch(str(layout.gate(node.name))) for node in self._controllers}
+        self._switches = {
+            node.name: PartitionSwitch(str(layout.gate_file(node.name))) for node in self._controllers
+        }
         self._known: dict[Process, str] = {}
 
     async def run(self) -> None:
@@ -64,13 +66,13 @@ class Switch:
         caller = cache(partial(self._find_caller, *ends))
 
         def is_open(towards_callee: bool) -> bool:
-            if all(gate.can_send and gate.can_receive for gate in self._gates.values()):
+            if all(switch.can_send and switch.can_receive for switch in self._switches.values()):
                 return True
             # A caller that has hung up cannot be found, and may be the one that is cut off.
             if (name := caller()) is None:
                 return False
             sender, receiver = (name, callee) if towards_callee else (callee, name)
-            return self._gates[sender].can_send and self._gates[receiver].can_receive
+            return self._switches[sender].can_send and self._switches[receiver].can_receive
 
         await asyncio.gather(
             _pump(from_caller, to_callee, partial(is_open, True)),
@@ -83,7 +85,7 @@ class Switch:
         link = f"socket:[{inode}]"
         if (name := self._owner(link)) is None:
             # A controller's other processes can have thousands of sockets to look through.
-            found = self._processes.find(self._gates).items()
+            found = self._processes.find(self._switches).items()
             self._known = {process: name for process, name in found if _is_etcd(process.pid)}
             name = self._owner(link)
         return name

@@ -40,7 +40,7 @@ class Channel(asyncio.Protocol, Generic[In]):
     def __init__(
         self,
         decoder: "msgpack.Decoder[In]",
-        gate: PartitionSwitch,
+        switch: PartitionSwitch,
         peer_role: Role | None,
         on_open: "Callable[[Channel[In]], None] | None" = None,
     ) -> None:
@@ -48,7 +48,7 @@ class Channel(asyncio.Protocol, Generic[In]):
         self.on_close: Callable[[], None] = lambda: None
         self.closed = False
         self.decoder = decoder
-        self._gate = gate
+        self._switch = switch
         self._peer_role = peer_role
         self._on_open = on_open
         self._received = bytearray()
@@ -94,8 +94,8 @@ class Channel(asyncio.Protocol, Generic[In]):
         self._read()
 
     def _read(self) -> None:
-        if not self._gate.can_receive:
-            return self._wait_for_gate()
+        if not self._switch.can_receive:
+            return self._wait_for_switch()
         received = self._received
         while len(received) >= 4 and not self.closed:
             end = 4 + int.from_bytes(received[:4])
@@ -111,8 +111,8 @@ class Channel(asyncio.Protocol, Generic[In]):
         return None
 
     def _write(self) -> None:
-        if not self._gate.can_send:
-            return self._wait_for_gate()
+        if not self._switch.can_send:
+            return self._wait_for_switch()
         while self._held and not self._transport.is_closing():
             self._transport.write(self._held.popleft())
         # A peer this far behind is stuck. Whatever it missed is sent afresh when it reconnects.
@@ -122,12 +122,12 @@ class Channel(asyncio.Protocol, Generic[In]):
 
     def _release(self) -> None:
         # The other end must not learn of the close through a cut link.
-        if self._gate.can_send:
+        if self._switch.can_send:
             self._transport.close()
         else:
             asyncio.get_running_loop().call_later(POLL_S * 10, self._release)
 
-    def _wait_for_gate(self) -> None:
+    def _wait_for_switch(self) -> None:
         if self._retry is None and not self.closed:
             self._retry = asyncio.get_running_loop().call_later(POLL_S, self._resume)
 
@@ -147,7 +147,7 @@ async def connect(
     loop, channel = asyncio.get_running_loop(), make()
     host, port = split_address(address)
     async with asyncio.timeout(timeout_s):
-        while not (channel._gate.can_send and channel._gate.can_receive):
+        while not (channel._switch.can_send and channel._switch.can_receive):
             await asyncio.sleep(POLL_S)
     plain, idle = await _reach(host, port, timeout_s)
     secure = None

@@ -40,7 +40,7 @@ class StandIn:
         self._uploads = MultipartUploads(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
-        self._gate = PartitionSwitch(config.gate_file)
+        self._switch = PartitionSwitch(config.gate_file)
         self._far = config.far
         self._limiter = RateLimiter(config.bytes_per_s)
         turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
@@ -53,7 +53,7 @@ class StandIn:
         return Counter(f"weightline_origin_{name}_bytes_total", meaning, registry=self._metrics)
 
     def answer(self, request: Request) -> Reply | None:
-        self._hold(request, lambda: self._gate.can_receive)
+        self._hold(request, lambda: self._switch.can_receive)
         try:
             self._authorise(request)
             reply = self._route(request)
@@ -63,7 +63,7 @@ class StandIn:
             raise
         except OSError as error:
             reply = _error(507, f"disk error at the origin: {error.strerror or error}")
-        self._hold(request, lambda: self._gate.can_send)
+        self._hold(request, lambda: self._switch.can_send)
         return reply
 
     def _hold(self, request: Request, is_open: Callable[[], bool]) -> None:
@@ -149,7 +149,7 @@ class StandIn:
         if asked := request.headers.get("range"):
             at, end = range_in(asked, status.st_size)
             headers["content-range"] = f"bytes {at}-{end - 1}/{status.st_size}"
-        self._hold(request, lambda: self._gate.can_send)
+        self._hold(request, lambda: self._switch.can_send)
         try:
             request.send_head(206 if asked else 200, headers, end - at)
             if request.command == "GET":
@@ -163,7 +163,7 @@ class StandIn:
         connection_due = time.monotonic()
         while at < end:
             count = min(self._turn_bytes, end - at)
-            self._hold(request, lambda: self._gate.can_send and self._gate.can_receive)
+            self._hold(request, lambda: self._switch.can_send and self._switch.can_receive)
             connection_due += count / FAR_BYTES_PER_S if self._far else 0.0
             if (delay_s := max(connection_due, self._limiter.reserve(count)) - time.monotonic()) > 0:
                 time.sleep(delay_s)

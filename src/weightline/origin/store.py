@@ -27,10 +27,10 @@ class Origin:
     """Reads files at the origin, claims versions' names there, and purges them."""
 
     def __init__(
-        self, access: OriginAccess, gate: PartitionSwitch | None = None, *, token: str | None = None
+        self, access: OriginAccess, switch: PartitionSwitch | None = None, *, token: str | None = None
     ) -> None:
-        """Nodes give their gate. Clients give none, and may give the token itself."""
-        self.bucket = Bucket(access, gate, token)
+        """Nodes give their partition switch. Clients give none, and may give the token itself."""
+        self.bucket = Bucket(access, switch, token)
         self.copies = Copies(self.bucket)
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0

@@ -62,7 +62,7 @@ class ControllerConnection:
         self,
         controllers: Sequence[str],
         context: SSLContext,
-        gate: PartitionSwitch,
+        switch: PartitionSwitch,
         spec: MachineSpec,
         on_message: Callable[[ToAgent], None],
         rng: Random,
@@ -78,7 +78,7 @@ class ControllerConnection:
         self._revoked_digest = 0
         self._configured = self._controllers = tuple(controllers)
         self._context = context
-        self._gate = gate
+        self._switch = switch
         self._spec = spec
         self._on_message = on_message
         self._on_beat = on_beat
@@ -172,7 +172,7 @@ class ControllerConnection:
             channel = await connect(
                 address,
                 self._context,
-                lambda: Channel(_decoder, self._gate, Role.CONTROLLER),
+                lambda: Channel(_decoder, self._switch, Role.CONTROLLER),
                 CONNECT_TIMEOUT_S,
             )
         except OSError as error:

@@ -24,12 +24,12 @@ class TransferContext:
 
     loop: asyncio.AbstractEventLoop
 
-    def __init__(self, config: AgentConfig, gate: PartitionSwitch, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, switch: PartitionSwitch, codec: Codec | None = None) -> None:
         self.config = config
         self.codec = codec
-        self.streams = Streams(Credentials(config.credentials), gate, config.encrypt_transfers)
+        self.streams = Streams(Credentials(config.credentials), switch, config.encrypt_transfers)
         self.prober = Prober(self.streams)
-        self.origin = Origin(config.origin, gate)
+        self.origin = Origin(config.origin, switch)
         self.origin_reader = OriginReader(self.origin)
         self.pool = FetchPool()
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)

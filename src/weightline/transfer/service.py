@@ -22,10 +22,10 @@ __all__ = ["Fetch", "Transfers"]
 class Transfers:
     """Serves this machine's files to peers and fetches the ones that it lacks. Use it from the event loop."""
 
-    def __init__(self, config: AgentConfig, gate: PartitionSwitch, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, switch: PartitionSwitch, codec: Codec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
         """An offered file was found wrong, and is no longer offered."""
-        self.context = TransferContext(config, gate, codec)
+        self.context = TransferContext(config, switch, codec)
         self._uploads = Uploads(self.context, self._suspect)
         self._fetches: set[Fetch] = set()
 

@@ -65,13 +65,13 @@ class Stream:
     """The other end is newer than 0.3.0."""
     _transport: Transport
 
-    def __init__(self, connection: socket.socket, gate: PartitionSwitch, timeout_s: float) -> None:
+    def __init__(self, connection: socket.socket, switch: PartitionSwitch, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
         self.received_bytes = 0
         """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
         self._socket = connection
-        self._gate = gate
+        self._switch = switch
         self._aborted = self._limited = False
         self._sealer: FrameCipher | None = None
         self._opener: FrameCipher | None = None
@@ -82,8 +82,8 @@ class Stream:
         self._buffer_pool: object = buffers.shared_pool()
 
     def authenticate(self, context: Context, *, client: bool) -> None:
-        self._pass_gate(sending=True)
-        self._pass_gate(sending=False)
+        self._pass_switch(sending=True)
+        self._pass_switch(sending=False)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
         session = tls.Session(context, self._socket, client=client)
@@ -99,7 +99,7 @@ class Stream:
     def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
         """The next frame, or None after `wait_s`."""
         self._check_open()
-        if not self._gate.can_receive:
+        if not self._switch.can_receive:
             time.sleep(min(wait_s, POLL_S))
             return None
         overhead = HEADER.size + self._tag_bytes
@@ -116,7 +116,7 @@ class Stream:
             raise PermissionError("it refused this machine's certificate")
         if size > max_body_bytes:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
-        if filled < size + overhead or not self._gate.can_receive:
+        if filled < size + overhead or not self._switch.can_receive:
             return None
         whole = self._incoming[:filled]
         if not self._opener and filled < len(self._incoming) // 4:
@@ -159,7 +159,7 @@ class Stream:
 
     def flush(self) -> int:
         """Sends what is queued, and returns about how many bytes that was."""
-        self._pass_gate(sending=True)
+        self._pass_switch(sending=True)
         count = 0
         while self._outgoing:
             head, body = self._outgoing.pop(0)
@@ -206,9 +206,9 @@ class Stream:
         if self._aborted:
             raise ConnectionAbortedError("the connection was given up")
 
-    def _pass_gate(self, *, sending: bool) -> None:
+    def _pass_switch(self, *, sending: bool) -> None:
         waited_s = 0.0
-        while self._aborted or not (self._gate.can_send if sending else self._gate.can_receive):
+        while self._aborted or not (self._switch.can_send if sending else self._switch.can_receive):
             self._check_open()
             if waited_s > self.timeout_s:
                 raise TimeoutError("timed out")
@@ -219,10 +219,10 @@ class Stream:
 class Streams:
     """Makes this agent's streams."""
 
-    def __init__(self, credentials: Credentials, gate: PartitionSwitch, encrypt: bool = True) -> None:
+    def __init__(self, credentials: Credentials, switch: PartitionSwitch, encrypt: bool = True) -> None:
         native.library()  # If it is missing, the agent says so at its start.
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
-        self._gate = gate
+        self._switch = switch
 
     def connect(self, peer: Peer, timeout_s: float, cancelled: Callable[[], bool] = lambda: False) -> Stream:
         """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
@@ -249,7 +249,7 @@ class Streams:
         return self._open(connection, timeout_s, client=False)
 
     def _open(self, connection: socket.socket, timeout_s: float, *, client: bool) -> Stream:
-        stream = Stream(connection, self._gate, timeout_s)
+        stream = Stream(connection, self._switch, timeout_s)
         try:
             stream.authenticate(self._context.current(), client=client)
         except BaseException:

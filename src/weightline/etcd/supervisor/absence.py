@@ -25,8 +25,8 @@ class Sign(Enum):
 
 async def knock(config: ControllerConfig, members: Collection[MemberConfig]) -> dict[str, Sign]:
     """At each one's API, which can be in reach when the controllers' own port is not."""
-    gate = PartitionSwitch(config.gate_file)
-    if not (gate.can_send and gate.can_receive):
+    switch = PartitionSwitch(config.gate_file)
+    if not (switch.can_send and switch.can_receive):
         return {member.name: Sign.NONE for member in members}
     trust = ssl.create_default_context(cafile=Credentials(config.credentials).authority)
 

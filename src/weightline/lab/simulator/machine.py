@@ -63,13 +63,13 @@ class SimulatedMachine:
         return store
 
     def versions(self) -> tuple[str, ...]:
-        return tuple([v for v, copy in self.store.ledger.copies.items() if copy.stage is Stage.LISTED])
+        return tuple([v for v, copy in self.store.usage.copies.items() if copy.stage is Stage.LISTED])
 
     def preload(self, manifest: Manifest, used_at: float) -> bool:
-        ledger = self.store.ledger
-        if ledger.used_bytes + self._world.sizes[manifest.version] > 0.98 * ledger.capacity_bytes:
+        usage = self.store.usage
+        if usage.used_bytes + self._world.sizes[manifest.version] > 0.98 * usage.capacity_bytes:
             return False
-        ledger.add(Copy(manifest, used_at, Stage.LISTED))
+        usage.add(Copy(manifest, used_at, Stage.LISTED))
         return True
 
     def reboot(self, wipe: bool) -> None:
@@ -100,7 +100,7 @@ class SimulatedMachine:
         """Returns when a server launched on this pin has read its files."""
         world, now, size = self._world, self._clock.now, self._world.sizes[version]
         self.pinned[version] += 1
-        self.store.ledger.copies[version].used_at = now
+        self.store.usage.copies[version].used_at = now
         if not world.fleet.disk_bytes_per_s:
             return now
         self.memory.drop_last = self.pinned if world.verifies else ()
@@ -133,7 +133,7 @@ class SimulatedMachine:
                     self.store.disk_done(DiskDone(action.job))
                 answered |= isinstance(action, BeginFlush | DiskJob)
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
-            if version not in self.store.ledger.copies:
+            if version not in self.store.usage.copies:
                 self.memory.forget(version)
         self._world.on_copies(self)
         self.report()
@@ -191,7 +191,7 @@ class SimulatedMachine:
             0,
             work=tuple(work),
             resident=memory.resident(now) if world.reports_memory else (),
-            used_bytes=self.store.ledger.used_bytes,
+            used_bytes=self.store.usage.used_bytes,
             read_bytes_per_s=world.fleet.disk_bytes_per_s or 0.0,
         )
         world.on_report(report)

@@ -142,7 +142,7 @@ class _Player:
         unused = sum(
             (machine.name, version) not in cluster.used_copies
             for machine in cluster.machines
-            for version in machine.store.ledger.copies.keys() - self._copies_before[machine.name]
+            for version in machine.store.usage.copies.keys() - self._copies_before[machine.name]
         )
         return Result(
             summary,

@@ -103,7 +103,7 @@ class AgentState:
             fresh=tuple(copy.version for copy in copies if self.verifier.is_fresh(copy, now)),
             resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
             caches=self._caches,
-            used_bytes=self.store.ledger.used_bytes,
+            used_bytes=self.store.usage.used_bytes,
             fetched_bytes=self._fetched_bytes,
             wire_bytes=self.wire_bytes,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
@@ -175,7 +175,7 @@ class AgentState:
                 self._caches = event.caches
             case events.CapChanged():
                 self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
-                self.store.ledger.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
+                self.store.usage.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest)
             case events.ServerLaunched():

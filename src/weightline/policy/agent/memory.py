@@ -30,11 +30,11 @@ class Memory:
 
     @property
     def used_bytes(self) -> int:
-        return _bytes(self._store.ledger.mapped.values())
+        return _bytes(self._store.usage.mapped.values())
 
     def admit(self, copies: Sequence[Copy], files: Iterable[HeldFile], spared: Collection[str]) -> None:
         """Maps these files of the copies, which are about to be hashed, if the copies can be kept whole."""
-        mapped = self._store.ledger.mapped
+        mapped = self._store.usage.mapped
         if not (newcomers := [file for file in dict.fromkeys(files) if file.mappable and not file.mapping]):
             return
         lacking = {f for copy in copies for f in copy.files.values() if f.mappable and not f.mapping}
@@ -63,7 +63,7 @@ class Memory:
             return copy.version in pinned, ranks.get(copy.version, len(ranks)), copy.used_at, copy.version
 
         groups: dict[Copy, list[HeldFile]] = {}
-        for file in self._store.ledger.mapped.values():
+        for file in self._store.usage.mapped.values():
             if not any(copy.version in spared for copy in file.holders):
                 groups.setdefault(max(file.holders, key=worth), []).append(file)
         return (groups[copy] for copy in sorted(groups, key=worth))

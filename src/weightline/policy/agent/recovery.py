@@ -23,7 +23,7 @@ from weightline.records.manifests import MANIFEST_FORMAT, Manifest
 
 
 class Recovery(NamedTuple):
-    ledger: DiskUsage
+    usage: DiskUsage
     steps: list[Step]
     """Clean-up work. The account of space is an upper bound whether or not it succeeds."""
     stray_bytes: int
@@ -32,14 +32,14 @@ class Recovery(NamedTuple):
 
 
 def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], now: float) -> Recovery:
-    ledger = DiskUsage(capacity_bytes)
+    usage = DiskUsage(capacity_bytes)
     # By store folder, then by name in it, then by path below that name.
     tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
     for path in sorted([*survey.files, *survey.folders]):
         top, *below = path.split("/", 2)
         stamp = survey.files.get(path)
         if top not in tree:
-            ledger.used_bytes += stamp.bytes if stamp else 0
+            usage.used_bytes += stamp.bytes if stamp else 0
         elif below:
             inside = tree[top][below[0]]
             if stamp:
@@ -61,34 +61,34 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
     for manifest in whole:
         name = copy_folder(manifest.version)
         copy = Copy(manifest, now, Stage.RESERVED if name in early else Stage.LISTED, exposed=name in early)
-        _list(ledger, copy, folders[name], links, inodes)
+        _list(usage, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
         copy = Copy(manifest, now, Stage.WITHDRAWN, fault="its folder is incomplete")
         if copy_folder(version) in early:
             copy.folder = layout.staged_path(version)
-        _strand(ledger, copy, folders.get(copy_folder(version), {}), inodes)
+        _strand(usage, copy, folders.get(copy_folder(version), {}), inodes)
 
     kept = {layout.MANIFESTS: {*names}, layout.CHUNK_LISTS: _listed_digests(whole)}
     strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
     stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
-    ledger.used_bytes += stray_bytes
+    usage.used_bytes += stray_bytes
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
     steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
     for name, files in tree[layout.STAGING].items():
         if name in folders or name in names:
             stray_bytes += _room(files.values()).bytes
-            ledger.used_bytes += _room(files.values()).bytes
+            usage.used_bytes += _room(files.values()).bytes
             steps.append(Remove(f"{layout.STAGING}/{name}"))
         else:
-            ledger.add_leftover(name, _room(files.values()))
+            usage.add_leftover(name, _room(files.values()))
     for name in sorted(folders.keys() - names):
-        ledger.add_leftover(name, _room(folders[name].values()))
+        usage.add_leftover(name, _room(folders[name].values()))
         steps += durable.uncommit(name)
     if any(tree.values()):
         # The first also covers a commit that the last process did not live to sync.
         steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
-    return Recovery(ledger, steps, stray_bytes, {v: m for v, m in found.items() if v not in ledger.copies})
+    return Recovery(usage, steps, stray_bytes, {v: m for v, m in found.items() if v not in usage.copies})
 
 
 def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:
@@ -106,7 +106,7 @@ def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:
 
 
 def _list(
-    ledger: DiskUsage, copy: Copy, folder: Stamps, links: Counter[int], inodes: dict[int, HeldFile]
+    usage: DiskUsage, copy: Copy, folder: Stamps, links: Counter[int], inodes: dict[int, HeldFile]
 ) -> None:
     """Books the files as they are linked in fact. Format 1 also linked files that are now private."""
     shareable, files = shareable_files(copy.manifest), {}
@@ -120,14 +120,14 @@ def _list(
     shared = {f: None for path, f in files.items() if f.shareable or links[folder[path].inode] > 1}
     own = total_of(file.room for file in files.values() if file not in shared)
     copy.outdated = refuses_links(copy.manifest) and any(stamp.links > 1 for stamp in folder.values())
-    ledger.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
+    usage.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
 
 
-def _strand(ledger: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
+def _strand(usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
     """A live server reads this folder, so it stays as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
     own = _room(stamp for path, stamp in folder.items() if path not in files)
-    ledger.enter(copy, files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
+    usage.enter(copy, files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
 
 
 def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:

@@ -35,8 +35,8 @@ MAX_EARLY_FILES = 256
 class Stages:
     """Orders the disk jobs for each copy. `Store` decides which copies come and go; this carries that out."""
 
-    def __init__(self, ledger: DiskUsage, actions_due: ActionQueue) -> None:
-        self.ledger = ledger
+    def __init__(self, usage: DiskUsage, actions_due: ActionQueue) -> None:
+        self.usage = usage
         self.removals: dict[int, str] = {}
         """By job: the name of the folder that it takes away, or "" if it only syncs."""
         self._actions_due = actions_due
@@ -45,15 +45,15 @@ class Stages:
 
     def reserve(self, copies: Mapping[Copy, Footprint], eviction: Eviction) -> None:
         """Victims go first, except those with files that the new copies must link to before they go."""
-        linked = self.ledger.linked_by({copy.version: needs for copy, needs in copies.items()})
+        linked = self.usage.linked_by({copy.version: needs for copy, needs in copies.items()})
         late = [victim for victim in eviction.copies if not linked.isdisjoint(victim.shared)]
         self.evict(Eviction(eviction.leftovers, [victim for victim in eviction.copies if victim not in late]))
         last_steps = {}
-        migrated = layout.UNFINISHED_BLOBS in self.ledger.leftovers
+        migrated = layout.UNFINISHED_BLOBS in self.usage.leftovers
         for copy, needs in copies.items():
             name = copy_folder(copy.version)
-            resumed = name in self.ledger.leftovers
-            self.ledger.add(copy, needs)
+            resumed = name in self.usage.leftovers
+            self.usage.add(copy, needs)
             own = [entry for entry in copy.manifest.files if len(copy.files[entry.path].holders) == 1]
             links = {path: file.location()[1] for path, file in copy.files.items() if len(file.holders) > 1}
             early = {path: source for path, source in links.items() if copy.files[path] in linked}
@@ -72,14 +72,14 @@ class Stages:
 
     def evict(self, eviction: Eviction) -> None:
         for name in eviction.leftovers:
-            self.ledger.drop_leftover(name)
+            self.usage.drop_leftover(name)
             self._remove(name, durable.remove_leftover(name), ())
         for copy in eviction.copies:
             name = copy_folder(copy.version)
             if copy.committed:
                 self._actions_due.add(Note(f"evicting {copy.version}"))
             self.abandon(copy)
-            self.ledger.drop_leftover(name)
+            self.usage.drop_leftover(name)
             self._remove(name, durable.remove_leftover(name), copy.shared)
         if eviction.leftovers or eviction.copies:
             self._remove("", [durable.SYNC_REMOVALS], ())
@@ -87,14 +87,14 @@ class Stages:
     def abandon(self, copy: Copy) -> None:
         """Stops all work on it, and leaves its files in `staging` for a later fetch to check and keep."""
         offered = [file.entry.digest for file in copy.files.values() if file.whole]
-        self.ledger.abandon(copy)
+        self.usage.abandon(copy)
         self.offer(offered)
         self.end_job(copy)
         self.unmap(file for file in copy.files.values() if not file.saved)
         name = copy_folder(copy.version)
         steps = [] if copy.staged else durable.uncommit(name)
         listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
-        steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.ledger.by_digest]
+        steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.usage.by_digest]
         if steps:
             self._remove(name, steps, copy.shared)
 
@@ -102,7 +102,7 @@ class Stages:
         """What became of their pages since the last check is then unknown, so they must be read again."""
         numbers = []
         for file in files:
-            if self.ledger.mapped.pop(file.mapping, None):
+            if self.usage.mapped.pop(file.mapping, None):
                 numbers.append(file.mapping)
                 if file.resident or uncache:
                     file.mark_read(-inf, file.stamp)
@@ -112,7 +112,7 @@ class Stages:
 
     def offer(self, digests: Iterable[str]) -> None:
         """Points peers at a whole file with each digest, or withdraws the digest if there is none."""
-        found = {digest: self.ledger.whole_file(digest) for digest in dict.fromkeys(digests)}
+        found = {digest: self.usage.whole_file(digest) for digest in dict.fromkeys(digests)}
         if gone := tuple(digest for digest, file in found.items() if not file):
             self._actions_due.add(Withdraw(gone))
         if sources := tuple(file.source() for file in found.values() if file):
@@ -122,7 +122,7 @@ class Stages:
         self, awaited: Collection[str], plans: Mapping[str, FetchPlan], lock_bytes: int, now: float
     ) -> None:
         """`lock_bytes` is the most that servers may lock, for all the copies that are being flushed."""
-        coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
+        coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (plans.get(copy.version, copy.steering[0]), copy.version in awaited)
             if copy.stage is Stage.RESERVED and not copy.job:
@@ -137,7 +137,7 @@ class Stages:
         self._watched.pop(job, None)
         self.removals.pop(job, None)
         copy = self._copies.pop(job, None)
-        return copy if copy and self.ledger.copies.get(copy.version) is copy else None
+        return copy if copy and self.usage.copies.get(copy.version) is copy else None
 
     def disk_done(self, done: DiskDone) -> Copy | None:
         """Returns the copy if this has listed it."""
@@ -190,7 +190,7 @@ class Stages:
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
 
     def work(self, health: DiskHealth) -> Iterator[CopyWork]:
-        coming = [copy for copy in self.ledger.copies.values() if not copy.committed]
+        coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in coming:
             if copy.stage is Stage.FETCHING and copy.progress:
                 yield copy.progress
@@ -236,7 +236,7 @@ class Stages:
         if targets := tuple(entry for entry in missing if entry.digest not in taken):
             copy.stage, copy.job, copy.targets = Stage.FETCHING, self._actions_due.new_job(), targets
             self._copies[copy.job] = copy
-            twins = map(self.ledger.whole_file, dict.fromkeys(entry.digest for entry in targets))
+            twins = map(self.usage.whole_file, dict.fromkeys(entry.digest for entry in targets))
             local = tuple(file.source() for file in twins if file)
             self._actions_due.add(
                 BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering)

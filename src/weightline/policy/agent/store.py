@@ -101,29 +101,29 @@ class Store:
         self._cramped_until = -inf
 
     @property
-    def ledger(self) -> DiskUsage:
-        return self._stages.ledger
+    def usage(self) -> DiskUsage:
+        return self._stages.usage
 
     @property
     def making_launch_room(self) -> bool:
         return self._launch_job in self._stages.removals
 
     def listed(self, version: str) -> Copy | None:
-        copy = self.ledger.copies.get(version)
+        copy = self.usage.copies.get(version)
         return copy if copy and copy.stage is Stage.LISTED and self.condition is Condition.SOUND else None
 
     def listed_copies(self) -> list[Copy]:
-        return [copy for copy in map(self.listed, self.ledger.copies) if copy]
+        return [copy for copy in map(self.listed, self.usage.copies) if copy]
 
     def pinnable(self, version: str) -> Copy | None:
         """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
-        copy = self.ledger.copies.get(version)
+        copy = self.usage.copies.get(version)
         early = copy and copy.early and copy.stage is Stage.FLUSHING and copy.staged
         return copy if early else self.listed(version)
 
     def is_unsynced(self, version: str) -> bool:
         """Whether servers may be reading a copy that is not yet listed, and in which no fault is known."""
-        copy = self.ledger.copies.get(version)
+        copy = self.usage.copies.get(version)
         return copy is not None and copy.exposed and not copy.committed
 
     def may_be_sound(self, version: str) -> bool:
@@ -140,28 +140,26 @@ class Store:
 
     def survey(self) -> None:
         """Drops the account of the store, which is rebuilt from a listing of the disk."""
-        if self.ledger.by_digest:
-            self._actions_due.add(Withdraw(tuple(self.ledger.by_digest)))
-        for copy in self.ledger.copies.values():
+        if self.usage.by_digest:
+            self._actions_due.add(Withdraw(tuple(self.usage.by_digest)))
+        for copy in self.usage.copies.values():
             self._stages.end_job(copy)
-        self.unmap(list(self.ledger.mapped.values()))
-        self._stages = Stages(DiskUsage(self.ledger.capacity_bytes), self._actions_due)
+        self.unmap(list(self.usage.mapped.values()))
+        self._stages = Stages(DiskUsage(self.usage.capacity_bytes), self._actions_due)
         self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._actions_due.new_job(), 0
         self._actions_due.add(ScanDisk(self._survey_job))
 
     def surveyed(self, survey: DiskScanned, pinned: Collection[str], now: float) -> None:
         if survey.job == self._survey_job:
-            ledger, steps, self._stray_bytes, repairs = recover(
-                survey, self.ledger.capacity_bytes, pinned, now
-            )
-            self._stages = Stages(ledger, self._actions_due)
-            self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in ledger.copies}
+            usage, steps, self._stray_bytes, repairs = recover(survey, self.usage.capacity_bytes, pinned, now)
+            self._stages = Stages(usage, self._actions_due)
+            self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in usage.copies}
             self._tidy_job = self._actions_due.on_disk(steps)
-            self._stages.offer(ledger.by_digest)
+            self._stages.offer(usage.by_digest)
 
     def disk_done(self, done: DiskDone) -> None:
         if done.job == self._tidy_job:
-            self.ledger.used_bytes -= self._stray_bytes
+            self.usage.used_bytes -= self._stray_bytes
             self.condition = Condition.SOUND
         elif copy := self._stages.disk_done(done):
             self._repairs.pop(copy.version, None)
@@ -186,7 +184,7 @@ class Store:
         elif (name := self._stages.removals.get(event.job)) is not None:
             # Space was promised that did not come free, so the account is no longer true.
             self._stuck[name] = now + RETRY_REMOVAL_S
-            for copy in self.ledger.copies.values():
+            for copy in self.usage.copies.values():
                 if copy.stage is Stage.RESERVED:
                     self._count_disk_failure(copy.manifest, event.reason, now)
             self._cramped_until = now + RETRY_FETCH_S
@@ -209,7 +207,7 @@ class Store:
 
     def withdraw(self, copy: Copy, fault: str) -> None:
         """A copy that a server may be reading stays as it is until it is unpinned. Any other is abandoned."""
-        if copy.stage is Stage.WITHDRAWN or self.ledger.copies.get(copy.version) is not copy:
+        if copy.stage is Stage.WITHDRAWN or self.usage.copies.get(copy.version) is not copy:
             return
         if not (copy.committed or copy.exposed):
             self._stages.abandon(copy)
@@ -285,14 +283,14 @@ class Store:
     def _review(self, needs: Needs) -> None:
         """Compares copies with their saved manifests, and lets go of those that nobody wants any more."""
         known = {**needs.ahead, **needs.awaited, **needs.unlaunched}
-        for version, copy in list(self.ledger.copies.items()):
+        for version, copy in list(self.usage.copies.items()):
             saved, foreign = known.get(version), False
             if saved and saved is not copy.compared:
                 copy.compared, foreign = saved, not saved.same_bytes(copy.manifest)
                 copy.outdated |= (saved.files, saved.folders) != (copy.manifest.files, copy.manifest.folders)
             if foreign:
                 self.withdraw(copy, "it has other files than the saved version, as from another cluster")
-            if self.ledger.copies.get(version) is not copy:
+            if self.usage.copies.get(version) is not copy:
                 continue
             if copy.stage is Stage.WITHDRAWN:
                 if version not in needs.pinned and (manifest := copy.compared or copy.manifest).files:
@@ -314,13 +312,13 @@ class Store:
         for pin in (*pins, *(Pin(version, None, (version,)) for version in background)):
             manifests = [wanted[version] for version in pin.versions]
             if all(self._clear_way(manifest, needs, now) for manifest in manifests):
-                lacking = [manifest for manifest in manifests if manifest.version not in self.ledger.copies]
+                lacking = [manifest for manifest in manifests if manifest.version not in self.usage.copies]
                 if lacking and self._setbacks.keys().isdisjoint(pin.versions):
                     self._reserve(pin, [self._attempt(manifest) for manifest in lacking], needs, now)
 
     def _clear_way(self, manifest: Manifest, needs: Needs, now: float) -> bool:
         """Abandons a copy that must be rebuilt. Returns False if that would change what a server reads."""
-        copy = self.ledger.copies.get(manifest.version)
+        copy = self.usage.copies.get(manifest.version)
         if copy is None or not copy.committed:
             return True
         if copy.version not in needs.pinned:
@@ -340,7 +338,7 @@ class Store:
         newcomers = {attempt.manifest.version: attempt.needs for attempt in attempts}
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
         victims = (copy for copy in self._victims(needs, urgent) if copy.committed or not lack)
-        if eviction := self.ledger.plan_eviction(newcomers, victims, self._kept_leftovers(needs), lack):
+        if eviction := self.usage.plan_eviction(newcomers, victims, self._kept_leftovers(needs), lack):
             if needs.guided or not eviction.copies:
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
@@ -355,8 +353,8 @@ class Store:
             short = f"{lack.inodes} inodes" if lack.inodes > 0 else format_bytes(lack.bytes)
             problem = f"the file system is at least {short} short, though the agent is within its cap"
         else:
-            free = format_bytes(max(0, self.ledger.capacity_bytes - self.ledger.used_bytes))
-            problem = f"{format_bytes(self.ledger.growth(newcomers))} more is needed; {free} is free"
+            free = format_bytes(max(0, self.usage.capacity_bytes - self.usage.used_bytes))
+            problem = f"{format_bytes(self.usage.growth(newcomers))} more is needed; {free} is free"
         message = f"no room for {', '.join(newcomers)}: {problem}, and too much of the rest is {rest}"
         if len(pin.versions) > 1:
             self.refusals[pin.id] = Reason(Code.NO_DISK_SPACE, message)
@@ -367,14 +365,14 @@ class Store:
     def _shrink(self, needs: Needs, now: float) -> None:
         """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
         lack, self._launch_lack = self._launch_lack, None
-        if not lack and self.ledger.used_bytes <= self.ledger.capacity_bytes:
+        if not lack and self.usage.used_bytes <= self.usage.capacity_bytes:
             return
         victims = list(self._victims(needs, urgent=True)) if needs.guided else []
-        eviction = self.ledger.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
+        eviction = self.usage.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
         if eviction is None and lack:
             self._cramped_until = now + RETRY_FETCH_S
         elif eviction or needs.guided:
-            leftovers = sorted(self.ledger.leftovers.keys() - self._kept_leftovers(needs))
+            leftovers = sorted(self.usage.leftovers.keys() - self._kept_leftovers(needs))
             eviction = eviction or Eviction(leftovers, victims)
             self._release(eviction, needs)
             self._stages.evict(eviction)
@@ -385,7 +383,7 @@ class Store:
         return {*self._stuck, *map(copy_folder, needs.wants.protect)}
 
     def _victims(self, needs: Needs, urgent: bool) -> Iterator[Copy]:
-        wants, copies = needs.wants, self.ledger.copies
+        wants, copies = needs.wants, self.usage.copies
         if urgent:
             # After the scheduler's ranking: least recently used, and last what is wanted here ahead.
             expected = {*needs.ahead, *wants.reread}

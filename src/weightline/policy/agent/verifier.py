@@ -80,7 +80,7 @@ class Verifier:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
 
     def lost(self, numbers: Collection[int], now: float) -> None:
-        mapped = self._store.ledger.mapped
+        mapped = self._store.usage.mapped
         if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
             self._store.unmap(files)
             self._crowded_until = now + RENEW_S
@@ -90,13 +90,13 @@ class Verifier:
                     self._cancel(versions)
 
     def holed(self, numbers: Collection[int], now: float) -> None:
-        for file in filter(None, map(self._store.ledger.mapped.get, numbers)):
+        for file in filter(None, map(self._store.usage.mapped.get, numbers)):
             for copy in file.holders if file.resident else ():
                 copy.mend_at = min(copy.mend_at, now + MEND_AFTER_S)
 
     def suspect(self, digest: str) -> None:
         """A peer got wrong bytes under this digest, from any of the files that have it."""
-        for file in self._store.ledger.by_digest.get(digest, ()):
+        for file in self._store.usage.by_digest.get(digest, ()):
             if file.whole:
                 self._store.unmap([file])
                 file.mark_read(-inf, file.stamp)
@@ -107,7 +107,7 @@ class Verifier:
             refusal = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
             self._actions_due.add(AnswerVerify(asked.question, (), (), refusal))
             return
-        copies = self._store.ledger.copies
+        copies = self._store.usage.copies
         versions = [v for v, copy in copies.items() if copy.committed and asked.version in (None, v)]
         self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
 
@@ -169,7 +169,7 @@ class Verifier:
                 self._cancel(versions)
         for verification in self._verifications:
             for version in list(verification.pending):
-                copy = self._store.ledger.copies.get(version)
+                copy = self._store.usage.copies.get(version)
                 if copy is None or not copy.committed:
                     verification.pending.remove(version)
                 elif copy.stage is Stage.WITHDRAWN:
@@ -269,7 +269,7 @@ class Verifier:
                 if listed(copy.version) is copy:
                     return self._inspect([copy], [f for f in copy.files.values() if f in self._suspects], now)
             del self._suspects[file]
-            if file.whole and file in self._store.ledger.by_digest.get(file.entry.digest, ()):
+            if file.whole and file in self._store.usage.by_digest.get(file.entry.digest, ()):
                 self._store.damaged(file)
         for copy in filter(None, map(listed, expected if now >= self._crowded_until else ())):
             if now - copy.read_at > RENEW_S and not self.is_resident(copy):
