@@ -50,3 +50,8 @@ descriptors of the keeper's descendants. That search is made once. Later probes 
 The check for a container succeeds only by printing nothing with status 0. The opposite rule, that a failing `docker inspect` means gone, would free the GPUs whenever the daemon is down.
 The agent runs these commands, not the keeper, because they are needed most when the keeper was killed. A keeper with such commands stays until an agent has run them.
 If the keeper is killed while no agent runs, the commands are lost with it.
+
+## Health across a restart of the agent
+An adopted server had no trouble until its first probe ended, so a hung one got traffic again for 5 s. Holding every adopted server out of traffic until
+a probe passes would make each agent upgrade drop healthy endpoints. Instead the agent writes each change of verdict to the keeper's notes, and the next
+agent's first report carries it. A server that hangs while no agent runs is noticed by the first probe, within the usual 5 s.
