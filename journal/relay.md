@@ -59,3 +59,31 @@ None was kept: the agent's own run came first, and the rest differ by no more th
 Side by side with 0.3.0 on a busy host, `bench/fanout.py standard-burst` took 39.8 against 30.7 CPU-seconds on 22 machines, and 23.3 against 17.8 on 11.
 The kernel's share is now equal, and all of the difference is in the interpreter. It is spread thinly: no function has over 8%.
 A chunk arrives every 80 ms, so each runs through cold caches, and the cost follows the amount of code that it passes.
+
+## Why the relay was slower than 0.3.0's, and what mended it
+
+On a quiet 32-core machine the relay above moved 1.57 GB/s against 0.3.0's 2.17, on only four of its eight cores. It was faster with 4 stripes (1.9)
+than with 8, and a start with 24 stripes took 7.0 s against 4.0 s. Timing each step showed why: even a send of a few bytes took 2 ms.
+Sixteen threads took 12,500 turns at the interpreter lock in 2.8 s, and each hand-over cost about 0.2 ms, probably because waking a thread is dear in a
+virtual machine. So the rate follows the number of turns, and a third of them were hashes of single chunks.
+
+Two guesses were wrong. I thought that sealing held the lock, which it does not, and that huge pages or a short switch interval would help (1.56 and 1.52).
+
+| Change, each on top of the last; one run each unless two are given | Relay, GB/s | 4.4 GB to three at 50 Gbit/s | 4.4 GB of BF16 to three at 10 Gbit/s, over the floor |
+|---|---|---|---|
+| 0.3.0 | 2.16, 2.17 | 3.34 s | |
+| 24 stripes, with a thread's clock read outside the lock | | 7.03 s | |
+| 8 stripes | 1.55, 1.60 | 3.96 s | 1.39 |
+| A run is hashed, packed or unpacked in one native call | 1.72 | | |
+| Runs of up to 8 MiB | 1.66, 1.94 | 3.14 s | 0.98 |
+| Runs of up to 16 MiB | 1.98 | | |
+| 100 runs a second instead of 200 (shipped) | 2.11 | 2.77 s | 0.87 |
+
+Reading a thread's clock through Python was 38% of the samples in which the lock was held, on a busy host. Its gain was not timed alone.
+
+Hashing a run in one call needed a BLAKE3 with a C interface, which the package lacks. `hashes.c` does only whole chunks, and is tested against the package.
+A mistake in it could only reject good bytes, since every chunk list is made by the package.
+
+Processor time is now the limit, at about 3 s a GB against the bare loop's 1.2. AES-GCM takes 0.37 s a GB each way on runs that have left the cache,
+and 0.055 in cache. The next step is one native loop that receives, opens, hashes and writes slices of 256 KiB. It needs AES-GCM with a C interface.
+With 8 stripes a link whose connections are capped at a twentieth is not filled.

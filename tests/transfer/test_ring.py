@@ -108,6 +108,7 @@ async def test_no_wrong_chunk_passes_a_relay_and_any_peer_can_follow(
 
 def test_a_buffer_is_not_lent_again_while_any_view_of_it_lives() -> None:
     pool, rng, held = buffers.shared_pool(), Random(0), []
+    pool.spare.clear()  # An earlier test's connection may have kept the pool, and its blocks, alive.
     for mark in range(256):
         view = buffers.take(size := rng.choice([0, 100, 20_000, 65536 + 25, 2 << 20]))
         assert len(view) == size

@@ -14,9 +14,9 @@ HEADER = struct.Struct("!BIf")
 """The kind, the body's length and `starved_s`. pump.c reads the length too."""
 TAG_BYTES = 16
 KEY_BYTES = 16
-RUN_BYTES = 8 * 1024 * 1024
+RUN_BYTES = 16 * 1024 * 1024
 """The most that one frame joins. Longer runs take fewer turns at the GIL, but more memory and cache."""
-ALL_RUNS_BYTES = 64 * 1024 * 1024
+ALL_RUNS_BYTES = 128 * 1024 * 1024
 """What the runs of all an agent's connections may add up to, in each direction."""
 MAX_PIECES = 64
 MAX_TABLE_BYTES = 1 + 4 * MAX_PIECES

@@ -10,7 +10,7 @@ LEAST_LINK_BYTES_PER_S = 1_250_000
 """Assumed of a link until it has shown more."""
 SAMPLE_S = 0.5
 PEAK_MEMORY_S = 600.0
-RUNS_PER_S = 200
+RUNS_PER_S = 100
 """For all of an agent's stripes together. A run holds the GIL for most of a millisecond, whatever its size.
 
 No chunk of a run is forwarded before all have come, so runs are no longer than this rate needs.

@@ -104,7 +104,6 @@ class Read:
     asked: Sequence[Piece]
     """Every outstanding piece, oldest first. It includes `new`."""
     window_bytes: float
-    run_bytes: int
 
 
 @dataclass(slots=True)

@@ -8,7 +8,6 @@ from random import Random
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason
 from weightline.transfer import stripe_events as events
-from weightline.transfer.frames import RUN_BYTES
 from weightline.transfer.lag import Lag
 from weightline.transfer.meter import Meter
 from weightline.transfer.requests import Requests
@@ -21,8 +20,6 @@ IDLE_S = 0.1
 ADVANCING_S = 1.0
 FINISH_PIECE_S = 1.0
 """A source that the plan has replaced may finish its piece: on a slow link, every one could be wasted."""
-RUN_S = 0.005
-"""A run holds no more than arrives in this time, so on a slow link each chunk is forwarded by itself."""
 PACKED_BELOW = 0.95
 """A stripe counts as packed if it takes less than this part of its bytes on the link."""
 MAX_ORIGIN_BACK_OFF_S = 4.0
@@ -159,7 +156,7 @@ class StripeMachine:
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
         if self._requests.asked:
-            return events.Read(new, self._requests.asked, window, min(round(bytes_per_s * RUN_S), RUN_BYTES))
+            return events.Read(new, self._requests.asked, window)
         if may_help:
             return events.Wait(IDLE_S / 2)
         self._close()
