@@ -11,6 +11,7 @@ import os
 import select
 import sys
 import time
+from contextlib import suppress
 
 CLONE_NEWNS = 0x20000
 MS_BIND, MS_REC, MS_PRIVATE = 1 << 12, 1 << 14, 1 << 18
@@ -48,7 +49,9 @@ def main(record_file: str, root: str, uid: str, *targets: str) -> None:
     folders = {target: os.path.join(root, str(index)) for index, target in enumerate(targets)}
     for target, folder in folders.items():
         os.mkdir(folder)
-        mount(target, folder, None, MS_BIND)
+        # A copy that was deleted under its volume cannot be bound. The empty folder puts that on record.
+        with suppress(FileNotFoundError):
+            mount(target, folder, None, MS_BIND)
     print(flush=True)
     ending = False
     while True:
