@@ -52,6 +52,7 @@ class Driver:
                 # A restarted kubelet asks again for its running Pods, which must not depend on the agent.
                 await self._try_to_call(volumes.Mounted(target))
                 return
+            self._progress.asked(owner)
             try:
                 call = _call_for(target, version, owner, await self._read_pod(owner))
                 await _first_of(self._mount(call), self._fail_once_deleted(owner))

@@ -20,7 +20,8 @@ log = logging.getLogger(__name__)
 
 QUIET_S = 2.0
 """A wait that is shorter than this makes no event."""
-UPDATE_EVERY_S = 5.0
+UPDATE_EVERY_S = 4.0
+"""No longer than the driver's patience, so that each time-out makes an event."""
 FORGET_AFTER_S = 300.0
 
 
@@ -64,12 +65,16 @@ class Progress:
         self._tasks = tasks
         self._stories: dict[Owner, _Story] = {}
 
-    def waiting(self, pod: Owner, waiting: Waiting) -> None:
+    def asked(self, pod: Owner) -> _Story:
+        """The wait counts from the call, since the first word of a hung agent is a time-out."""
         now = time.monotonic()
         self._stories = {
             p: story for p, story in self._stories.items() if now < story.due_at + FORGET_AFTER_S
         }
-        story = self._stories.setdefault(pod, _Story(now + QUIET_S))
+        return self._stories.setdefault(pod, _Story(now + QUIET_S))
+
+    def waiting(self, pod: Owner, waiting: Waiting) -> None:
+        story, now = self.asked(pod), time.monotonic()
         if now >= story.due_at:
             story.due_at = now + UPDATE_EVERY_S
             self._tell(pod, story, describe(waiting))
