@@ -97,5 +97,6 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [fault-testing](fault-testing.md) | The fault suite, and what it found | |
+| [fault-testing-pods](fault-testing-pods.md) | Pods under faults, and a review of the Kubernetes code | |
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | |
