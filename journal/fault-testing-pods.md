@@ -48,6 +48,7 @@ Four nodes with 8 MB disks and three controllers, on one busy host.
 | 12 | Again | 148 | 1,190, 486 | 4,056, 1,326 | 5.6 s | 0 |
 | 21 | 360 s, `--disasters --link 3MB/s` | 245 | 2,138, 1,046 | 8,101, 2,831 | 8.2 s | 0 |
 | 22 | 270 s | 188 | 1,835, 1,174 | 9,008, 3,078 | 10.2 s | 1 `silent_pod`, by the product's fault above |
+| 22 | Again, after the fix | 185 | 1,780, 1,122 | 8,492, 3,031 | 6.2 s | 0 |
 
 In seed 11 the watch listed old events again after the API server restarted, and they were recorded as new. Each is now recorded once, which also keeps
 a repeat from passing for a sign of life. In seed 12 `asyncio.wait_for` swallowed the cancellation of a Pod during a reboot.
