@@ -21,7 +21,7 @@ demo-kubernetes: setup
 test: setup
 	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
 
-# It installs 3.5 GB on first use, and takes about ten minutes.
+# It installs 3.5 GB on first use, and takes six to ten minutes.
 test-vllm: setup
 	$(BIN)/python -m tests.vllm.install
 	$(BIN)/pytest tests/vllm

@@ -28,3 +28,4 @@ It should slow the start with an empty cache, and so improve the ratio for the w
 - When a tensor-parallel worker is killed, vLLM exits with status 0 and names the worker only in a log line before its traceback. The reason quoted
   "Executor failed" and the source line of a Python warning. It now quotes that log line, and drops a closing warning.
 - With tensor parallelism the first request compiles too, even under `--enforce-eager`. So the guide says to send requests before publishing a cache.
+- A fourth run failed at `publish`: a kernel's hashed name held `3of63`, and was taken for one of 63 parts. Such a count inside a hash is now ignored.

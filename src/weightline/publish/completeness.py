@@ -11,6 +11,8 @@ from weightline.records.names import shown
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
 """As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
+_HASH = re.compile(r"[a-z\d]{32,}", re.IGNORECASE)
+"""Compile caches name files by such hashes, which can hold something like 3of63 by chance."""
 _NUMBER = re.compile(
     r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
 )
@@ -58,7 +60,8 @@ class Completeness:
         for path in self._sizes:
             folder, slash, name = path.rpartition("/")
             is_weights = any(suffix in name.lower() for suffix in weights)
-            if (found := _OF_TOTAL.fullmatch(name)) and not name.lower().endswith(_DOCUMENTS):
+            may_be_part = _OF_TOTAL.fullmatch(_HASH.sub("x", name)) and not name.lower().endswith(_DOCUMENTS)
+            if may_be_part and (found := _OF_TOTAL.fullmatch(name)):
                 rest = found[3] + found[4] + found[5]
                 totalled[folder + slash + found[1], rest, int(found[4])][int(found[2])] = path
             elif is_weights:
