@@ -77,6 +77,13 @@ class Member:
     def depth(self, stripe: int) -> int:
         return sum(1 for _ in self.ancestors(stripe))
 
+    def height(self, stripe: int) -> int:
+        """The most hops from it to a machine that it feeds in that stripe."""
+        hops, level = 0, [self]
+        while level := [child for member in level for child, each in member.children if each == stripe]:
+            hops += 1
+        return hops
+
     def subtree_size(self, stripe: int) -> int:
         below = [self]
         for member in below:

@@ -47,6 +47,8 @@ class Repair:
         self._placed: set[Edge] = set()
         """An edge is placed only once a round, so the round ends."""
         self._free: dict[Member, None] = {}
+        self._deepest: dict[int, int] = {}
+        """By stripe, for those that have loose edges."""
 
     def take_out(self, member: Member) -> None:
         """Moves its children to where they have gone by themselves, or would go."""
@@ -94,6 +96,7 @@ class Repair:
         racks: dict[str, list[Member]] = {}
         for member in members if self._loose else ():
             racks.setdefault(member.peer.rack, []).append(member)
+        self._deepest = {}
         while self._loose:
             for edge in sorted(self._loose, key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]))):
                 child, stripe = edge
@@ -168,19 +171,28 @@ class Repair:
             )
             parent = self._cheapest(edge, hosts, slack_bytes)
             is_level = parent and parent.lacking[stripe] < child.lacking[stripe] + slack_bytes
-            if parent and is_level and parent.tier <= child.tier:
+            if parent and is_level and parent.tier <= child.tier and parent.depth(stripe) <= self._room(edge):
                 break
         return parent
 
+    def _room(self, edge: Edge) -> int:
+        """How deep a parent may be if the edge's subtree is to deepen its tree by one hop at most."""
+        child, stripe = edge
+        if stripe not in self._deepest:
+            tops = (member for member in self._members.values() if member.parents[stripe] is None)
+            self._deepest[stripe] = max(top.height(stripe) for top in tops)
+        return self._deepest[stripe] - child.height(stripe)
+
     def _cheapest(self, edge: Edge, hosts: Iterable[Member], slack_bytes: float) -> Member | None:
         """Of those that are themselves fed in that stripe."""
-        child, stripe = edge
+        (child, stripe), room = edge, self._room(edge)
 
         def cost(parent: Member) -> tuple[float, ...]:
             behind = max(parent.lacking[stripe] - child.lacking[stripe], 0) // slack_bytes
             # An earlier tier's slots are few, and may be the only way in for another stripe.
             tier = 2 if parent.tier > child.tier else parent.tier < child.tier and not parent.holder
-            return behind, tier, parent.peer.rack != child.peer.rack, parent.depth(stripe)
+            depth = parent.depth(stripe)
+            return behind, tier, depth > room, parent.peer.rack != child.peer.rack, depth
 
         ranked = sorted(hosts, key=cost)
         return next((each for each in ranked if (each.top(stripe), stripe) not in self._loose), None)
