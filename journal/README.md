@@ -48,6 +48,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [memory-tier](memory-tier.md) | Proof that verified pages have stayed in memory | |
 | [pin-before-write-back](pin-before-write-back.md) | Starting before the disk has the copy | |
 | [pins-and-adoption](pins-and-adoption.md) | Keepers as the record of a pin | |
+| [compile-once](compile-once.md) | Publishing a server's compile cache | |
 | [server-namespaces](server-namespaces.md) | What a server can see | |
 | [read-only-copies](read-only-copies.md) | Ways to stop a server from changing its copy | Its mounts, by server-namespaces |
 | [around-the-fetch](around-the-fetch.md) | The time that eviction and launching add | |
