@@ -210,6 +210,42 @@ The target of 1.25 is met, by less than the namespaces promised (1.12-1.14 on 22
 lost on the way, where nine machines with fixed windows lost 0.2%. The wider windows may be overflowing some queues; that was not tried either way.
 No reader found the origin far.
 
+## On 1,000 virtual machines, from a bucket
+
+Commit `27c8b85`, after the work in [the fan-out at scale](fan-out-at-scale.md). There were 996 one-core agents in 24 racks, and three
+controllers and SeaweedFS as the S3 origin on four cores each. Links were capped at 100 Mbit/s and the origin's at 400, with the same tunnels,
+MTU and uneven processors as above. Each version was new, and 600 MB in four files, so the floor is 48 s. All agents had enrolled 10 s after the first one started.
+Plain TCP gave the median machine 12.25 MB/s and the slowest 8.5; one probe timed out.
+
+Times run from request to ready server, over the floor. Copies are counted at the origin's interface, so they include what TCP sent twice and the
+measuring client's own requests. The runs of 0.3.0 were on other machines and from our own origin.
+
+| Case | Median | p99 | Slowest | Copies from the origin | Target for p99 | 0.3.0's p99 |
+|---|---|---|---|---|---|---|
+| 950 at once | 1.22, 1.22 | 1.28, 1.26 | 1.31, 1.27 | 1.09, 1.18 | 1.15, missed | 1.28, 1.30 |
+| 950 at once, BF16 | 0.86, 0.85 | 0.88, 0.90 | 0.89, 0.90 | 1.19, 1.15 | 0.8, missed | |
+| 900 at once; 50 machines and the leader killed at 24 s | 1.22, 1.24 | 1.29, 1.32 | 1.31, 1.33 | 1.08, 1.15 | 1.25, missed | 1.44 |
+| 300 in four steps over 29 s | 1.02, 1.00 | 1.28, 1.20 | 1.30, 1.20 | 1.04, 1.05 | 1.15, missed | 1.28 |
+| libtorrent on 950, unencrypted, no server started | 1.18 | 1.31 | 1.38 | 3.8 | | |
+
+The steps fetched 1.56 and 1.58 times the bytes needed, where 0.3.0 fetched 2.53 and the target is 2. Every replica became ready.
+SHA-256 matched on all 4,235 copies that the first five bursts left. No agent or controller logged an error.
+Logs were being copied off the machines during the second burst of 950.
+
+**Deaths now cost little, but the clean burst is hardly faster than 0.3.0's.** Its p99 is a little better than libtorrent's, and its median is 0.04 worse, which also misses the target.
+
+- The time goes in the transfer. In the first burst every fetch began within 0.6 s of the request, and a server was ready 0.2 s after its last byte at the median.
+  The first copy was whole after 55.5 s, the median after 58.2 s and the last after 62.4 s.
+- So 7.5 s are lost before even the first machine ends, and depth adds less than that. Every machine needs all four stripes, so one slow reader of the origin, or one slow link
+  near the top of any tree, holds up nearly everyone. That is our guess at the cause; these runs had no trace of chunks to confirm it.
+- The tail is a rack. The 14 slowest starts of the first burst were all in one, as were the 8 slowest of the first burst with deaths.
+- In steps, only the first two are late. The last two, which fetch from machines that are well ahead, took at most 1.02.
+- In the first run in steps, receivers left a source 69 times because it had no such file, and in the first with deaths 32 times, 3 s in.
+  Spare machines whose fetch had been called off would explain the former. Neither was traced.
+
+One more burst of 950 tried ten files of 60 MB, whose chunks are 256 KiB instead of 1 MiB, so that trees would fill sooner. It took 1.29 at the median and 1.39 at p99, with 1.33 copies from
+the origin, and its first machine ended no sooner. By mistake it began while 45 killed machines were still down, and they came back during it, so it does not settle the chunk size.
+
 ## Wrong guesses
 
 - That the request window of 50 ms was too short for a queueing link. It is never under five chunks, which is far more.
@@ -220,3 +256,4 @@ No reader found the origin far.
 - That start-up, the final sync or the servers made the capped run 1.22. Its logs give 0.2 s until the last fetch began, and
   0.4 s from a machine's last chunk to a ready server. The rest was 1.5 s to fill the trees, and 10.9 MB/s where 11.8 was allowed.
 - That more stripes, being shallower, would ride out lulls better. They were worse until the clamp, and no better after it.
+- That 996 machines would take about 0.02 longer than 50, for their three more hops. The median was 0.07 to 0.09 later.
