@@ -395,6 +395,39 @@ The 30 s test once reported `slow_return` (18.2 s) at a load average of 110 to 2
 Every step of reopening was slow: 5.3 s to the first invitation and 4.6 s for the first join, against 0.8 and 0.3 s when the same run began. The client, which does little, itself stood still for 5.7 of the 18 s,
 and not at all before. In that test's user namespace controllers may not raise their priority, so it can fail again on such a host.
 
+## The closing check of 0.4.0
+
+Each seed was new and ran once, for 150 to 170 s, at load averages of 14 to 66 on 32 cores. **No run had a violation.**
+After 27c8b85 the source changed only in the CSI driver's events, in the repair of fan-out trees, and in the check for missing shards.
+
+| Seed and options | Commit | Faults | Starts | Servers | Longest silence, s | Also seen |
+|---|---|---|---|---|---|---|
+| 901, `--quota-mb 64 --crowd 200 --overlaps` | 27c8b85 | 89 | 2,855 | 1,286 | 3.2 | Two full catalogs and a stampede |
+| 902, `--hosts --controllers 5`, slow kinds only | 27c8b85 | 29 | 2,302 | 740 | 4.7 | The longest of 2,121 waits beside a slow minority was 2.4 s, of 3 s allowed |
+| 903, `--hosts --disasters` | e0db4bf | 63 | 3,385 | 992 | 4.6 | A restore, two accepted losses and a replacement |
+| 904, Pods, `--disasters` | e0db4bf | 93 | 1,118 Pods | 615 mounted | 4.9 | Three restores and an accepted loss |
+| 906, `--link 2GB/s`, with lies, flips, crashes, cuts and a changed origin | e0db4bf | 84 | 4,653 | 2,279 | 2.3 | Receivers left sources that sent wrong bytes |
+| 907, `--hosts`, with slow and stalled disks, power losses, crashes and flips | e0db4bf, changed as below | 76 | 3,362 | 952 | 4.4 | Clients saw an unsynced copy 23 times |
+| 911, as 901 | ab62b44 | 95 | 6,870 | 2,686 | 3.7 | Two stampedes, but no full catalog was drawn |
+| 912, `--hosts --controllers 5 --overlaps` | ab62b44 | 118 | 4,010 | 1,515 | 5.1 | Three lost writes and a replacement |
+
+The suite's defaults barely reach two new paths. At 15 MB/s a run has two chunks at most, so seed 906 had a fast link. No version is large enough to be pinned
+before its write-back, so seed 907 ran on a scratch copy with `EARLY_PIN_BACKLOG` at 0. Runs this short cannot show the slow reopening that came with age.
+
+The simulation passed 300 seeds from 910,000 on e0db4bf, and 200 from 920,000 on ab62b44. On e0db4bf the sabotage `chunk-check` gave 183 `wrong_bytes`, and `pin-check` 27 `pinned_copy_changed`.
+
+A reading of the native hash, the batches, the codec and the mover found no way for a wrong chunk to pass, and no access out of bounds or after a buffer's return.
+With their inputs and outputs placed against unreadable pages, all three instruction sets agreed with the `blake3` package on 41 sizes. The codec made 8,436 round trips and took
+253,080 damaged inputs without a crash. It decoded a fifth of those, which leaves them to the hash. That method does not see an overrun on the stack.
+
+| Changed test | Finding |
+|---|---|
+| The narrower excuses, the final `verify` and the bound on threads (009087e) | Stricter. `imposed` without `--size` still counts a fault as severe |
+| `test_real_memory.py` | "Not listed" became "listed as unsynced, and not counted", as the manual now says. The path, pins and bytes are checked too, and a failed copy must still be absent |
+| `test_sizes.py` | Cases were only added |
+| The slow disk in `test_slow.py` | The last flush is no longer part of a fetch, so the check of its progress went. `test_flushing.py` and `test_waits.py` have it, though each for one half only |
+| `test_deaths_move_few_connections` | **Looser:** it allows 30 changed connections instead of 20, and bounds the depth in return. That is a [chosen trade](fan-out-at-scale.md) and no promise. The bound fits its seed, which gives 28; seven others gave 23 to 34 on e0db4bf |
+
 ## Not covered
 
 - An origin in a bucket. Every run here uses Weightline's own.
