@@ -222,14 +222,14 @@ measuring client's own requests. The runs of 0.3.0 were on other machines and fr
 
 | Case | Median | p99 | Slowest | Copies from the origin | Target for p99 | 0.3.0's p99 |
 |---|---|---|---|---|---|---|
-| 950 at once | 1.22, 1.22 | 1.28, 1.26 | 1.31, 1.27 | 1.09, 1.18 | 1.15, missed | 1.28, 1.30 |
-| 950 at once, BF16 | 0.86, 0.85 | 0.88, 0.90 | 0.89, 0.90 | 1.19, 1.15 | 0.8, missed | |
-| 900 at once; 50 machines and the leader killed at 24 s | 1.22, 1.24 | 1.29, 1.32 | 1.31, 1.33 | 1.08, 1.15 | 1.25, missed | 1.44 |
-| 300 in four steps over 29 s | 1.02, 1.00 | 1.28, 1.20 | 1.30, 1.20 | 1.04, 1.05 | 1.15, missed | 1.28 |
+| 950 at once | 1.22, 1.22, 1.22 | 1.28, 1.26, 1.28 | 1.31, 1.27, 1.28 | 1.09, 1.18, 1.11 | 1.15, missed | 1.28, 1.30 |
+| 950 at once, BF16 | 0.86, 0.85, 0.87 | 0.88, 0.90, 0.91 | 0.89, 0.90, 0.92 | 1.19, 1.15, 1.17 | 0.8, missed | |
+| 900 at once; 50 machines and the leader killed at 24 s | 1.22, 1.24, 1.21 | 1.29, 1.32, 1.27 | 1.31, 1.33, 1.28 | 1.08, 1.15, 1.08 | 1.25, missed | 1.44 |
+| 300 in four steps over 29 s | 1.02, 1.00, 0.99 | 1.28, 1.20, 1.23 | 1.30, 1.20, 1.26 | 1.04, 1.05, 1.05 | 1.15, missed | 1.28 |
 | libtorrent on 950, unencrypted, no server started | 1.18 | 1.31 | 1.38 | 3.8 | | |
 
-The steps fetched 1.56 and 1.58 times the bytes needed, where 0.3.0 fetched 2.53 and the target is 2. Every replica became ready.
-SHA-256 matched on all 4,235 copies that the first five bursts left. No agent or controller logged an error.
+The steps fetched 1.56, 1.58 and 1.58 times the bytes needed, where 0.3.0 fetched 2.53 and the target is 2. Every replica became ready.
+The origin's limit of 1.1 copies held in 6 of these 12 runs. SHA-256 matched on all 10,733 copies on the agents' disks. No agent or controller logged an error.
 Logs were being copied off the machines during the second burst of 950.
 
 **Deaths now cost little, but the clean burst is hardly faster than 0.3.0's.** Its p99 is a little better than libtorrent's, and its median is 0.04 worse, which also misses the target.
@@ -240,8 +240,8 @@ Logs were being copied off the machines during the second burst of 950.
   near the top of any tree, holds up nearly everyone. That is our guess at the cause; these runs had no trace of chunks to confirm it.
 - The tail is a rack. The 14 slowest starts of the first burst were all in one, as were the 8 slowest of the first burst with deaths.
 - In steps, only the first two are late. The last two, which fetch from machines that are well ahead, took at most 1.02.
-- In the first run in steps, receivers left a source 69 times because it had no such file, and in the first with deaths 32 times, 3 s in.
-  Spare machines whose fetch had been called off would explain the former. Neither was traced.
+- In each run in steps or with deaths, receivers left a source 27 to 100 times because it had no such file, often about 3 s in and so before any death. The other bursts had none.
+  Spare machines whose fetch was called off might explain it, but it was not traced.
 
 One more burst of 950 tried ten files of 60 MB, whose chunks are 256 KiB instead of 1 MiB, so that trees would fill sooner. It took 1.29 at the median and 1.39 at p99, with 1.33 copies from
 the origin, and its first machine ended no sooner. By mistake it began while 45 killed machines were still down, and they came back during it, so it does not settle the chunk size.
