@@ -99,7 +99,7 @@ the clock starts would give about the same time with half the seed's traffic, bu
 
 ## Three runs a cell
 
-docs/performance.md has every run. The ranges, quiet, at `64f2292`:
+0.3.0's `docs/performance.md` has every run. The ranges, quiet, at `64f2292`:
 
 | Design | Clean | 5% slow | 5% killed | Three bursts | CPU-s, clean |
 |---|---|---|---|---|---|

@@ -123,7 +123,7 @@ Hosts differ by a factor of two from hour to hour, so compare only within a grou
 | | With the newer OpenSSL | 2.95-2.98 | 1.83-1.92 | 3.49-3.81 | 1.36-1.41 |
 
 In an hour when the bare loop did 10.4 GB/s, the native loop alone gave 3.04, 3.64 and 3.45, the first under a profiler.
-The final figures, in `docs/performance.md`, are from another such hour: they meet both aims, which a slow host misses.
+The final figures, in 0.3.0's `docs/performance.md`, are from another such hour: they meet both aims, which a slow host misses.
 
 Small chunks gained little. 33 machines of the standard burst, old and new side by side (shared), took 28.1 and 36.7 CPU-seconds before the
 native loop and 27.6 and 36.0 with it; the newer OpenSSL took off another 2-5% in three pairs. There Python is 38% of the CPU, spread over

@@ -4,7 +4,7 @@ Superseded by [warm-copies.md](warm-copies.md), except for the last three sectio
 
 A fetch at the floor still takes half a minute at full size, so the aim is that most starts need none. Figures are simulated unless
 marked live. "Fetch wait" is the mean over all starts, and counts a refusal as one whole fetch. Seeds differ by a factor of three or more, because a dozen
-large bursts make most of the wait. Differences of a few percent are noise. The present results are in docs/performance.md.
+large bursts make most of the wait. Differences of a few percent are noise. Later results are in 0.3.0's `docs/performance.md`.
 
 The first two sections are on the policy of 0.3.0. The others tell how 0.1.0 was reached, with its figures; its constants were chosen on seeds 0 to 5.
 [reserve.md](reserve.md) tells what changed after it, and why.
@@ -97,7 +97,7 @@ checked on the chosen machine; after one failure all candidates are checked once
 In 0.1.0 the longest call of `wants` took 67 to 97 ms at 10,000 machines. Reviews, sweeps and advice each had a limit of their own, and the limits added up; a sweep could not be
 interrupted; and part of it was the garbage collector. Now one count of effort (`effort.py`) covers a call, and a sweep is a generator that stops when its share is spent.
 Counting work, not reading a clock, keeps runs repeatable. The price is that three bursts of 1,000 at once take about eight calls to reach all their machines.
-docs/performance.md has the timings.
+0.3.0's `docs/performance.md` has the timings.
 
 ## Offers that fail
 Background warming once tried its best 100 offers and, if more were left, began again after about 4 s. On a week of traffic derived from

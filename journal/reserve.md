@@ -81,7 +81,7 @@ An oracle in the simulator replaces the forecast of bursts with the generator's 
 | Oracle with no budget | 5.3x, 18 times | 2.7x, 19 times |
 
 A better forecast would gain nothing: the limit is bytes. It bounds this design, not every design. Time helps, since the reserve fills at the budget's pace;
-docs/performance.md has a run of 13 days.
+0.3.0's `docs/performance.md` has a run of 13 days.
 
 At 80% load refusals are half of our remaining wait with gradual bursts. At a refusal about 400 GPUs are free in part-used machines†. Four other packing rules
 left 448 to 472. Taking a fetch to fill a gap left 400 to 405, and made 2.1% to 2.5% of starts wait, not 1.8%.
