@@ -1,5 +1,6 @@
 """Each of the benchmark's checks can fail, and lets the lawful look-alike pass."""
 
+import pytest
 from msgspec.structs import replace
 
 from weightline.lab.bench.checks import Checks
@@ -79,11 +80,12 @@ def test_a_disk_may_be_full_but_no_more():
     assert list(checks.violations) == [("disk_over_cap", "m1")]
 
 
-def test_no_copy_beats_its_link():
+@pytest.mark.parametrize(("values", "too_soon_s", "lawful_s"), [("random", 9.0, 10.1), ("bf16", 6.0, 6.8)])
+def test_no_copy_beats_its_link(values, too_soon_s, lawful_s):
     event = StartEvent(0, "m:1", 1, 0)
-    model = Model("m:1", 1, (ModelFile("a", 1000, 1),))
+    model = Model("m:1", 1, (ModelFile("a", 1000, 1, values),))
     workload = Workload("w", Fleet(1, 1, 1, 10_000, 100, 1000), (model,), (event,))
-    for ready_s, expected in ((9.0, {"beat_the_floor"}), (10.1, set())):
+    for ready_s, expected in ((too_soon_s, {"beat_the_floor"}), (lawful_s, set())):
         checks = Checks()
         replica = PlayedReplica(event, 0, settled=start("a", State.RUNNING), ready_s=ready_s)
         checks.see_waits(workload, [replica], {"m:1": 0})

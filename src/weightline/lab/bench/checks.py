@@ -4,13 +4,15 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from weightline.lab.bench.replicas import PlayedReplica
-from weightline.lab.workloads.model import Workload
+from weightline.lab.workloads.model import Model, Workload
 from weightline.records.reasons import Code
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import CopyView, StartView
 
 SILENCE_S = 10.0
 _LIMITER_SLACK_S = 0.02
+_LEAST_PACKED = 0.65
+"""The least that packing can leave of synthetic weights. BF16 packs best, to 0.67."""
 _RANKS = {state: min(rank, 4) for rank, state in enumerate(State)}
 _ON_GPUS = (State.PLACED, State.RUNNING, State.STOPPING)
 
@@ -97,7 +99,7 @@ class Checks:
         """A copy that arrives faster than its links allow means that the benchmark itself is broken."""
         users = Counter(file for model in workload.models for file in model.distinct_files())
         own_bytes = {
-            model.version: sum(size for file, size in model.distinct_files().items() if users[file] == 1)
+            model.version: sum(size for file, size in _least_wire_bytes(model).items() if users[file] == 1)
             for model in workload.models
         }
         rate = min(workload.fleet.link_bytes_per_s, workload.fleet.origin_bytes_per_s)
@@ -118,3 +120,11 @@ class Checks:
 
     def _add(self, kind: str, subject: str, detail: str) -> None:
         self.violations.setdefault((kind, subject), detail)
+
+
+def _least_wire_bytes(model: Model) -> dict[tuple[int, int], float]:
+    """The fewest bytes in which each distinct file can travel."""
+    return {
+        (file.content, file.bytes): file.bytes * (1 if file.values == "random" else _LEAST_PACKED)
+        for file in model.files
+    }
