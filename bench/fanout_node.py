@@ -14,7 +14,7 @@ import uvloop
 
 from weightline.common import config, logs
 from weightline.common.chunks import digest_of, hash_chunks
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.lab.cuts.network import network_of
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.codec import FloatCodec
@@ -33,8 +33,10 @@ class Node:
     """The conductor calls its methods by sending (name, *arguments)."""
 
     def __init__(self, settings: config.AgentConfig, engine: str, pipe: Connection) -> None:
-        make, switch = pkgutil.resolve_name(engine), PartitionSwitch(settings.gate_file)
-        self.transfers = make(settings, switch, FloatCodec()) if make is Transfers else make(settings, switch)
+        make, network = pkgutil.resolve_name(engine), network_of(settings.gate_file)
+        self.transfers = (
+            make(settings, network, FloatCodec()) if make is Transfers else make(settings, network)
+        )
         self.folder = Path(settings.dir)
         self.pipe = pipe
         self.fetches = {}

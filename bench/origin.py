@@ -36,7 +36,7 @@ from weightline.common import config
 from weightline.common.chunks import HASH_BYTES
 from weightline.common.config import OriginAccess, OriginConfig
 from weightline.lab.scratch import scratch_folder
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.origin.layout import data_key
@@ -158,7 +158,7 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
 
 def read_by_us(access: OriginAccess, manifest: Manifest, stripes: range, wait_for_others) -> None:
     start_origin_client()
-    reader = OriginReader(Origin(access, PartitionSwitch()))
+    reader = OriginReader(Origin(access, HOST_NETWORK))
     asyncio.run(reader.start())
     with ThreadPool(len(stripes)) as threads:
         wait_for_others()

@@ -45,7 +45,7 @@ from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.weights import weights
 from weightline.net.channel import split_address
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
@@ -228,7 +228,7 @@ class AgentRun(Run):
 
     def sink(self) -> None:
         streams, manifest = (
-            Streams(self.model.credentials, PartitionSwitch(), self.encrypt),
+            Streams(self.model.credentials, HOST_NETWORK, self.encrypt),
             self.model.manifest,
         )
         count = self.model.stripes
@@ -262,7 +262,7 @@ class AgentRun(Run):
             encrypt_transfers=self.encrypt,
             transfer_cores=len(os.sched_getaffinity(0)),
         )
-        transfers = Transfers(config, PartitionSwitch(), FloatCodec())
+        transfers = Transfers(config, HOST_NETWORK, FloatCodec())
         await transfers.start()
         return transfers
 

@@ -26,8 +26,8 @@ from weightline.controller.messages import Submit
 from weightline.etcd.client import Etcd
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
+from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.channel import Channel, connect
-from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND, PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.commands import SaveVersion
@@ -190,9 +190,7 @@ async def _save_versions(fleet: Fleet) -> None:
         address = next(
             node.addresses["nodes"] for node in fleet.cluster.nodes(Kind.CONTROLLER) if node.name == leader
         )
-        channel = await connect(
-            address, credentials.client_context(), lambda: Channel(DECODER, PartitionSwitch(), None)
-        )
+        channel = await connect(address, credentials.client_context(), lambda: Channel(DECODER, None))
         batch = list(itertools.islice(unsaved, 2000))
         for name in batch:
             channel.send(

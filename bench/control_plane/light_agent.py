@@ -13,7 +13,8 @@ from random import Random
 import uvloop
 from msgspec.structs import replace
 
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.lab.cuts.network import network_of
+from weightline.net.network import Network
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.protocol.controller_connection import ControllerConnection
@@ -45,7 +46,7 @@ class Share:
 
 
 class LightAgent:
-    def __init__(self, index: int, share: Share, authority: Authority, switch: PartitionSwitch) -> None:
+    def __init__(self, index: int, share: Share, authority: Authority, network: Network) -> None:
         self._name = name = f"m{index}"
         self._sizes = share.sizes
         self._copies = dict.fromkeys(share.copies[index])
@@ -63,7 +64,7 @@ class LightAgent:
             spec = replace(spec, kubernetes=True, level=LEVEL)
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = ControllerConnection(
-            share.controllers, context, switch, spec, self._hear, Random(), self._advance
+            share.controllers, context, network, spec, self._hear, Random(), self._advance
         )
 
     def _hear(self, message: ToAgent) -> None:
@@ -141,10 +142,10 @@ class LightAgent:
 def run_share(share: Share, together: Barrier) -> None:
     async def run() -> None:
         authority = Authority(share.configs / "authorities" / "nodes")
-        switch = PartitionSwitch(share.gate_file)
-        first_rack = PartitionSwitch(share.first_rack_gate_file)
+        network = network_of(share.gate_file)
+        first_rack = network_of(share.first_rack_gate_file)
         agents = [
-            LightAgent(index, share, authority, switch if index >= share.rack_size else first_rack)
+            LightAgent(index, share, authority, network if index >= share.rack_size else first_rack)
             for index in share.copies
         ]
         gc.freeze()

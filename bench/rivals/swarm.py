@@ -23,7 +23,7 @@ from blake3 import blake3
 from rivals.planners import Planner
 from weightline.common.config import AgentConfig
 from weightline.net.channel import split_address
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
 from weightline.records.reasons import WeightlineError
@@ -117,8 +117,8 @@ def write(stream: Stream, data: bytes | memoryview) -> None:
 class Swarm:
     """Stands in for Transfers. It serves only what it has fetched."""
 
-    def __init__(self, config: AgentConfig, switch: PartitionSwitch) -> None:
-        self.context = TransferContext(config, switch)
+    def __init__(self, config: AgentConfig, network: Network) -> None:
+        self.context = TransferContext(config, network)
         self._fetches: dict[str, Fetch] = {}
 
     @property

@@ -22,7 +22,7 @@ from torrent_node import PEERS, add_torrent, connect, make_torrent, open_session
 
 from rivals.planners import Planner
 from weightline.common.config import AgentConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.records.manifests import Manifest
 from weightline.records.plans import Peer
 from weightline.records.reports import CopyWork, Phase
@@ -116,7 +116,7 @@ class Tracker(Planner):
 class Torrent:
     """Stands in for Transfers, and for the one fetch that a machine makes."""
 
-    def __init__(self, config: AgentConfig, switch: PartitionSwitch) -> None:
+    def __init__(self, config: AgentConfig, network: Network) -> None:
         self._config = config
         self._folder = Path(config.dir)
         self._handle = None

@@ -10,7 +10,7 @@ from tests.agent.scene import SPEC
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import Channel
 from weightline.net.listening import listening_socket
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.protocol import controller_connection
@@ -57,7 +57,7 @@ async def joined(tmp_path):
             def opened(channel: Channel) -> None:
                 cluster.accept(channel, cluster.addresses[index])
 
-            return Channel(msgpack.Decoder(FromAgent), PartitionSwitch(), Role.AGENT, opened)
+            return Channel(msgpack.Decoder(FromAgent), Role.AGENT, opened)
 
         listener = listening_socket("127.0.0.1", 0)
         servers.append(AcceptQueue(listener, context, make))
@@ -65,7 +65,7 @@ async def joined(tmp_path):
     context = authority.issue(tmp_path / "m", Role.AGENT, "m0").client_context()
     running = asyncio.create_task(
         controller_connection.ControllerConnection(
-            cluster.addresses[:1], context, PartitionSwitch(), SPEC, lambda _: None, Random(0)
+            cluster.addresses[:1], context, HOST_NETWORK, SPEC, lambda _: None, Random(0)
         ).run()
     )
     yield cluster, running

@@ -11,7 +11,6 @@ from weightline.controller.sessions.agents import CROWD
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
 from weightline.net.channel import Channel, connect
-from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.protocol.messages import Heartbeat, Hello, Revoked, ToAgent, Welcome
@@ -30,9 +29,7 @@ async def call(cluster: LocalCluster, name: str) -> tuple[Channel, asyncio.Queue
     credentials = Credentials(configs / name)
     address = cluster.nodes(Kind.CONTROLLER)[0].addresses["nodes"]
     decoder = msgpack.Decoder(ToAgent)
-    channel = await connect(
-        address, credentials.client_context(), lambda: Channel(decoder, PartitionSwitch(), None)
-    )
+    channel = await connect(address, credentials.client_context(), lambda: Channel(decoder, None))
     channel.on_message = heard.put_nowait
     return channel, heard
 

@@ -9,7 +9,6 @@ from msgspec import msgpack
 from weightline.controller.sessions import tls_proxies
 from weightline.net.channel import Channel, connect
 from weightline.net.listening import listening_socket
-from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 
@@ -41,15 +40,11 @@ async def call(tmp_path, monkeypatch):
     async def call(name: str, issuer: Authority = authority) -> Caller:
         credentials = issuer.issue(tmp_path / name, Role.AGENT, name)
         credentials.authority.write_bytes((tmp_path / "c" / "ca.pem").read_bytes())
-        return Caller(
-            await connect(
-                address, credentials.client_context(), lambda: Channel(TEXT, PartitionSwitch(), None)
-            )
-        )
+        return Caller(await connect(address, credentials.client_context(), lambda: Channel(TEXT, None)))
 
     credentials = authority.issue(tmp_path / "c", Role.CONTROLLER, "c")
     serving = asyncio.create_task(
-        tls_proxies.serve("c", address, credentials, lambda: Channel(TEXT, PartitionSwitch(), None, opened))
+        tls_proxies.serve("c", address, credentials, lambda: Channel(TEXT, None, opened))
     )
     await asyncio.sleep(0)
     yield call

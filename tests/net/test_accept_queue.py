@@ -10,7 +10,6 @@ from msgspec import msgpack
 from weightline.net import accept_queue
 from weightline.net.channel import Channel, connect
 from weightline.net.listening import listening_socket
-from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 
@@ -70,9 +69,7 @@ def test_a_handshake_that_is_dropped_or_ignored_fails_without_a_logged_error(tmp
                 loop.call_later(0.05, door.close)
             with pytest.raises(OSError):
                 address = f"127.0.0.1:{door.getsockname()[1]}"
-                await connect(
-                    address, context, lambda: Channel(msgpack.Decoder(str), PartitionSwitch(), None), 0.3
-                )
+                await connect(address, context, lambda: Channel(msgpack.Decoder(str), None), 0.3)
         await asyncio.sleep(0.05)
 
     uvloop.run(knock())

@@ -14,7 +14,6 @@ from weightline.net import lookup
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import Channel, connect, split_address
 from weightline.net.listening import listening_socket
-from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 
@@ -58,9 +57,7 @@ async def test_a_look_up_may_take_longer_than_the_limit_for_connecting(names, tm
     asyncio.get_running_loop().call_later(2.5, names.answering.set)
     with closing(AcceptQueue(listener, credentials.server_context(), asyncio.Protocol)):
         address, context = f"{NAME}:{listener.getsockname()[1]}", credentials.client_context()
-        channel = await connect(
-            address, context, lambda: Channel(msgpack.Decoder(str), PartitionSwitch(), None), 2
-        )
+        channel = await connect(address, context, lambda: Channel(msgpack.Decoder(str), None), 2)
         assert channel.peer.name == "c"
         channel.close()
 

@@ -18,7 +18,8 @@ from tests.support.origin import (
     write_folder,
 )
 from weightline.common.config import OriginAccess
-from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND, PartitionSwitch
+from weightline.lab.cuts.network import network_of
+from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.origin.store import Origin
@@ -99,7 +100,7 @@ async def test_a_cut_holds_nodes_but_not_clients(origin, tmp_path, flags, monkey
     assert await read_range(origin.reader(), file, 0, 7) == b"weights"
     (tmp_path / "own-gate").write_bytes(bytes([flags]))
     with pytest.raises(WeightlineError, match="does not answer"):
-        await read_range(origin.reader(PartitionSwitch(str(tmp_path / "own-gate"))), file, 0, 7)
+        await read_range(origin.reader(network_of(str(tmp_path / "own-gate"))), file, 0, 7)
 
 
 async def test_an_expired_token_is_passing_trouble_and_the_new_one_is_picked_up(origin, tmp_path):

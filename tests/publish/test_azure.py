@@ -12,7 +12,7 @@ from tests.support.origin import noise, read_all, save, write_folder
 from tests.support.stores import azurite
 from weightline.common import config
 from weightline.common.config import AgentConfig, ControllerConfig, OriginAccess
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
@@ -57,7 +57,7 @@ async def test_a_container_is_an_origin(url, tmp_path):
     files = {"big": noise(20 * MIB), "empty": b""} | {f"tiny/{n}": b"%d" % n for n in range(1100)}
     first = await save(writer, "m:1", write_folder(tmp_path / "1", files))
     some = first.files[:10]
-    assert await read_all(Origin(access, PartitionSwitch()), some) == {
+    assert await read_all(Origin(access, HOST_NETWORK), some) == {
         file.path: files[file.path] for file in some
     }
     with pytest.raises(WeightlineError, match="other bytes"):

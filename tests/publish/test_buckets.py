@@ -21,7 +21,7 @@ from tests.support.origin import noise, read_all, save, write_folder
 from tests.support.seaweed import s3_server
 from weightline.common import config
 from weightline.common.config import AgentConfig, ControllerConfig, OriginAccess
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.publish.sources.bucket_requests import list_any_keys
@@ -135,7 +135,7 @@ async def test_a_bucket_is_an_origin(s3, bucket, tmp_path):
     files |= {f"tiny/{n}": b"%d" % n for n in range(100)}
     first = await save(writer, "org/m:1", write_folder(tmp_path / "1", files))
     second = await save(writer, "org/m:2", write_folder(tmp_path / "2", {"big": files["big"], "new": b"new"}))
-    assert await read_all(Origin(access, PartitionSwitch()), first.files) == files
+    assert await read_all(Origin(access, HOST_NETWORK), first.files) == files
     with pytest.raises(WeightlineError, match="other bytes"):
         await save(writer, "org/m:1", str(tmp_path / "2"))
     assert await writer.purge(first, [second]) == first.bytes - 20 * MIB

@@ -12,7 +12,7 @@ PROCESS: contextvars.ContextVar["Process | None"] = contextvars.ContextVar("proc
 
 @dataclass(eq=False)
 class Process:
-    """Also its own Gate."""
+    """One run of a node. It also serves as that node's partition switch."""
 
     node: str
     dead: bool = False

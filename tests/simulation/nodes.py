@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from tests.simulation.catalog import Consensus, FakeCatalog
-from tests.simulation.clockwork import PROCESS, Process
+from tests.simulation.clockwork import Process
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import FakeAgent
 from tests.support.fake_disk import FakeDisk
@@ -18,6 +18,7 @@ from weightline.controller.core import Core
 from weightline.etcd.gossip import Membership, ReplicaNews
 from weightline.etcd.gossip import ReplicaPhase as ReplicaPhase
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.lab.cuts.network import SwitchedNetwork
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
@@ -55,12 +56,11 @@ def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
     secrets = SimpleNamespace(randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex())
     idle = SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None)
     stand_ins = {
-        "core.Replica": lambda config: SimpleNamespace(**replica),
+        "core.Replica": lambda config, network: SimpleNamespace(**replica),
         "core.Catalog": lambda replica: FakeCatalog(consensus, replica),
         # The simulation has no origin.
         **dict.fromkeys(("core.Recovery", "core.Audit", "core.OriginProbe"), lambda *_: idle),
         "core.Origin": lambda *_: SimpleNamespace(bucket=None, copies=None),
-        "core.PartitionSwitch": lambda _: PROCESS.get(),
         "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
         "sessions.tls_proxies.serve": consensus.network.serve,
         "clock.time": SimpleNamespace(
@@ -96,7 +96,7 @@ class Controller:
             link_bytes_per_s=200_000_000,
         )
         self.process = Process(self.name)
-        self.core = self.process.context.run(Core, config)
+        self.core = self.process.context.run(Core, config, network=SwitchedNetwork(self.process))
         self.process.spawn(self.core.run()).add_done_callback(asyncio.Task.result)
 
 
@@ -122,7 +122,13 @@ class Machine:
         )
         addresses = [member.address for member in MEMBERS]
         self.link = ControllerConnection(
-            addresses, None, self.process, spec, self._hear, Random(self._rng.random()), self._beat
+            addresses,
+            None,
+            SwitchedNetwork(self.process),
+            spec,
+            self._hear,
+            Random(self._rng.random()),
+            self._beat,
         )
         self.process.spawn(self._run(self.link)).add_done_callback(asyncio.Task.result)
 

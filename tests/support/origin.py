@@ -15,7 +15,8 @@ import pytest
 
 from weightline.common import config as configuration
 from weightline.common.config import OriginAccess, OriginConfig, Tokens
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.lab.cuts.origin import SwitchedOrigin
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
@@ -34,8 +35,8 @@ class StandInOrigin:
         """As an agent has it."""
         return OriginAccess(url=self.url, token_file=self.config.read_token_file)
 
-    def reader(self, switch: PartitionSwitch | None = None) -> Origin:
-        return Origin(self.access, switch or PartitionSwitch())
+    def reader(self, network: Network = HOST_NETWORK) -> Origin:
+        return Origin(self.access, network)
 
     def writer(self) -> Origin:
         return Origin(OriginAccess(url=self.url), token=self.admin_token)
@@ -81,7 +82,7 @@ def configure_origin(folder: Path, **settings: object) -> StandInOrigin:
 @asynccontextmanager
 async def origin_in_loop(folder: Path, **settings: object) -> AsyncIterator[StandInOrigin]:
     origin = configure_origin(folder, **settings)
-    async with serve(origin.config) as origin.url:
+    async with serve(origin.config, SwitchedOrigin) as origin.url:
         yield origin
 
 
@@ -97,7 +98,7 @@ def origin_process(origin: StandInOrigin) -> Iterator[StandInOrigin]:
     path = Path(origin.config.tokens_file).with_name("origin.toml")
     configuration.save(path, origin.config)
     with subprocess.Popen(
-        [sys.executable, "-m", "weightline.origin", path], stderr=subprocess.PIPE
+        [sys.executable, "-m", "weightline.lab.node", "weightline.origin", path], stderr=subprocess.PIPE
     ) as process:
         try:
             assert process.stderr is not None

@@ -11,7 +11,7 @@ from typing import Any
 from tests.support.origin import StandInOrigin, origin_in_loop, save, write_folder
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.lab.cuts.network import network_of
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.manifests import Manifest
@@ -112,7 +112,7 @@ class Rig:
         machine = Machine(
             Peer(name, config.rack, address),
             config,
-            Transfers(config, PartitionSwitch(config.gate_file), codec),
+            Transfers(config, network_of(config.gate_file), codec),
         )
         machine.transfers.on_damage = machine.damaged.append
         await machine.transfers.start()

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from weightline.common.config import AgentConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.origin_reader import start_origin_client
@@ -15,7 +15,7 @@ from weightline.transfer.service import Transfers
 
 
 async def main(config: AgentConfig, manifest: Manifest, plans: list[FetchPlan]) -> None:
-    transfers, [file] = Transfers(config, PartitionSwitch()), manifest.files
+    transfers, [file] = Transfers(config, HOST_NETWORK), manifest.files
     transfers.offer(file, [f"{config.dir}/{file.digest}"], bytes)
     await transfers.start()
     print("serving", flush=True)

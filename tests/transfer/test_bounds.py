@@ -15,7 +15,7 @@ from tests.support.origin import noise
 from tests.support.threads import no_new_threads, thread_count
 from tests.support.transfer import Model, Rig, until, via
 from weightline.common import chunks
-from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
+from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.plans import FetchPlan
 from weightline.transfer import origin_reader, origin_source, pool, stripe_fetcher, upload
 from weightline.transfer.wire import ChunkRequest, Hello, frame_of

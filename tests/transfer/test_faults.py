@@ -8,7 +8,7 @@ import pytest
 from cryptography import x509
 
 from tests.support.transfer import Machine, Model, Rig, until, via
-from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
+from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.plans import FetchPlan, Peer, Route

@@ -17,7 +17,7 @@ import psutil
 import pytest
 
 from tests.support.transfer import Model, Rig, until, via
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.plans import Peer
@@ -42,8 +42,8 @@ class Site:
         self.authority = Authority.create(folder / "authority")
         self.address = f"127.0.0.1:{listener.getsockname()[1]}"
         self.peer = Peer("server", "r", self.address)
-        self.server = Streams(self.credentials("server"), PartitionSwitch())
-        self.client = Streams(self.credentials("client"), PartitionSwitch())
+        self.server = Streams(self.credentials("server"), HOST_NETWORK)
+        self.client = Streams(self.credentials("client"), HOST_NETWORK)
 
     def credentials(self, name: str, role: Role = Role.AGENT) -> Credentials:
         self.authority.issue(self.folder / name, role, name)
@@ -65,7 +65,7 @@ class Site:
     def pair(self, plain: bool = False) -> tuple[Stream, Stream]:
         if plain:
             self.server, self.client = (
-                Streams(self.credentials(n), PartitionSwitch(), False) for n in ("server", "client")
+                Streams(self.credentials(n), HOST_NETWORK, False) for n in ("server", "client")
             )
         accepting = self.accept()
         return self.client.connect(self.peer, PATIENCE_S), accepting.result()
@@ -201,8 +201,8 @@ def test_a_frame_that_was_tampered_with_is_refused(site: Site, harm: str) -> Non
 
 @pytest.mark.parametrize("encrypting", [(True, True), (True, False), (False, True), (False, False)])
 def test_frames_travel_plain_only_if_both_ends_allow_it(site: Site, encrypting: tuple[bool, bool]) -> None:
-    site.server = Streams(site.credentials("server"), PartitionSwitch(), encrypting[0])
-    site.client = Streams(site.credentials("client"), PartitionSwitch(), encrypting[1])
+    site.server = Streams(site.credentials("server"), HOST_NETWORK, encrypting[0])
+    site.client = Streams(site.credentials("client"), HOST_NETWORK, encrypting[1])
     client, server = site.pair()
     write(server, b"secret weights")
     assert (b"secret" in tap(client, HEADER.size + 14)) == (not any(encrypting))
@@ -253,7 +253,7 @@ def test_only_this_clusters_agents_are_let_in(site: Site, caller: str) -> None:
 
 
 def test_a_server_of_another_cluster_is_not_believed(site: Site) -> None:
-    site.server = Streams(site.foreign_credentials(), PartitionSwitch())
+    site.server = Streams(site.foreign_credentials(), HOST_NETWORK)
     site.accept()
     with pytest.raises(ConnectionError, match="certificate verify failed"):
         site.client.connect(site.peer, PATIENCE_S)
@@ -274,7 +274,7 @@ def test_unusable_credentials_are_named(site: Site) -> None:
     credentials = site.credentials("mixed")
     shutil.copy(site.folder / "client" / "key.pem", credentials.key)
     with pytest.raises(WeightlineError, match=r"mixed: key values mismatch") as raised:
-        Streams(credentials, PartitionSwitch())
+        Streams(credentials, HOST_NETWORK)
     assert raised.value.reason.code == Code.BAD_CONFIG
 
 

@@ -26,7 +26,7 @@ from weightline.agent.store.storage import Storage
 from weightline.common.config import AgentConfig
 from weightline.common.node import announce_ready, run_until_stopped
 from weightline.common.threads import in_thread
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
 from weightline.protocol import messages
@@ -47,13 +47,13 @@ TRIM_EVERY_S = 10.0
 LOOK_AT_DISK_EVERY_S = 1.0
 
 
-def run(config: AgentConfig, config_file: Path | None = None) -> None:
+def run(config: AgentConfig, config_file: Path | None = None, network: Network = HOST_NETWORK) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
     start_origin_client()
-    run_until_stopped(config.name, lambda: _serve(config, config_file))
+    run_until_stopped(config.name, lambda: _serve(config, config_file, network))
 
 
-async def _serve(config: AgentConfig, config_file: Path | None) -> None:
+async def _serve(config: AgentConfig, config_file: Path | None, network: Network) -> None:
     watcher = RuntimesWatcher(config.runtimes_file)
     if config.default_runtime and config.default_runtime not in watcher.runtimes:
         message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
@@ -62,7 +62,7 @@ async def _serve(config: AgentConfig, config_file: Path | None) -> None:
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         _log_from_a_thread(cleanup)
-        await Agent(config, home, config_file, watcher, tasks).start(cleanup)
+        await Agent(config, home, config_file, watcher, tasks, network).start(cleanup)
         announce_ready()
         # Or an idle agent would keep the memory of its busiest fetch.
         while True:
@@ -90,6 +90,7 @@ class Agent:
         config_file: Path | None,
         watcher: RuntimesWatcher,
         tasks: asyncio.TaskGroup,
+        network: Network = HOST_NETWORK,
     ) -> None:
         root = home.root
         fill = config.disk_fill
@@ -113,8 +114,7 @@ class Agent:
         self._state = AgentState(
             AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory, lockable)
         )
-        switch = PartitionSwitch(config.gate_file)
-        self._transfers = Transfers(config, switch, FloatCodec())
+        self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
         disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)
@@ -127,7 +127,7 @@ class Agent:
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()
         self._link = ControllerConnection(
-            controllers, context, switch, self._spec(), self._hear, Random(), self._tick
+            controllers, context, network, self._spec(), self._hear, Random(), self._tick
         )
         self._link.barred.update(self._known.barred)
 

@@ -89,7 +89,8 @@ async def accept_loss(
 
 async def _knock(catalog: Catalog, names: Collection[str]) -> dict[str, absence.Sign]:
     replica = catalog.replica
-    return await absence.knock(replica.config, [member for member in replica.members if member.name in names])
+    members = [member for member in replica.members if member.name in names]
+    return await absence.knock(replica.config, members, replica.network)
 
 
 def _check_absent(

@@ -23,7 +23,7 @@ from weightline.controller.sessions.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.etcd.supervisor.replica import Replica
 from weightline.net.channel import Channel
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials, Role
 from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
@@ -45,11 +45,15 @@ class Core:
     """One controller: its catalog, its links to the others, its agents and its bid for the lead."""
 
     def __init__(
-        self, config: ControllerConfig, clock: Clock | None = None, amend: Amendment | None = None
+        self,
+        config: ControllerConfig,
+        clock: Clock | None = None,
+        amend: Amendment | None = None,
+        network: Network = HOST_NETWORK,
     ) -> None:
         self.config = config
         self._clock = clock = clock or Clock()
-        self._switch = PartitionSwitch(config.gate_file)
+        self._network = network
         self._credentials = Credentials(config.credentials)
         # Unusable credentials should stop the controller, not each of its proxies in turn.
         self._credentials.server_context()
@@ -59,12 +63,12 @@ class Core:
         self._newly_silent: list[str] = []
         self._generation: int | None = None
         self._loaded_s = 0.0
-        self.replica = Replica(config)
+        self.replica = Replica(config, network=network)
         self.catalog = catalog = Catalog(self.replica)
-        self.origin = Origin(config.origin, self._switch)
+        self.origin = Origin(config.origin, network)
         self._origin_probe = OriginProbe(config.name, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
-        self._mesh = mesh = Mesh(config.name, self._credentials, self._switch, clock, self.replica, catalog)
+        self._mesh = mesh = Mesh(config.name, self._credentials, network, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
@@ -155,7 +159,7 @@ class Core:
             self.config.name,
             self.config.listen or self.config.member.address,
             self._credentials,
-            lambda: Channel(agents.DECODER, self._switch, None, self._accept),
+            lambda: self._network.channel(agents.DECODER, None, self._accept),
         )
 
     async def _tick(self) -> None:

@@ -11,9 +11,9 @@ from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.messages import BetweenControllers, PeerHeartbeat
 from weightline.etcd.supervisor.replica import Replica
-from weightline.net.channel import Channel, connect, frame
+from weightline.net.channel import Channel, frame
 from weightline.net.loss import Counts, LossWatch
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Role
 
 QUIET_S = 0.7
@@ -32,7 +32,7 @@ class Mesh:
         self,
         name: str,
         credentials: Credentials,
-        switch: PartitionSwitch,
+        network: Network,
         clock: Clock,
         replica: Replica,
         catalog: Catalog,
@@ -43,7 +43,7 @@ class Mesh:
         self.is_fit: Callable[[], bool] = lambda: False
         self.pulses: dict[str, PeerHeartbeat] = {}
         self._credentials = credentials
-        self._switch = switch
+        self._network = network
         self._clock = clock
         self._replica = replica
         self._catalog = catalog
@@ -138,9 +138,7 @@ class Mesh:
         try:
             with suppress(OSError):
                 context = self._credentials.client_context()
-                channel = await connect(
-                    address, context, lambda: Channel(DECODER, self._switch, Role.CONTROLLER), DIAL_TIMEOUT_S
-                )
+                channel = await self._network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
                 if channel.peer.name == name:
                     log.info("connected to controller %s", name)
                     self._outbound[name] = channel

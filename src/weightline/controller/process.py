@@ -10,22 +10,23 @@ from weightline.controller import api, console
 from weightline.controller.clock import Clock
 from weightline.controller.core import Core
 from weightline.controller.sessions import enrolment
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.policy.scheduler.settings import Amendment
 
 _M_ARENA_MAX = -8
 
 
-def run(config: ControllerConfig, amend: Amendment | None = None) -> None:
+def run(config: ControllerConfig, amend: Amendment | None = None, network: Network = HOST_NETWORK) -> None:
     # With a heap each, gRPC's threads would all keep the memory of the largest reply that they received.
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    run_until_stopped(config.name, lambda: _serve(config, amend))
+    run_until_stopped(config.name, lambda: _serve(config, amend, network))
 
 
-async def _serve(config: ControllerConfig, amend: Amendment | None) -> None:
-    core = Core(config, Clock(priority.denied_s), amend)
+async def _serve(config: ControllerConfig, amend: Amendment | None, network: Network) -> None:
+    core = Core(config, Clock(priority.denied_s), amend, network)
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
         announce_ready()
         await core.run()

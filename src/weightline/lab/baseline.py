@@ -1,11 +1,16 @@
 """The placements that Weightline is measured against. Neither verifies a copy before its server reads it."""
 
+import dataclasses
+
+from msgspec.structs import replace
+
 from weightline.policy.planner import Feature, PlannerSettings
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.masks import Mask, sample, without
 from weightline.policy.planner.placement.soonest import Choice, ChooserFactory, SoonestReady
+from weightline.policy.scheduler import SchedulerSettings
 
 # Kubernetes' thresholds are 23 and 1000 MiB. They are scaled from a 3.8 TB disk to the fleet's own,
 # because otherwise a scaled-down fleet would get no locality at all and be too easy to beat.
@@ -94,3 +99,9 @@ class KubernetesScores:
                 score += 1 - ((host.level or 0) - gpus) / max(1, host.spec.gpus if host.spec else 0)
                 choices.append((score, Choice(host, seconds, f"has the highest score, {100 * score:.0f}")))
         return max(choices, key=lambda scored: scored[0])[1]
+
+
+def as_baseline(settings: SchedulerSettings) -> SchedulerSettings:
+    """Makes a live controller's scheduler follow the baseline."""
+    planner = replace(settings.planner, without=Baseline().without)
+    return dataclasses.replace(settings, planner=planner, chooser=KubernetesScores)

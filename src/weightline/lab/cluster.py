@@ -12,10 +12,10 @@ import msgspec
 from weightline.client import Client
 from weightline.lab.addresses import plan_nodes
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node, Options
+from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.lab.disks import remove_tree
 from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
-from weightline.net.partition_switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.records.reasons import Code, WeightlineError
 
 Action = Literal["kill", "crash", "restart", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]

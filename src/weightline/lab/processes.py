@@ -79,11 +79,15 @@ class NodeProcesses:
             resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
         if node.role is Kind.SWITCH:
-            command = ["weightline.lab.switch", str(layout.root)]
-        elif node.role is Kind.CONTROLLER and self._baseline:
-            command = ["weightline.lab.baseline_controller", str(layout.config(node.name))]
+            command = ["weightline.lab.cuts.etcd_forwarder", str(layout.root)]
         else:
-            command = [f"weightline.{node.role}", str(layout.config(node.name))]
+            options = ["--baseline"] if node.role is Kind.CONTROLLER and self._baseline else []
+            command = [
+                "weightline.lab.node",
+                *options,
+                f"weightline.{node.role}",
+                str(layout.config(node.name)),
+            ]
         with open(layout.log(node.name), "ab") as log:
             child = subprocess.Popen(
                 [sys.executable, "-m", *command],

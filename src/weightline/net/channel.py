@@ -2,14 +2,12 @@
 
 import asyncio
 import ssl
-from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar, cast
 
 from msgspec import msgpack
 
 from weightline.net import lookup, loss
-from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.identity import Identity, Role
 
 In = TypeVar("In")
@@ -40,7 +38,6 @@ class Channel(asyncio.Protocol, Generic[In]):
     def __init__(
         self,
         decoder: "msgpack.Decoder[In]",
-        switch: PartitionSwitch,
         peer_role: Role | None,
         on_open: "Callable[[Channel[In]], None] | None" = None,
     ) -> None:
@@ -48,21 +45,17 @@ class Channel(asyncio.Protocol, Generic[In]):
         self.on_close: Callable[[], None] = lambda: None
         self.closed = False
         self.decoder = decoder
-        self._switch = switch
         self._peer_role = peer_role
         self._on_open = on_open
         self._received = bytearray()
-        self._held: deque[bytes] = deque()
         self._ended = False
-        self._retry: asyncio.TimerHandle | None = None
 
     def send(self, *messages: object) -> None:
         self.send_framed(b"".join(map(frame, messages)))
 
     def send_framed(self, frames: bytes) -> None:
         if not self.closed:
-            self._held.append(frames)
-            self._write()
+            self._write(frames)
 
     def close(self) -> None:
         if not self.closed:
@@ -94,8 +87,6 @@ class Channel(asyncio.Protocol, Generic[In]):
         self._read()
 
     def _read(self) -> None:
-        if not self._switch.can_receive:
-            return self._wait_for_switch()
         received = self._received
         while len(received) >= 4 and not self.closed:
             end = 4 + int.from_bytes(received[:4])
@@ -110,31 +101,15 @@ class Channel(asyncio.Protocol, Generic[In]):
             self.close()
         return None
 
-    def _write(self) -> None:
-        if not self._switch.can_send:
-            return self._wait_for_switch()
-        while self._held and not self._transport.is_closing():
-            self._transport.write(self._held.popleft())
+    def _write(self, frames: bytes) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(frames)
         # A peer this far behind is stuck. Whatever it missed is sent afresh when it reconnects.
         if not self._ended and self._transport.get_write_buffer_size() > self.max_backlog_bytes:
             self._transport.abort()
-        return None
 
     def _release(self) -> None:
-        # The other end must not learn of the close through a cut link.
-        if self._switch.can_send:
-            self._transport.close()
-        else:
-            asyncio.get_running_loop().call_later(POLL_S * 10, self._release)
-
-    def _wait_for_switch(self) -> None:
-        if self._retry is None and not self.closed:
-            self._retry = asyncio.get_running_loop().call_later(POLL_S, self._resume)
-
-    def _resume(self) -> None:
-        self._retry = None
-        self._write()
-        self._read()
+        self._transport.close()
 
 
 async def connect(
@@ -146,9 +121,6 @@ async def connect(
     """
     loop, channel = asyncio.get_running_loop(), make()
     host, port = split_address(address)
-    async with asyncio.timeout(timeout_s):
-        while not (channel._switch.can_send and channel._switch.can_receive):
-            await asyncio.sleep(POLL_S)
     plain, idle = await _reach(host, port, timeout_s)
     secure = None
     if not plain.is_closing():

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
-from weightline.net.partition_switch import POLL_S, PartitionSwitch
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.origin.errors import Gone as Gone
 from weightline.origin.errors import Passing, TooSlow, cause_of, is_panic, kind_of, timed_out
 from weightline.origin.hedging import Hedger
@@ -28,7 +28,7 @@ T = TypeVar("T")
 BUCKET_SCHEMES = ("s3", "s3a", "gs", "az", "azure", "abfs", "abfss", "adl")
 STAND_IN_BUCKET = "weightline"
 NODE_HEADER = "x-weightline-node"
-"""Tells the stand-in that a request is a node's, which a cut holds, and not a client's."""
+"""Tells the own origin whether a request is a node's or a client's."""
 
 PAGE_KEYS = 1_000
 IDLE_S = 10.0
@@ -47,14 +47,14 @@ _ATTEMPTS = 4
 class Bucket:
     """Requests to one bucket.
 
-    On a node, which passes a partition switch, they fail within seconds so that it can try elsewhere. For a
+    On a node, which passes its network, they fail within seconds so that it can try elsewhere. For a
     client they wait the trouble out.
     """
 
     def __init__(
         self,
         access: OriginAccess,
-        switch: PartitionSwitch | None = None,
+        network: Network | None = None,
         token: str | None = None,
         trouble: Code = Code.ORIGIN_UNAVAILABLE,
     ) -> None:
@@ -65,7 +65,7 @@ class Bucket:
                 Code.BAD_CONFIG, f"the origin {access.url!r} is not an s3://, gs://, az:// or https:// URL"
             )
         self._is_object_storage = self._scheme in BUCKET_SCHEMES
-        self._switch = switch
+        self._network = network
         self._given_token = token
         self._trouble = trouble
         self._store: ObjectStore | None = None
@@ -78,7 +78,7 @@ class Bucket:
     def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
         """Another bucket, with this one's other settings if it is of the same provider."""
         options = (self.access.options if urlsplit(url).scheme == self._scheme else {}) | settings
-        return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._switch)
+        return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
 
     @property
     def answer_s(self) -> float:
@@ -87,7 +87,7 @@ class Bucket:
 
     async def hedged(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
         """For a request that changes nothing. A node repeats it if it is late."""
-        return await (request() if self._switch is None else self._hedger.first(request, reply_bytes))
+        return await (request() if self._network is None else self._hedger.first(request, reply_bytes))
 
     async def get(self, key: str) -> bytes:
         async def get() -> bytes:
@@ -130,7 +130,7 @@ class Bucket:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
         with self._errors():
             async for piece in _whole(reply) if at_once else reply.stream(_PIECE_BYTES):
-                await self._pass_switch()
+                await self._route()
                 length -= len(piece)
                 if length < 0:
                     break
@@ -208,7 +208,7 @@ class Bucket:
         again_on: tuple[type[WeightlineError], ...] = (Passing,),
     ) -> T:
         """A request with a short reply, which a server that only trickles cannot hold for long."""
-        give_up_at = time.monotonic() + (_CLIENT_SILENCE_S * 1.5 if self._switch is None else 2.0)
+        give_up_at = time.monotonic() + (_CLIENT_SILENCE_S * 1.5 if self._network is None else 2.0)
         attempt = 0
         while True:
             attempt += 1
@@ -226,15 +226,14 @@ class Bucket:
         start, end = asked if isinstance(asked := options.get("range"), tuple) else (0, 0)
         return await self.hedged(lambda: store.get_async(key, options=options), end - start)
 
-    async def _pass_switch(self) -> None:
-        deadline = time.monotonic() + _NODE_SILENCE_S
-        while self._switch is not None and not (self._switch.can_send and self._switch.can_receive):
-            if time.monotonic() > deadline:
-                raise WeightlineError(self._trouble, f"{self.access.url} does not answer")
-            await asyncio.sleep(POLL_S)
+    async def _route(self) -> None:
+        try:
+            await (self._network or HOST_NETWORK).route(_NODE_SILENCE_S)
+        except TimeoutError:
+            raise WeightlineError(self._trouble, f"{self.access.url} does not answer") from None
 
     async def _open(self) -> "ObjectStore":
-        await self._pass_switch()
+        await self._route()
         patient = time.monotonic() < self._patient_until
         if self._store is None or patient != self._opened_patient:
             self._opened_patient = patient
@@ -253,7 +252,7 @@ class Bucket:
     def _connect(self) -> "ObjectStore":
         from obstore.store import S3Store, from_url
 
-        node = self._switch is not None
+        node = self._network is not None
         retries: Any = {
             "max_retries": 2 if node else 25,
             "retry_timeout": timedelta(seconds=2 if node else _CLIENT_SILENCE_S * 1.5),
@@ -316,7 +315,7 @@ class Bucket:
         except PreconditionError:
             raise Gone("has changed") from None
         except (BaseError, OSError, ValueError) as error:
-            if self._switch is not None and timed_out(error) and self._is_named():
+            if self._network is not None and timed_out(error) and self._is_named():
                 self._patient_until = time.monotonic() + _PATIENT_S
             with suppress(OSError):
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):

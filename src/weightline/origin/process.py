@@ -19,26 +19,26 @@ from weightline.records.reasons import Code, WeightlineError
 log = logging.getLogger(__name__)
 
 
-def run(config: OriginConfig) -> None:
-    run_until_stopped("origin", lambda: _run(config))
+def run(config: OriginConfig, kind: type[StandIn] = StandIn) -> None:
+    run_until_stopped("origin", lambda: _run(config, kind))
 
 
-async def _run(config: OriginConfig) -> None:
-    async with serve(config) as url:
+async def _run(config: OriginConfig, kind: type[StandIn]) -> None:
+    async with serve(config, kind) as url:
         log.info("serving", extra={"url": url})
         announce_ready()
         await asyncio.Event().wait()
 
 
 @asynccontextmanager
-async def serve(config: OriginConfig) -> AsyncIterator[str]:
+async def serve(config: OriginConfig, kind: type[StandIn] = StandIn) -> AsyncIterator[str]:
     """Yields the URL, which has the real port if the configuration says 0."""
     address = urlsplit(f"//{config.listen}")
     # The port first: a second process must not clear the drafts of one that is running.
     with listening_socket(address.hostname or "", address.port or 0) as listener:
         try:
             tls = Credentials(config.credentials).https_context() if config.credentials else None
-            server = HttpServer(listener, tls, StandIn(config).answer)
+            server = HttpServer(listener, tls, kind(config).answer)
         except OSError as error:
             raise WeightlineError(Code.BAD_CONFIG, f"cannot start the origin: {error}") from None
         stop = threading.Event()

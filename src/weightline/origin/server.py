@@ -4,7 +4,7 @@ import os
 import random
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from email.utils import formatdate
 from functools import lru_cache
 from hmac import compare_digest
@@ -15,9 +15,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, g
 
 from weightline.common.config import OriginConfig
 from weightline.common.rate_limiter import RateLimiter
-from weightline.net.partition_switch import POLL_S, PartitionSwitch
 from weightline.net.pki.tokens import TokenFile
-from weightline.origin.bucket import NODE_HEADER, PAGE_KEYS, STAND_IN_BUCKET
+from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY, ObjectFiles
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.multipart import MultipartUploads
@@ -40,7 +39,6 @@ class StandIn:
         self._uploads = MultipartUploads(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
-        self._switch = PartitionSwitch(config.gate_file)
         self._far = config.far
         self._limiter = RateLimiter(config.bytes_per_s)
         turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
@@ -53,7 +51,6 @@ class StandIn:
         return Counter(f"weightline_origin_{name}_bytes_total", meaning, registry=self._metrics)
 
     def answer(self, request: Request) -> Reply | None:
-        self._hold(request, lambda: self._switch.can_receive)
         try:
             self._authorise(request)
             reply = self._route(request)
@@ -63,14 +60,7 @@ class StandIn:
             raise
         except OSError as error:
             reply = _error(507, f"disk error at the origin: {error.strerror or error}")
-        self._hold(request, lambda: self._switch.can_send)
         return reply
-
-    def _hold(self, request: Request, is_open: Callable[[], bool]) -> None:
-        while not is_open() and request.headers.get(NODE_HEADER) == "1":
-            if request.is_closed:
-                raise ConnectionResetError
-            time.sleep(POLL_S)
 
     def _authorise(self, request: Request) -> None:
         token = request.headers.get("authorization", "").removeprefix("Bearer ")
@@ -149,7 +139,6 @@ class StandIn:
         if asked := request.headers.get("range"):
             at, end = range_in(asked, status.st_size)
             headers["content-range"] = f"bytes {at}-{end - 1}/{status.st_size}"
-        self._hold(request, lambda: self._switch.can_send)
         try:
             request.send_head(206 if asked else 200, headers, end - at)
             if request.command == "GET":
@@ -163,14 +152,17 @@ class StandIn:
         connection_due = time.monotonic()
         while at < end:
             count = min(self._turn_bytes, end - at)
-            self._hold(request, lambda: self._switch.can_send and self._switch.can_receive)
             connection_due += count / FAR_BYTES_PER_S if self._far else 0.0
-            if (delay_s := max(connection_due, self._limiter.reserve(count)) - time.monotonic()) > 0:
-                time.sleep(delay_s)
+            self._wait_for_turn(request, count, connection_due)
             if not (count := request.send_file(descriptor, at, count)):
                 raise EOFError
             at += count
             self._sent.inc(count)
+
+    def _wait_for_turn(self, request: Request, count: int, not_before: float) -> None:
+        """Waits until the origin's rate allows `count` more bytes for that request."""
+        if (delay_s := max(not_before, self._limiter.reserve(count)) - time.monotonic()) > 0:
+            time.sleep(delay_s)
 
     def _put(self, request: Request, key: str) -> Reply:
         draft = self._disk.draft()

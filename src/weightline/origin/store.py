@@ -8,7 +8,7 @@ import msgspec
 
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
@@ -27,10 +27,10 @@ class Origin:
     """Reads files at the origin, claims versions' names there, and purges them."""
 
     def __init__(
-        self, access: OriginAccess, switch: PartitionSwitch | None = None, *, token: str | None = None
+        self, access: OriginAccess, network: Network | None = None, *, token: str | None = None
     ) -> None:
-        """Nodes give their partition switch. Clients give none, and may give the token itself."""
-        self.bucket = Bucket(access, switch, token)
+        """Nodes give their network. Clients give none, and may give the token itself."""
+        self.bucket = Bucket(access, network, token)
         self.copies = Copies(self.bucket)
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0

@@ -9,8 +9,8 @@ from typing import NamedTuple, NoReturn
 
 from msgspec import msgpack
 
-from weightline.net.channel import Channel, connect
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.channel import Channel
+from weightline.net.network import Network
 from weightline.net.pki.identity import Role
 from weightline.protocol.messages import (
     HEARTBEAT_S,
@@ -62,7 +62,7 @@ class ControllerConnection:
         self,
         controllers: Sequence[str],
         context: SSLContext,
-        switch: PartitionSwitch,
+        network: Network,
         spec: MachineSpec,
         on_message: Callable[[ToAgent], None],
         rng: Random,
@@ -78,7 +78,7 @@ class ControllerConnection:
         self._revoked_digest = 0
         self._configured = self._controllers = tuple(controllers)
         self._context = context
-        self._switch = switch
+        self._network = network
         self._spec = spec
         self._on_message = on_message
         self._on_beat = on_beat
@@ -169,11 +169,8 @@ class ControllerConnection:
         comes second becomes the standby.
         """
         try:
-            channel = await connect(
-                address,
-                self._context,
-                lambda: Channel(_decoder, self._switch, Role.CONTROLLER),
-                CONNECT_TIMEOUT_S,
+            channel = await self._network.dial(
+                address, self._context, _decoder, Role.CONTROLLER, CONNECT_TIMEOUT_S
             )
         except OSError as error:
             self._turned_away += isinstance(error, ConnectionResetError)

@@ -3,7 +3,7 @@
 import asyncio
 
 from weightline.common.config import AgentConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
 from weightline.transfer.cores import CoreBudget
@@ -24,12 +24,12 @@ class TransferContext:
 
     loop: asyncio.AbstractEventLoop
 
-    def __init__(self, config: AgentConfig, switch: PartitionSwitch, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, network: Network, codec: Codec | None = None) -> None:
         self.config = config
         self.codec = codec
-        self.streams = Streams(Credentials(config.credentials), switch, config.encrypt_transfers)
+        self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)
-        self.origin = Origin(config.origin, switch)
+        self.origin = Origin(config.origin, network)
         self.origin_reader = OriginReader(self.origin)
         self.pool = FetchPool()
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)

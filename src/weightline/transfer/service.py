@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from weightline.common.config import AgentConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.transfer.context import TransferContext
@@ -22,10 +22,10 @@ __all__ = ["Fetch", "Transfers"]
 class Transfers:
     """Serves this machine's files to peers and fetches the ones that it lacks. Use it from the event loop."""
 
-    def __init__(self, config: AgentConfig, switch: PartitionSwitch, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, network: Network, codec: Codec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
         """An offered file was found wrong, and is no longer offered."""
-        self.context = TransferContext(config, switch, codec)
+        self.context = TransferContext(config, network, codec)
         self._uploads = Uploads(self.context, self._suspect)
         self._fetches: set[Fetch] = set()
 

@@ -11,7 +11,7 @@ from typing import Protocol
 from OpenSSL.SSL import Context
 
 from weightline.common.chunks import Buffer
-from weightline.net.partition_switch import POLL_S, PartitionSwitch
+from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
 from weightline.transfer import buffers, native, pump, tls
@@ -65,13 +65,12 @@ class Stream:
     """The other end is newer than 0.3.0."""
     _transport: Transport
 
-    def __init__(self, connection: socket.socket, switch: PartitionSwitch, timeout_s: float) -> None:
+    def __init__(self, connection: socket.socket, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
         self.received_bytes = 0
         """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
         self._socket = connection
-        self._switch = switch
         self._aborted = self._limited = False
         self._sealer: FrameCipher | None = None
         self._opener: FrameCipher | None = None
@@ -82,8 +81,7 @@ class Stream:
         self._buffer_pool: object = buffers.shared_pool()
 
     def authenticate(self, context: Context, *, client: bool) -> None:
-        self._pass_switch(sending=True)
-        self._pass_switch(sending=False)
+        self._check_open()
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
         session = tls.Session(context, self._socket, client=client)
@@ -99,9 +97,6 @@ class Stream:
     def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
         """The next frame, or None after `wait_s`."""
         self._check_open()
-        if not self._switch.can_receive:
-            time.sleep(min(wait_s, POLL_S))
-            return None
         overhead = HEADER.size + self._tag_bytes
         if len(self._incoming) < max_body_bytes + overhead:
             begun, self._incoming = self._incoming[: self._filled], buffers.take(max_body_bytes + overhead)
@@ -116,7 +111,7 @@ class Stream:
             raise PermissionError("it refused this machine's certificate")
         if size > max_body_bytes:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
-        if filled < size + overhead or not self._switch.can_receive:
+        if filled < size + overhead:
             return None
         whole = self._incoming[:filled]
         if not self._opener and filled < len(self._incoming) // 4:
@@ -159,7 +154,7 @@ class Stream:
 
     def flush(self) -> int:
         """Sends what is queued, and returns about how many bytes that was."""
-        self._pass_switch(sending=True)
+        self._check_open()
         count = 0
         while self._outgoing:
             head, body = self._outgoing.pop(0)
@@ -206,23 +201,14 @@ class Stream:
         if self._aborted:
             raise ConnectionAbortedError("the connection was given up")
 
-    def _pass_switch(self, *, sending: bool) -> None:
-        waited_s = 0.0
-        while self._aborted or not (self._switch.can_send if sending else self._switch.can_receive):
-            self._check_open()
-            if waited_s > self.timeout_s:
-                raise TimeoutError("timed out")
-            time.sleep(POLL_S)
-            waited_s += POLL_S
-
 
 class Streams:
     """Makes this agent's streams."""
 
-    def __init__(self, credentials: Credentials, switch: PartitionSwitch, encrypt: bool = True) -> None:
+    def __init__(self, credentials: Credentials, network: Network, encrypt: bool = True) -> None:
         native.library()  # If it is missing, the agent says so at its start.
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
-        self._switch = switch
+        self._network = network
 
     def connect(self, peer: Peer, timeout_s: float, cancelled: Callable[[], bool] = lambda: False) -> Stream:
         """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
@@ -249,7 +235,7 @@ class Streams:
         return self._open(connection, timeout_s, client=False)
 
     def _open(self, connection: socket.socket, timeout_s: float, *, client: bool) -> Stream:
-        stream = Stream(connection, self._switch, timeout_s)
+        stream = self._network.stream(Stream, connection, timeout_s)
         try:
             stream.authenticate(self._context.current(), client=client)
         except BaseException:

@@ -15,7 +15,6 @@ from msgspec import msgpack
 from weightline.common.node import run_until_stopped
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import MAX_MESSAGE_BYTES, Channel, frame
-from weightline.net.partition_switch import PartitionSwitch
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.messages import Heartbeat
 
@@ -36,7 +35,7 @@ class ProxyChannel(Channel[list[Event]]):
     max_backlog_bytes = 1024**3
 
     def __init__(self) -> None:
-        super().__init__(_decoder, PartitionSwitch(), None)
+        super().__init__(_decoder, None)
         self._loop = asyncio.get_running_loop()
         self._batch: list[Event] = []
         self._batch_bytes = 0

@@ -8,7 +8,7 @@ from enum import Enum, auto
 import aiohttp
 
 from weightline.common.config import ControllerConfig, MemberConfig
-from weightline.net.partition_switch import PartitionSwitch
+from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
 from weightline.records.reasons import Code, WeightlineError
 
@@ -23,15 +23,15 @@ class Sign(Enum):
     """A dead host and a broken network look the same from here."""
 
 
-async def knock(config: ControllerConfig, members: Collection[MemberConfig]) -> dict[str, Sign]:
+async def knock(
+    config: ControllerConfig, members: Collection[MemberConfig], network: Network
+) -> dict[str, Sign]:
     """At each one's API, which can be in reach when the controllers' own port is not."""
-    switch = PartitionSwitch(config.gate_file)
-    if not (switch.can_send and switch.can_receive):
-        return {member.name: Sign.NONE for member in members}
     trust = ssl.create_default_context(cafile=Credentials(config.credentials).authority)
 
     async def sign_of(member: MemberConfig) -> tuple[str, Sign]:
         try:
+            await network.route(timeout_s=0)
             async with session.get(f"{member.api}/v1/catalog", ssl=trust) as reply:
                 # It was sent no token. Any other reply is not a controller's, but perhaps a proxy's.
                 return member.name, Sign.RUNNING if reply.status == 401 else Sign.NONE

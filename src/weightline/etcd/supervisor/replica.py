@@ -32,6 +32,7 @@ from weightline.etcd.supervisor.rejoin import (
 )
 from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
 from weightline.etcd.supervisor.upkeep import Limits, keep_up
+from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.records.reasons import WeightlineError
 
@@ -63,8 +64,11 @@ def _tail_of(copy: Path) -> wal.Tail:
 class Replica:
     """One controller's replica of the catalog: its disk, its etcd process and its news to the others."""
 
-    def __init__(self, config: ControllerConfig, limits: Limits | None = None) -> None:
+    def __init__(
+        self, config: ControllerConfig, limits: Limits | None = None, network: Network = HOST_NETWORK
+    ) -> None:
         self.config = config
+        self.network = network
         self.restoration: Restoration | None = None
         """What to start from, while this controller restores."""
         self.on_news: Callable[[], None] = lambda: None

@@ -1,4 +1,4 @@
-"""A switch on a node's traffic with other nodes, so that a local cluster can be partitioned without root."""
+"""A switch on a node's traffic with other nodes."""
 
 import mmap
 
@@ -10,11 +10,9 @@ POLL_S = 0.05
 class PartitionSwitch:
     """Reads one shared byte. Cut traffic is held, not refused, as on a network that drops packets."""
 
-    def __init__(self, path: str | None = None) -> None:
-        self._flags: mmap.mmap | bytes = b"\0"
-        if path is not None:
-            with open(path, "rb") as file:
-                self._flags = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ)
+    def __init__(self, path: str) -> None:
+        with open(path, "rb") as file:
+            self._flags = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ)
 
     @property
     def can_receive(self) -> bool:

@@ -18,9 +18,9 @@ import uvloop
 from weightline.common.priority import raise_priority
 from weightline.lab.addresses import hold
 from weightline.lab.blueprint import Kind, Layout
+from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
 from weightline.lab.processes import NodeProcesses, Process
 from weightline.net.channel import split_address
-from weightline.net.partition_switch import POLL_S, PartitionSwitch
 
 _READ_BYTES = 1 << 20
 
@@ -31,7 +31,7 @@ _ANY_STATE = _ANY_COOKIE = -1
 _INODE_OFFSET = 84
 
 
-class Switch:
+class EtcdForwarder:
     """A TCP proxy between etcd members that holds back the traffic of a node that is cut off."""
 
     def __init__(self, layout: Layout) -> None:
@@ -145,4 +145,4 @@ def _has_open(pid: int, link: str) -> bool:
 if __name__ == "__main__":
     # It carries the catalog's own traffic.
     raise_priority()
-    uvloop.run(Switch(Layout(sys.argv[1])).run())
+    uvloop.run(EtcdForwarder(Layout(sys.argv[1])).run())
