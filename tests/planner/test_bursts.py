@@ -157,3 +157,12 @@ def test_a_spare_that_its_agent_declines_is_replaced():
     bench.step(0.1)
     (replacement,) = bench.fetching("a:1") - used
     assert replacement != spare
+
+
+def test_spares_are_kept_while_most_machines_still_wait_for_their_first_bytes():
+    bench, used, spares = cold_burst(40)
+    waiting = CopyWork("a:1", Phase.FETCHING, 0, GB, reason=Reason(Code.STALLED, "waiting for bytes from m1"))
+    for machine in sorted(used)[10:]:
+        bench.planner.heard(Report(machine, 1, 2, 0, 0, work=(waiting,)), bench.now)
+    bench.step(1.0)
+    assert bench.fetching("a:1") == used | spares

@@ -87,16 +87,20 @@ class BurstPrefetcher:
         return True
 
     def _spares(self, version: VersionState, now: float) -> tuple[int, int]:
-        """Spare slots to keep for the starts that wait, and how many of them are still worth beginning."""
-        awaited = [fetch for fetch in version.fetches.values() if fetch.waiting and not fetch.blocked]
+        """Spare slots to keep for the starts that wait, and how many of them are still worth beginning.
+
+        A blocked fetch keeps its spares, since in a deep tree most machines wait for their first bytes.
+        """
+        awaited = [fetch for fetch in version.fetches.values() if fetch.waiting]
         if not awaited or Feature.SPARES in self._without:
             return 0, 0
         rates = self._index.rates
         fetch_s = rates.fetch_s(version)
-        early = sum(fetch.ready_at - now > (1 - _NEARLY_DONE_SHARE) * fetch_s for fetch in awaited)
+        moving = [fetch for fetch in awaited if not fetch.blocked]
+        early = sum(fetch.ready_at - now > (1 - _NEARLY_DONE_SHARE) * fetch_s for fetch in moving)
         lag_s = max(LEAST_LAG_S, _HORIZON_FETCH_TIMES * fetch_s) if rates.known else math.inf
         # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
-        lagging = any(fetch.ready_at - now > lag_s for fetch in awaited)
+        lagging = any(fetch.ready_at - now > lag_s for fetch in moving)
         slots_each = max(len(fetch.waiting) for fetch in awaited)
         keep, begin = (max(round(_SPARE_SHARE * count), lagging) for count in (len(awaited), early))
         return max(1, keep) * slots_each, begin * slots_each
