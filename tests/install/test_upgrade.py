@@ -3,7 +3,10 @@
 import json
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -12,7 +15,9 @@ from msgspec import msgpack
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
+from weightline.cli.deployments import scale
 from weightline.etcd import codec
+from weightline.records.reasons import WeightlineError
 
 RELEASES = {"0.3.0": "2a279bf"}
 MACHINES = ("gpu1", "gpu2")
@@ -110,6 +115,30 @@ def check_it_serves(cluster: RealCluster, version: str) -> None:
         eventually(lambda: all(client.get_start(each["id"]).state == "stopped" for each in starts))
 
 
+def check_a_count_undoes_no_release(cluster: RealCluster) -> None:
+    """One thread runs `weightline scale --replicas 0` without a pause, while another sets releases."""
+    done = threading.Event()
+
+    def autoscale() -> None:
+        while not done.is_set():
+            scale("raced", replicas=0, cluster=cluster.setup / "cluster.json")
+
+    with cluster.client() as client, ThreadPoolExecutor(1) as thread:
+        client.scale("raced", "cold:1", 0)
+        autoscaler = thread.submit(autoscale)
+        try:
+            for turn in range(20):
+                client.scale("raced", "cold:1", 0, labels={"turn": str(turn)})
+                time.sleep(0.03)
+                assert client.get_deployment("raced").labels == {"turn": str(turn)}
+        finally:
+            done.set()
+        autoscaler.result()
+        with pytest.raises(WeightlineError, match="has changed since it was read"):
+            client.update_deployment("raced", if_match="stale", replicas=1)
+        client.delete_deployment("raced")
+
+
 def test_a_stopped_cluster_opens_whole(old: RealCluster) -> None:
     before, files, servers = stored(old), inodes(old), server_ids(old)
     assert len(files) >= 8 and len(servers) == 2
@@ -144,14 +173,17 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
     versions = stored(old)["versions"]
 
     old.release = None
+    with pytest.raises(WeightlineError, match="upgrade a controller first"):
+        scale("demo", replicas=2, cluster=old.setup / "cluster.json")
     for surge, name in enumerate(old.controllers, 1):
         assert stored_formats(old) == {1}
-        scaled = json.loads(old.run("scale", "demo", "--max-surge", surge, "--json"))
-        assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
         old.stop(name)
         old.start("controller", name)
         old.await_voters()
         old.await_ready(*MACHINES)
+        check_a_count_undoes_no_release(old)
+        scaled = json.loads(old.run("scale", "demo", "--max-surge", surge, "--json"))
+        assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
         check_it_serves(old, "idle:1")
     eventually(lambda: stored_formats(old) == {2})
     old.stop("gpu1")

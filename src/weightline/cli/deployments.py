@@ -4,8 +4,6 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from msgspec.structs import asdict
-
 from weightline.cli.options import (
     ClusterOption,
     Flag,
@@ -19,9 +17,8 @@ from weightline.cli.options import (
 from weightline.cli.output import format_counts, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
-from weightline.records.deployments import DeploymentChanges, RollLimits
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import ENDED_STATES, StartSpec
+from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, Page
 
 
@@ -87,13 +84,11 @@ def scale(
     try:
         deployment = client.update_deployment(name, create=True, **changes)
     except WeightlineError as error:
-        upgrading = error.reason.cause == "upgrade_unfinished" or error.reason.code is Code.METHOD_NOT_ALLOWED
-        if not upgrading:
+        if error.reason.code is not Code.METHOD_NOT_ALLOWED:
             raise
-        if wait or with_:
-            message = f"{'--wait' if wait else '--with'} needs every controller to be upgraded"
-            raise WeightlineError(Code.CONFLICT, message) from None
-        deployment = _replace_whole(client, name, DeploymentChanges(**changes))
+        # Merging the change here and sending the whole could undo a release that somebody set meanwhile.
+        message = "no controller that answers can change a part of a deployment; upgrade a controller first"
+        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
     if wait:
         deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
     return print_json(deployment) if json else _table([deployment])
@@ -109,21 +104,6 @@ def deployments(
         print_json(Page(found) if name is None else found[0])
     else:
         _table(found)
-
-
-def _replace_whole(client: Client, name: str, changes: DeploymentChanges) -> DeploymentView:
-    """Merges here, so that `scale` works while some controller is too old to apply a partial update."""
-    if old := next((each for each in client.deployments() if each.name == name), None):
-        spec, replicas, limits = changes.applied_to(
-            StartSpec(old.version, old.gpus, old.runtime, old.params, old.labels),
-            old.replicas,
-            RollLimits(old.max_surge, old.max_unavailable, old.drain_s),
-            client.get_version(old.version).gpus,
-        )
-    else:
-        spec, replicas, limits = changes.as_new(name)
-    release = {field: getattr(spec, field) for field in ("gpus", "runtime", "params", "labels")}
-    return client.scale(name, spec.version, replicas, **release, **asdict(limits))
 
 
 def _edits(option: str, words: list[str]) -> dict[str, str | None]:

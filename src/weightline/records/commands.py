@@ -66,11 +66,11 @@ class SetDeployment(Data, tag=True):
     replicas: int
     limits: RollLimits
     if_match: tuple[str, ...] | None = None
-    """Refuses the command unless the deployment's etag is among these, or "*" is. It needs format 2."""
+    """Refuses the command unless the deployment's etag is among these, or "*" is. It needs level 2."""
 
 
 class ChangeDeployment(Data, tag=True):
-    """A partial update. It needs format 2."""
+    """A partial update. It needs a leader of level 2."""
 
     name: str
     changes: DeploymentChanges

@@ -58,9 +58,7 @@ async def set_deployment(
     check_name("deployment", name)
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
     limits.check()
-    command = SetDeployment(
-        name, await spec_of(api, body), body.replicas, limits, await _if_match(api, request)
-    )
+    command = SetDeployment(name, await spec_of(api, body), body.replicas, limits, _if_match(request))
     await api.core.submit(command, body.key or key)
     return api.render.deployment(_find(api, name))
 
@@ -75,14 +73,13 @@ async def change_deployment(
     """
     if query.create:
         check_name("deployment", name)
-    await api.require_upgrade("a partial update")
     fields = asdict(body)
     del fields["key"]
     if isinstance(body.params, dict):
         fields["params"] = {
             param: None if value is None else str(value) for param, value in body.params.items()
         }
-    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, await _if_match(api, request))
+    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, _if_match(request))
     await api.core.submit(command, body.key or key)
     return api.render.deployment(_find(api, name))
 
@@ -90,15 +87,14 @@ async def change_deployment(
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
 async def delete_deployment(api: Api, name: str, key: str | None, request: web.Request) -> Page[StartView]:
     """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
-    outcome = await api.core.submit(DeleteDeployment(name, await _if_match(api, request)), key)
+    outcome = await api.core.submit(DeleteDeployment(name, _if_match(request)), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
 
 
-async def _if_match(api: Api, request: web.Request) -> tuple[str, ...] | None:
+def _if_match(request: web.Request) -> tuple[str, ...] | None:
     """The header's tags, whether or not they are quoted. A proxy that compresses marks them as weak."""
     if "If-Match" not in request.headers:
         return None
-    await api.require_upgrade("If-Match")
     tags = ",".join(request.headers.getall("If-Match")).split(",")
     return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
 
