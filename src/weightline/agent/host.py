@@ -5,15 +5,40 @@ from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
 
 def host_id(root: Path) -> str:
     """Two agent processes have the same one exactly if the later can find the earlier's servers.
 
     That takes the same running kernel, the same PID namespace and the same store.
     """
-    boot = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    boot = BOOT_ID.read_bytes()
     namespace = os.stat("/proc/self/ns/pid").st_ino
     return sha256(b"%s %d %s" % (boot, namespace, bytes(root))).hexdigest()[:16]
+
+
+def hardware_id(root: Path, classes: Path = Path("/sys/class")) -> str:
+    """Stays the same through a reboot, but does not pass to a clone.
+
+    A disk image keeps the store's inode number but runs on other hardware, and a copy of the files gets
+    another number. A host that shows no hardware gets a new id at each boot, so it is never mistaken.
+    """
+    hardware = _read(classes / "dmi/id/product_uuid")
+    cards = [
+        (int(_read(card / "ifindex") or 0), _read(card / "address"))
+        for card in classes.glob("net/*")
+        if (card / "device").exists() and _read(card / "addr_assign_type") == b"0"
+    ]
+    # The first card with a permanent address, since clouds add and remove later ones.
+    hardware += min(cards, default=(0, b""))[1]
+    return sha256(b"%s %d" % (hardware or BOOT_ID.read_bytes(), root.stat().st_ino)).hexdigest()[:16]
+
+
+def _read(file: Path) -> bytes:
+    with suppress(OSError):
+        return file.read_bytes().strip()
+    return b""
 
 
 def default_memory_bytes() -> int:

@@ -34,6 +34,8 @@ class MachineSpec(Data):
     """The names that a start must give under `with`, for each runtime that needs some."""
     kubernetes: bool = False
     """Kubernetes owns its GPUs, so it takes Pods' starts and no others."""
+    hardware_id: str = ""
+    """Outlasts a reboot, and differs between a machine and its clone."""
 
 
 class Node(Data):

@@ -130,7 +130,7 @@ def register(fleet: Fleet, process: str, key: str = "key-m0", **spec) -> Reason 
 def hosted() -> tuple[Fleet, Start]:
     """m0 runs a start, and its agent says which host it is on."""
     fleet = serving(1, 1)
-    assert register(fleet, "first", host_id="original") is None
+    assert register(fleet, "first", host_id="original", hardware_id="board") is None
     return fleet, fleet.running()[0]
 
 
@@ -187,16 +187,38 @@ def test_a_clone_cannot_take_the_name_of_a_machine_with_servers_while_its_agent_
     assert not fleet.scheduler.notices(fleet.now)
 
 
-def test_a_clone_at_the_same_address_is_told_from_a_reboot_once_both_were_seen():
+@pytest.mark.parametrize("hardware", ["other board", ""])
+def test_a_clone_at_the_same_address_is_not_taken_for_a_reboot(hardware):
+    fleet, start = hosted()
+    end_agent(fleet)
+    refusal = register(fleet, "twin", host_id="clone", hardware_id=hardware)
+    assert refusal and refusal.cause == "key_shared"
+    assert register(fleet, "upgraded", host_id="original", hardware_id="board") is None
+    fleet.run(1)
+    assert fleet.latest(start).state is State.RUNNING
+    assert "m0" in fleet.scheduler.notices(fleet.now)[0]
+
+
+def test_a_clone_with_the_same_address_and_hardware_is_known_once_both_were_seen():
     fleet, _ = hosted()
     for _ in range(6):
-        assert register(fleet, "twin", host_id="clone").code is Code.NAME_IN_USE
+        assert register(fleet, "twin", host_id="clone", hardware_id="board").code is Code.NAME_IN_USE
         fleet.run(1)
     end_agent(fleet)
-    assert register(fleet, "twin", host_id="clone").cause == "key_shared"
+    assert register(fleet, "twin", host_id="clone", hardware_id="board").cause == "key_shared"
 
 
-@pytest.mark.parametrize("spec", [{"host_id": "rebooted"}, {"host_id": "original", "peer_address": "new:1"}])
+def test_an_agent_that_states_no_hardware_can_be_upgraded_in_a_new_container():
+    fleet = serving(1, 1)
+    assert register(fleet, "first", host_id="container") is None
+    end_agent(fleet)
+    assert register(fleet, "second", host_id="new container", hardware_id="board") is None
+
+
+@pytest.mark.parametrize(
+    "spec",
+    [{"host_id": "rebooted", "hardware_id": "board"}, {"host_id": "original", "peer_address": "new:1"}],
+)
 def test_a_reboot_or_a_new_address_alone_is_no_clone(spec):
     fleet, _ = hosted()
     assert register(fleet, "second", **spec).code is Code.NAME_IN_USE

@@ -103,8 +103,7 @@ class Registrations:
         """Raises unless a new process with this spec may replace the known one."""
         cache = self._cache
         if _is_other_host(known.spec, spec):
-            # Another host at the same address is the machine after a reboot, unless both were seen at once.
-            doubtful = spec.peer_address != known.spec.peer_address or spec.peer_address == known.rival
+            doubtful = not _could_be_a_reboot(known.spec, spec) or spec.peer_address == known.rival
             starts = cache.state.starts_on[known.name].values()
             if taken or (doubtful and any(start.state is not State.QUEUED for start in starts)):
                 refused = self._refused.setdefault(known.name, _Refused(cache.working_s, cache.working_s))
@@ -129,10 +128,15 @@ def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:
     return bool(known.host_id and new.host_id) and known.host_id != new.host_id
 
 
+def _could_be_a_reboot(known: MachineSpec, new: MachineSpec) -> bool:
+    """An agent of 0.4.0 states no hardware, so its successor is judged by the address alone."""
+    return new.peer_address == known.peer_address and known.hardware_id in ("", new.hardware_id)
+
+
 def _clash(machine: Machine, address: str) -> str:
     return (
         f"an agent at {address} uses the key of machine {machine.name}, which is at "
         f"{machine.spec.peer_address}. If it is a clone, delete its credentials folder and enrol it under "
-        f"its own name. If {machine.name} has rebooted with a new address, "
+        f"its own name. If {machine.name} has rebooted with a new address or hardware, "
         f"`weightline declare-dead {machine.name}` lets it in"
     )
