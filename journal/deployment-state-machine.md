@@ -44,3 +44,16 @@ commits it as the start's reason, at most 250 a step, because a router that foll
 replacement has crashed too. The release before is kept until half the replicas have run for ten minutes. A server that crashes less often is replaced.
 
 **An edited runtime begins no roll.** The old definition is gone, so a slip in the file would roll every deployment to something with no way back.
+
+## Partial updates during an upgrade
+A leader of 0.3.0 can only replace a deployment whole. So until every controller was new, `scale` read the deployment, merged its change and sent it all back.
+A test with one thread scaling and one releasing lost its second release that way.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse partial updates until the upgrade is over | Right, but an autoscaler would be stopped for as long as an operator pauses |
+| Derive the request's key from the state that was read, so that the old leader refuses the second writer | It orders only writers that do the same, and a plain `PUT` does not |
+| Let a new controller always take the lead | One that is slow would lose and retake it without end, and a trial controller would lead at once |
+| **A new controller takes the lead when it holds a command that the leader is too old for** | Chosen. The fence already makes any takeover safe, and the record that results is one that 0.3.0 reads |
+
+With no new controller at all, `scale` is refused. The command line of 0.3.0 still sends the whole state, which no controller can tell from a deliberate `PUT`.

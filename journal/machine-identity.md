@@ -15,10 +15,18 @@ A clone has every file of the original, so no stored identifier can tell them ap
 | Refuse only while the first agent is heard, as 0.3.0 did | The clone wins whenever the first agent restarts |
 | **Boot id, PID namespace and store path, with the address** | Chosen. The first three are the same exactly when the new process can see the old one's servers |
 
-Another host at the same address is taken for a reboot. Another host at another address is refused while the machine has placed starts,
-since nobody can know whether they run. That costs a machine that reboots onto a new address up to `dead_after_s`.
-A clone at the same address is known only once it has been refused for 4 s while the original was heard. One refusal is not
-enough, because a process that has just ended can count as heard for about 2 s.
+Another host is refused while the machine has placed starts, since nobody can know whether they run, unless it shows that it is the same machine after a reboot.
+In 0.4.0 the same address was proof enough. But a clone has the original's configuration, and so often its address, and it then reported the original's servers as gone.
+
+| Proof of a reboot | Why not, or why |
+|---|---|
+| None: always wait for the declared death | Right, but every unplanned reboot would idle a machine for five minutes |
+| A counter that the agent keeps writing to its disk | An image taken while the agent is stopped has the latest count, and the servers still run |
+| The board's UUID | Only root may read it, and a copy of the files on one host shares it |
+| **The address, the board's UUID, the first card's permanent address and the store's inode number** | Chosen. An image changes the hardware, and a copy of the files changes the inode |
+
+A missing proof costs up to `dead_after_s`, and never a wrong answer. A clone that shares all four is the same machine as far as any program on it can tell.
+It is known once it has been refused for 4 s while the original was heard. One refusal is not enough, because a process that has just ended can count as heard for about 2 s.
 
 ## Keeping an end final
 Adoption exists for servers that a restored catalog does not know. It could not tell those from servers whose end it had forgotten.
