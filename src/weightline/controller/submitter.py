@@ -82,7 +82,7 @@ class Submitter:
     def _send(self, submit: Submit) -> None:
         if fence := self._catalog.fence:
             # A controller that sends itself a command while another leads will take the lead for it.
-            understood = is_understood(submit.command, fence.leader, self._catalog, self._mesh)
+            understood = is_understood(submit.command, self._catalog, self._mesh)
             self._mesh.send(fence.leader if understood else self._mesh.name, submit)
 
     async def _look_up(self, ids: tuple[str, ...]) -> tuple[Start, ...]:

@@ -45,16 +45,13 @@ WATCH_S = 0.025
 log = logging.getLogger(__name__)
 
 
-def is_understood(command: Command, leader: str, catalog: Catalog, mesh: Mesh) -> bool:
+def is_understood(command: Command, catalog: Catalog, mesh: Mesh) -> bool:
     """Whether the leader can apply the command. One of level 1 knows no partial or conditional update."""
     conditional = isinstance(command, SetDeployment | DeleteDeployment) and command.if_match is not None
-    if (
-        catalog.format > 1
-        or leader == mesh.name
-        or not (conditional or isinstance(command, ChangeDeployment))
-    ):
+    if catalog.format > 1 or not (conditional or isinstance(command, ChangeDeployment)):
         return True
-    return leader in mesh.pulses and mesh.pulses[leader].replica.level > 1
+    leader = catalog.fence.leader if catalog.fence else mesh.name
+    return leader == mesh.name or (leader in mesh.pulses and mesh.pulses[leader].replica.level > 1)
 
 
 class Leadership:
@@ -109,11 +106,8 @@ class Leadership:
     def submit(self, sender: str, submit: Submit) -> None:
         if self._term:
             self._term.submit(submit, lambda *decided: self._mesh.send(sender, Decided(submit.id, *decided)))
-        elif fence := self._catalog.fence:
-            if sender == self._mesh.name and not is_understood(
-                submit.command, fence.leader, self._catalog, self._mesh
-            ):
-                self._needed_until_s = self._clock.awake_s + CAMPAIGN_TIMEOUT_S
+        elif sender == self._mesh.name and not is_understood(submit.command, self._catalog, self._mesh):
+            self._needed_until_s = self._clock.awake_s + CAMPAIGN_TIMEOUT_S
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog, now = self._catalog, self._clock.now()
