@@ -28,6 +28,7 @@ from weightline.client import Client
 from weightline.common import config
 from weightline.controller import api
 from weightline.controller.core import Core
+from weightline.controller.surroundings import Surroundings
 from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
 from weightline.records.catalog import Fence, Record
@@ -81,7 +82,7 @@ async def commit(core: Core, changes: list[Record]) -> None:
 async def serve(path: Path, machines: int, ready, longest_stall_s) -> None:
     settings = config.load(path, config.ControllerConfig)
     allow_bootstrap(settings)
-    core = Core(settings)
+    core = Core(settings, Surroundings.real(settings))
     core.catalog.on_change = lambda transitions: None
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(core.replica.run())

@@ -1,24 +1,30 @@
 """One wrong wall clock must change nothing."""
 
-from types import SimpleNamespace
+from dataclasses import dataclass
 
 import pytest
 
-from weightline.controller import clock as module
-from weightline.controller.clock import TICK_S, Clock
+from weightline.controller.clock import MAX_LOST_S, TICK_S, Clock
 
 TRUE_S = 1_800_000_000.0
 DAY_S = 86_400.0
 
 
+@dataclass
+class Host:
+    elapsed_s: float = 0.0
+    error_s: float = 0.0
+
+    def monotonic(self) -> float:
+        return self.elapsed_s
+
+    def time(self) -> float:
+        return TRUE_S + self.elapsed_s + self.error_s
+
+
 @pytest.fixture
-def host(monkeypatch):
-    host = SimpleNamespace(elapsed_s=0.0, error_s=0.0)
-    time = SimpleNamespace(
-        monotonic=lambda: host.elapsed_s, time=lambda: TRUE_S + host.elapsed_s + host.error_s
-    )
-    monkeypatch.setattr(module, "time", time)
-    return host
+def host():
+    return Host()
 
 
 def error_after(seconds: float, clock: Clock, host, others: list[float]) -> float:
@@ -35,25 +41,25 @@ def error_after(seconds: float, clock: Clock, host, others: list[float]) -> floa
 @pytest.mark.parametrize("others", [[0.0], [0.0, 0.0], [0.0, 0.0, DAY_S, 0.0]])
 def test_a_controller_that_starts_with_a_wrong_clock_takes_the_others_time(host, error_s, others):
     host.error_s = error_s
-    assert error_after(3, Clock(), host, others) == 0
+    assert error_after(3, Clock(host=host), host, others) == 0
 
 
 def test_neither_one_wrong_peer_nor_delayed_readings_move_it(host):
-    clock = Clock()
+    clock = Clock(host=host)
     assert error_after(10, clock, host, [DAY_S, 0.0]) == 0
     assert error_after(1, clock, host, [-60.0, -60.0]) == 0
 
 
 def test_it_follows_when_all_clocks_are_put_right(host):
     host.error_s = DAY_S
-    clock = Clock()
+    clock = Clock(host=host)
     assert error_after(3, clock, host, [DAY_S, DAY_S]) == DAY_S
     host.error_s = 0.0
     assert error_after(3, clock, host, [0.0, 0.0]) == 0
 
 
 def test_readings_that_keep_arriving_late_do_not_move_it(host):
-    clock, sent_s = Clock(), 0.0
+    clock, sent_s = Clock(host=host), 0.0
     for _ in range(round(20 / TICK_S)):
         host.elapsed_s += TICK_S
         clock.tick()
@@ -65,11 +71,11 @@ def test_readings_that_keep_arriving_late_do_not_move_it(host):
 
 
 def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
-    clock = Clock()
+    clock = Clock(host=host)
     host.elapsed_s += 14
-    assert clock.lost_s == module.MAX_LOST_S
+    assert clock.lost_s == MAX_LOST_S
     error_after(4, clock, host, [])
-    assert 1 < clock.lost_s < module.MAX_LOST_S
+    assert 1 < clock.lost_s < MAX_LOST_S
     error_after(7, clock, host, [])
     assert clock.lost_s == 0
 
@@ -78,6 +84,6 @@ def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
 def test_time_spent_waiting_for_a_core_is_not_held_against_others_but_some_time_always_is(
     host, denied_share, awake_s
 ):
-    clock = Clock(lambda: 50 + denied_share * host.elapsed_s)
+    clock = Clock(lambda: 50 + denied_share * host.elapsed_s, host)
     assert error_after(10, clock, host, [0.0, 0.0]) == 0
     assert clock.awake_s == pytest.approx(awake_s)

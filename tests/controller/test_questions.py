@@ -1,6 +1,7 @@
 """Asking an agent that is changing controller."""
 
 import asyncio
+from random import Random
 from types import SimpleNamespace
 
 from weightline.controller.sessions.questions import Questions
@@ -11,7 +12,7 @@ from weightline.protocol.messages import Answer, ReadLogs
 async def test_a_question_follows_an_agent_that_moves():
     telemetry, sent = Telemetry(), asyncio.Queue()
     questions = Questions(
-        SimpleNamespace(send=lambda *call: sent.put_nowait(call)), SimpleNamespace(), telemetry
+        SimpleNamespace(send=lambda *call: sent.put_nowait(call)), SimpleNamespace(), telemetry, Random(0)
     )
     for controller in ("c0", "c1"):
         telemetry.set_relaying(controller, True, 0)

@@ -3,9 +3,8 @@
 import asyncio
 import contextvars
 from collections.abc import Callable, Sequence
-from types import SimpleNamespace
 
-from tests.simulation.clockwork import PROCESS
+from tests.simulation.clockwork import Process
 from tests.simulation.network import RETRY_S, Network
 from weightline.catalog.catalog import Catalog
 from weightline.etcd.client import UnavailableError
@@ -46,10 +45,10 @@ class Consensus:
 class FakeCatalog(Catalog):
     """The real mirror, fed from `Consensus`."""
 
-    def __init__(self, consensus: Consensus, replica: SimpleNamespace) -> None:
+    def __init__(self, consensus: Consensus, replica: object, process: Process) -> None:
         super().__init__(replica)
         self._consensus = consensus
-        self._process = PROCESS.get()
+        self._process = process
 
     async def run(self) -> None:
         consensus, news = self._consensus, asyncio.Event()

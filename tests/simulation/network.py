@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from random import Random
 
-from tests.simulation.clockwork import PROCESS, Process
+from tests.simulation.clockwork import PROCESS, FakeTimeLoop, Process
 from weightline.net.pki.identity import Role
 
 RETRY_S = 0.1
@@ -25,14 +25,14 @@ class Network:
     def passes(self, sender: Process, receiver: Process) -> bool:
         return sender.can_send and receiver.can_receive and (sender.node, receiver.node) not in self.severed
 
-    async def serve(self, node: str, address: str, credentials: object, make: Callable[[], asyncio.Protocol]):
-        self.listeners[node] = PROCESS.get(), make
+    async def serve(self, address: str, make: Callable[[], asyncio.Protocol]) -> None:
+        self.listeners[address] = PROCESS.get(), make
 
     async def create_connection(self, make, host: str, port: int) -> tuple["_End", asyncio.Protocol]:
         caller = PROCESS.get()
         while True:
             await asyncio.sleep(self.delay_s())
-            server, accept = self.listeners.get(host, (None, None))
+            server, accept = self.listeners.get(f"{host}:{port}", (None, None))
             if server is None or server.dead:
                 raise ConnectionRefusedError
             if self.passes(caller, server) and self.passes(server, caller) and not server.paused:
@@ -59,6 +59,14 @@ class Network:
             end = self.rng.choice(live)
             end.in_flight.clear()
             end.close()
+
+
+class NetworkLoop(FakeTimeLoop):
+    """An event loop whose connections go through a simulated network."""
+
+    def __init__(self, network: Network) -> None:
+        super().__init__()
+        self.create_connection, self.start_tls = network.create_connection, network.start_tls
 
 
 class _End:

@@ -1,12 +1,10 @@
 """The real controller and the real agent logic, each as a process of the simulation."""
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
 from copy import deepcopy
+from functools import partial
 from random import Random
 from types import SimpleNamespace
-from unittest.mock import patch
 
 from tests.simulation.catalog import Consensus, FakeCatalog
 from tests.simulation.clockwork import Process
@@ -14,9 +12,10 @@ from tests.simulation.referee import Referee
 from tests.support.fake_agent import FakeAgent
 from tests.support.fake_disk import FakeDisk
 from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
+from weightline.controller.clock import Clock
 from weightline.controller.core import Core
-from weightline.etcd.gossip import Membership, ReplicaNews
-from weightline.etcd.gossip import ReplicaPhase as ReplicaPhase
+from weightline.controller.surroundings import Surroundings
+from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.lab.cuts.network import SwitchedNetwork
 from weightline.policy.agent import events
@@ -32,54 +31,37 @@ DEAD_AFTER_S = 6.0
 GPUS = 2
 DISK_BYTES = 400_000_000
 MEMBERS = tuple(
-    MemberConfig(name=name, api="https://api", address=f"{name}:1", etcd_client="etcd:1", etcd_peer="etcd:2")
-    for name in ("c0", "c1", "c2")
+    MemberConfig(
+        name=f"c{index}",
+        api="https://api",
+        address=f"10.0.0.{index}:1",
+        etcd_client="etcd:1",
+        etcd_peer="etcd:2",
+    )
+    for index in range(3)
 )
 
 
-@contextmanager
-def simulated_surroundings(consensus: Consensus, rng: Random) -> Iterator[None]:
-    """Replaces everything through which a controller touches the world."""
-    loop = asyncio.get_running_loop()
-    loop.create_connection = consensus.network.create_connection
-    loop.start_tls = consensus.network.start_tls
-    news = ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
-    replica = {
-        "members": MEMBERS,
-        "barred": (),
-        "slow": frozenset(),
-        "limits": Limits(),
-        "run": asyncio.Event().wait,
-        "describe": lambda: news,
-        "hear": lambda *_: None,
-    }
-    secrets = SimpleNamespace(randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex())
-    idle = SimpleNamespace(run=replica["run"], catalog_changed=lambda _: None)
-    stand_ins = {
-        "core.Replica": lambda config, network: SimpleNamespace(**replica),
-        "core.Catalog": lambda replica: FakeCatalog(consensus, replica),
-        # The simulation has no origin.
-        **dict.fromkeys(("core.Recovery", "core.Audit", "core.OriginProbe"), lambda *_: idle),
-        "core.Origin": lambda *_: SimpleNamespace(bucket=None, copies=None),
-        "core.Credentials": lambda _: SimpleNamespace(server_context=object, client_context=object),
-        "sessions.tls_proxies.serve": consensus.network.serve,
-        "clock.time": SimpleNamespace(
-            monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2)
-        ),
-        "leader.leadership.Random": lambda: Random(rng.random()),
-        "submitter.secrets": secrets,
-        "sessions.questions.secrets": secrets,
-    }
-    with ExitStack() as stack:
-        stack.enter_context(patch("weightline.net.lookup.is_numeric", bool))
-        for name, stand_in in stand_ins.items():
-            stack.enter_context(patch(f"weightline.controller.{name}", stand_in))
-        yield
+class IdleReplica:
+    """Stands for the supervisor of an etcd member, of which the simulation has none."""
+
+    members, barred, slow, limits = MEMBERS, (), frozenset(), Limits()
+
+    async def run(self) -> None:
+        await asyncio.Event().wait()
+
+    def describe(self) -> ReplicaNews:
+        return ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
+
+    def hear(self, name: str, news: ReplicaNews) -> None:
+        pass
 
 
 class Controller:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, rng: Random, consensus: Consensus) -> None:
         self.name = name
+        self._rng = rng
+        self._consensus = consensus
         self.boot()
 
     def boot(self) -> None:
@@ -96,8 +78,20 @@ class Controller:
             link_bytes_per_s=200_000_000,
         )
         self.process = Process(self.name)
-        self.core = self.process.context.run(Core, config, network=SwitchedNetwork(self.process))
-        self.process.spawn(self.core.run()).add_done_callback(asyncio.Task.result)
+        self.core = self.process.context.run(Core, config, self._surroundings(config))
+        self.process.spawn(self.core.run_scheduling()).add_done_callback(asyncio.Task.result)
+
+    def _surroundings(self, config: ControllerConfig) -> Surroundings:
+        loop, rng = asyncio.get_running_loop(), self._rng
+        host = SimpleNamespace(monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2))
+        return Surroundings(
+            clock=Clock(host=host),
+            rng=rng,
+            catalog=FakeCatalog(self._consensus, IdleReplica(), self.process),
+            network=SwitchedNetwork(self.process),
+            credentials=SimpleNamespace(client_context=object),
+            listen=partial(self._consensus.network.serve, config.member.address),
+        )
 
 
 class Machine:

@@ -6,13 +6,15 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
+from types import SimpleNamespace
 
 from tests.simulation.catalog import Consensus
-from tests.simulation.clockwork import FakeTimeLoop
-from tests.simulation.network import Network
-from tests.simulation.nodes import MEMBERS, Controller, Machine, simulated_surroundings
+from tests.simulation.network import Network, NetworkLoop
+from tests.simulation.nodes import MEMBERS, Controller, Machine
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import manifest_of
+from weightline.controller import submitter
+from weightline.controller.leader import leadership
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
@@ -45,20 +47,19 @@ class World:
         self._wanted_replicas = 0
 
     async def run(self) -> None:
-        with simulated_surroundings(self.consensus, self.rng):
-            self.controllers = [Controller(member.name) for member in MEMBERS]
-            self.machines = [Machine(f"m{index}", self.rng, self.referee) for index in range(MACHINES)]
-            for manifest in MANIFESTS:
-                await self._insist(commands.SaveVersion(manifest, gpus=1))
-            await self._until("all machines join", lambda: len(self.referee.state.machines) == MACHINES)
-            async with asyncio.TaskGroup() as storm:
-                storm.create_task(self._autoscale())
-                storm.create_task(self._repeat(storm, self._race_to_publish, 8.0))
-                storm.create_task(self._repeat(storm, self._read, 0.2))
-                storm.create_task(self._repeat(storm, self._request, self.rng.uniform(0.1, 0.6)))
-                storm.create_task(self._repeat(storm, self._fault, self.rng.uniform(0.5, 3.0)))
-            self.consensus.is_flaky = False
-            await self._converge()
+        self.controllers = [Controller(member.name, self.rng, self.consensus) for member in MEMBERS]
+        self.machines = [Machine(f"m{index}", self.rng, self.referee) for index in range(MACHINES)]
+        for manifest in MANIFESTS:
+            await self._insist(commands.SaveVersion(manifest, gpus=1))
+        await self._until("all machines join", lambda: len(self.referee.state.machines) == MACHINES)
+        async with asyncio.TaskGroup() as storm:
+            storm.create_task(self._autoscale())
+            storm.create_task(self._repeat(storm, self._race_to_publish, 8.0))
+            storm.create_task(self._repeat(storm, self._read, 0.2))
+            storm.create_task(self._repeat(storm, self._request, self.rng.uniform(0.1, 0.6)))
+            storm.create_task(self._repeat(storm, self._fault, self.rng.uniform(0.5, 3.0)))
+        self.consensus.is_flaky = False
+        await self._converge()
 
     async def _repeat(self, group: asyncio.TaskGroup, work: Callable, mean_gap_s: float) -> None:
         elapsed_s = 0.0
@@ -252,7 +253,13 @@ class World:
 
 def simulate(seed: int) -> Counter[str]:
     """Raises on the first broken invariant or logged error. Returns counts of what happened."""
-    loop, world = FakeTimeLoop(), World(seed)
+    world = World(seed)
+    loop = NetworkLoop(world.network)
+    rng = world.rng
+    leadership.Random = lambda: Random(rng.random())
+    submitter.secrets = SimpleNamespace(
+        randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex()
+    )
     failures: list[BaseException] = []
 
     def fail(error: BaseException) -> None:

@@ -4,7 +4,7 @@ import logging
 import statistics
 import time
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 TICK_S = 0.1
 MAX_TICK_S = 0.25
@@ -25,6 +25,14 @@ FORGET_LOST = 0.5
 log = logging.getLogger(__name__)
 
 
+class HostClocks(Protocol):
+    """The machine's own two clocks, as the `time` module has them."""
+
+    def time(self) -> float: ...
+
+    def monotonic(self) -> float: ...
+
+
 class _Reading(NamedTuple):
     head_start_s: float
     """How much longer than this controller the other has been running."""
@@ -36,12 +44,13 @@ class _Reading(NamedTuple):
 class Clock:
     """Gives Unix time for stamping records, and two clocks that are never set, for timing."""
 
-    def __init__(self, denied_s: Callable[[], float] = lambda: 0.0) -> None:
+    def __init__(self, denied_s: Callable[[], float] = lambda: 0.0, host: HostClocks = time) -> None:
         """`denied_s` is how long this thread has waited for a core so far."""
+        self._host = host
         self._read_denied_s = denied_s
         self._denied_s = denied_s()
-        self._wall_offset = time.time() - time.monotonic()
-        self._ticked_at = time.monotonic()
+        self._wall_offset = self._host.time() - self._host.monotonic()
+        self._ticked_at = self._host.monotonic()
         self._others: dict[str, _Reading] = {}
         self._lost_s = 0.0
         self._agreed_s = 0.0
@@ -50,24 +59,24 @@ class Clock:
 
     def now(self) -> float:
         """Unix time as most controllers have it. It jumps only in `agree`."""
-        return self._wall_offset + time.monotonic()
+        return self._wall_offset + self._host.monotonic()
 
     def monotonic(self) -> float:
-        return time.monotonic()
+        return self._host.monotonic()
 
     def wall(self) -> float:
         """Unix time as this machine has it."""
-        return time.time()
+        return self._host.time()
 
     @property
     def lost_s(self) -> float:
         """How long this process has lately stood still, so how long a call may have waited unread."""
-        gap_s = time.monotonic() - self._ticked_at
+        gap_s = self._host.monotonic() - self._ticked_at
         change_s = max(0.0, gap_s - MAX_TICK_S) - FORGET_LOST * min(gap_s, MAX_TICK_S)
         return min(MAX_LOST_S, max(0.0, self._lost_s + change_s))
 
     def tick(self) -> None:
-        ticked_at, self._lost_s = time.monotonic(), self.lost_s
+        ticked_at, self._lost_s = self._host.monotonic(), self.lost_s
         gap_s, denied_s = ticked_at - self._ticked_at, self._read_denied_s()
         self.awake_s += min(max(gap_s - (denied_s - self._denied_s), MIN_PACE * gap_s), MAX_TICK_S)
         if (still_s := gap_s - TICK_S) > STALL_S:
@@ -75,7 +84,7 @@ class Clock:
         self._ticked_at, self._denied_s = ticked_at, denied_s
 
     def hear(self, controller: str, wall: float, awake_s: float) -> None:
-        offset, last = wall - time.monotonic(), self._others.get(controller)
+        offset, last = wall - self._host.monotonic(), self._others.get(controller)
         # Its two clocks tell whether it was set back, whatever became of the reading on its way.
         if last and 0 <= (elapsed_s := awake_s - last.awake_s) <= wall - last.wall + TOLERANCE_S / 2:
             offset = max(offset, last.offset - DRIFT * elapsed_s)
@@ -83,7 +92,7 @@ class Clock:
 
     def agree(self, at_once: bool) -> bool:
         """Jumps to the median of the controllers' clocks if that is far off, and says whether it did."""
-        own = time.time() - time.monotonic()
+        own = self._host.time() - self._host.monotonic()
         votes = [(0.0, own), *((other.head_start_s, other.offset) for other in self._others.values())]
         if len(votes) % 2 == 0:
             # The longest-running controller breaks a tie.

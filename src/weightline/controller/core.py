@@ -5,9 +5,8 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
-from weightline.controller.clock import TICK_S, TOLERANCE_S, Clock
+from weightline.controller.clock import TICK_S, TOLERANCE_S
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.leader.audit import Audit
@@ -16,15 +15,14 @@ from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.recovery import Recovery
-from weightline.controller.sessions import agents, tls_proxies
+from weightline.controller.sessions import agents
 from weightline.controller.sessions.balancer import Balancer
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
-from weightline.etcd.supervisor.replica import Replica
+from weightline.controller.surroundings import Surroundings
 from weightline.net.channel import Channel
-from weightline.net.network import HOST_NETWORK, Network
-from weightline.net.pki.identity import Credentials, Role
+from weightline.net.pki.identity import Role
 from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
@@ -45,30 +43,24 @@ class Core:
     """One controller: its catalog, its links to the others, its agents and its bid for the lead."""
 
     def __init__(
-        self,
-        config: ControllerConfig,
-        clock: Clock | None = None,
-        amend: Amendment | None = None,
-        network: Network = HOST_NETWORK,
+        self, config: ControllerConfig, surroundings: Surroundings, amend: Amendment | None = None
     ) -> None:
         self.config = config
-        self._clock = clock = clock or Clock()
-        self._network = network
-        self._credentials = Credentials(config.credentials)
-        # Unusable credentials should stop the controller, not each of its proxies in turn.
-        self._credentials.server_context()
+        self._surroundings = surroundings
+        self._clock = clock = surroundings.clock
+        network, rng = surroundings.network, surroundings.rng
         self._expiry = Expiry(config)
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._newly_silent: list[str] = []
         self._generation: int | None = None
         self._loaded_s = 0.0
-        self.replica = Replica(config, network=network)
-        self.catalog = catalog = Catalog(self.replica)
+        self.catalog = catalog = surroundings.catalog
+        self.replica = catalog.replica
         self.origin = Origin(config.origin, network)
         self._origin_probe = OriginProbe(config.name, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
-        self._mesh = mesh = Mesh(config.name, self._credentials, network, clock, self.replica, catalog)
+        self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
@@ -85,7 +77,7 @@ class Core:
             clock, catalog, self._health, self._relay, self._submitter.submit
         )
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
-        self._questions = Questions(mesh, self._sessions, self.telemetry)
+        self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
 
         self.now = clock.now
         self.monotonic = clock.monotonic
@@ -103,11 +95,16 @@ class Core:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
-                tasks.create_task(work())
+            tasks.create_task(self.run_scheduling())
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(self._origin_probe.run())
+
+    async def run_scheduling(self) -> None:
+        """All of `run` but the work on the origin. It reaches the world only through its surroundings."""
+        async with asyncio.TaskGroup() as tasks:
+            for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
+                tasks.create_task(work())
 
     async def barrier(self) -> None:
         """Waits until the mirror has every earlier commit, trying again through a failover."""
@@ -155,12 +152,8 @@ class Core:
         return notices + self._leadership.scheduler.notices(self.now())
 
     async def _listen(self) -> None:
-        await tls_proxies.serve(
-            self.config.name,
-            self.config.listen or self.config.member.address,
-            self._credentials,
-            lambda: self._network.channel(agents.DECODER, None, self._accept),
-        )
+        network = self._surroundings.network
+        await self._surroundings.listen(lambda: network.channel(agents.DECODER, None, self._accept))
 
     async def _tick(self) -> None:
         while True:

@@ -3,13 +3,12 @@
 import ctypes
 import gc
 
-from weightline.common import priority
 from weightline.common.config import ControllerConfig
 from weightline.common.node import announce_ready, run_until_stopped
 from weightline.controller import api, console
-from weightline.controller.clock import Clock
 from weightline.controller.core import Core
 from weightline.controller.sessions import enrolment
+from weightline.controller.surroundings import Surroundings
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.policy.scheduler.settings import Amendment
 
@@ -26,7 +25,7 @@ def run(config: ControllerConfig, amend: Amendment | None = None, network: Netwo
 
 
 async def _serve(config: ControllerConfig, amend: Amendment | None, network: Network) -> None:
-    core = Core(config, Clock(priority.denied_s), amend, network)
+    core = Core(config, Surroundings.real(config, network), amend)
     async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
         announce_ready()
         await core.run()

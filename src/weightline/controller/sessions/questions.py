@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-import secrets
+from random import Random
 
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Ask
@@ -22,11 +22,11 @@ VERIFY_TIMEOUT_S = 4 * 3600.0
 class Questions:
     """Puts a question, such as a request for logs, to any agent, and waits for its answer."""
 
-    def __init__(self, mesh: Mesh, sessions: AgentSessions, telemetry: Telemetry) -> None:
+    def __init__(self, mesh: Mesh, sessions: AgentSessions, telemetry: Telemetry, rng: Random) -> None:
         self._mesh = mesh
         self._sessions = sessions
         self._telemetry = telemetry
-        self._ids = itertools.count(secrets.randbits(62))
+        self._ids = itertools.count(rng.getrandbits(62))
         self._asked: dict[int, asyncio.Future[Answer]] = {}
         self._passed_on: dict[tuple[str, int], str] = {}
         sessions.on_answer = self._pass_back
