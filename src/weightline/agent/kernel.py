@@ -157,6 +157,19 @@ def dirty_bytes() -> int:
         return sum(int(line.split()[1]) << 10 for line in file if line.startswith((b"Dirty:", b"Writeback:")))
 
 
+def blocks_read() -> int:
+    """How many blocks of 512 bytes this thread has asked of disks. Reading the page cache adds none."""
+    import resource
+
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+
+
+def blocks_read_by(thread: int) -> int:
+    """The same for any thread of this process. Raises OSError if it has ended, or if nothing is counted."""
+    with open(f"/proc/self/task/{thread}/io", "rb") as file:
+        return int(file.read().partition(b"read_bytes:")[2].split()[0]) // 512
+
+
 def take_lease(descriptor: int, kind: int) -> None:
     """This process gets LEASE_SIGNAL when somebody wants it broken. Raises OSError."""
     # Otherwise the signal would go to this thread, which may have ended by then.

@@ -7,8 +7,10 @@ or could not be had, is simply read again.
 
 import os
 import resource
-from collections.abc import Mapping
-from contextlib import suppress
+import threading
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 
 from weightline.agent import kernel
 from weightline.agent.store.files import stamp_of
@@ -18,6 +20,8 @@ MAX_LEASES = 256
 """The most leases for one job. They go to the largest files, since the others are cheap to read again."""
 SHARE_OF_DESCRIPTORS = 8
 """Each lease holds a descriptor, so all together take no more than one in this many."""
+REOPEN_WAIT_S = 0.05
+"""A read that is under way keeps a closed descriptor's file open until it returns."""
 
 _held: set[int] = set()
 
@@ -32,6 +36,9 @@ class Lease:
         self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
         _held.add(self._descriptor)
         self._kind = kernel.WRITE_LEASE if writing else kernel.READ_LEASE
+        self._readers: dict[int, int] = {}
+        """By thread: its count of disk reads when it began the read that is under way."""
+        self._read_disk = self._handed_over = False
         with suppress(OSError):
             kernel.take_lease(self._descriptor, self._kind)
 
@@ -47,8 +54,59 @@ class Lease:
     def intact(self) -> bool:
         return kernel.has_lease(self._descriptor, self._kind)
 
+    @contextmanager
+    def reading(self) -> Iterator[int]:
+        """The descriptor, for a read in this thread. No read may use `fileno`."""
+        thread = threading.get_native_id()
+        before = self._readers[thread] = kernel.blocks_read()
+        try:
+            yield self._descriptor
+        finally:
+            if kernel.blocks_read() != before:
+                self._read_disk = True
+            del self._readers[thread]
+
+    def has_read_disk(self) -> bool:
+        """Whether a read may have brought a page into the cache, even one that has not returned yet."""
+        counts = self._readers.copy() | {threading.get_native_id(): kernel.blocks_read()}
+        for thread, before in counts.items():
+            try:
+                moved = kernel.blocks_read_by(thread) != before
+            except OSError:
+                moved = thread in self._readers or thread == threading.get_native_id()
+            if moved:
+                return True
+        return self._read_disk
+
+    def stop_writing(self) -> bool:
+        """Reopens the file read-only, under the same number. Returns whether this is still its only user.
+
+        The kernel grants no read lease while a file is open for writing, and moves no lease between
+        descriptors. So there is an instant without one, which the file's stamp covers.
+        """
+        if (before := self.release()) is None:
+            return False
+        with suppress(OSError):
+            with open(f"/proc/self/fd/{self._descriptor}", "rb", buffering=0) as again:
+                os.dup2(again.fileno(), self._descriptor, inheritable=False)
+            give_up_at = time.monotonic() + REOPEN_WAIT_S
+            while not self.intact and time.monotonic() < give_up_at:
+                try:
+                    kernel.take_lease(self._descriptor, self._kind)
+                except BlockingIOError:
+                    time.sleep(0.0002)
+        if stamp_of(os.fstat(self._descriptor)) != stamp_of(before):
+            self.release()
+        return self.intact
+
+    def hand_over(self) -> None:
+        """Another process shares the descriptor and now owns the lease, so this one must not release it."""
+        self._handed_over = True
+
     def release(self) -> os.stat_result | None:
         """The file's status, if the lease held from its beginning to this moment."""
+        if self._handed_over:
+            return None
         status = os.fstat(self._descriptor)
         intact = self.intact
         kernel.drop_lease(self._descriptor)
