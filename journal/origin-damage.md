@@ -28,6 +28,21 @@ Reading everything is out of reach: 400 versions of 70 GB are 28 TB. Sizes cost 
 checks those at four requests a second, and a scrub reads 1 MiB/s. These rates were chosen for their cost, not measured.
 `verify` reads up to 20 GB and says what it left out.
 
+## Eviction before anybody has looked
+
+In 0.4.0 only damage that had been seen protected a copy, and the audit takes hours to come round.
+
+| Option | |
+|---|---|
+| Ask the origin before every eviction | Two round trips on most cold starts, 300 times over in a burst, and no eviction at all while the origin is away |
+| The leader protects last copies until it has looked | Room is needed at once and on the agent, which would refuse the start meanwhile |
+| Ask when the catalog shows no other holder | Two machines can evict the last two copies together |
+| **One named holder of each version asks, and the others evict freely** | It sometimes asks although other copies exist. The holder is chosen by a hash of the names, so a change of leader moves nothing |
+
+Reading a whole version before evicting it would double the cost of a cold start. But an upload writes the bytes before their record and neither again,
+so bytes that are newer than their record have been overwritten, or copied from another bucket. Only those are read. That needs no new field, so it covers what earlier releases stored.
+Recording each object's ETag would be exact to less than a second, but covers only new uploads, and the own origin's ETags change when its folder is moved.
+
 ## What went wrong on the way
 
 The first examiner took an unfit copy for a marked one. A small file that was cut short is unfit without a mark, so

@@ -101,11 +101,26 @@ their configurations, waited for the one that was gone, and could not be restore
 
 The standing token still enrols, since 0.1.0 handed it out and it is in fleets' images. It now stays on the controllers, next to the admin token.
 
+## A forgotten machine and the own origin
+
+Up to 0.4.0 every machine held the same read token, and kept it when it was forgotten.
+
+| Option | |
+|---|---|
+| Short-lived tokens, renewed through the session | The life is both how long a forgotten machine still reads and how long fetches outlast the controllers, so no value is good. It needs agreeing clocks, and older agents renew only hourly |
+| The machine's certificate, by mutual TLS | The origin's client cannot present one |
+| The origin asks a controller about each token | Reads would stop with the controllers |
+| **A token for each machine, and an object at the origin for each revocation** | The token is an HMAC of the credential under the standing token, so nothing is stored for a machine in good standing, and nothing expires. Agents needed no change: the hourly renewal already carries a token |
+
+Every controller writes the revocations that the origin lacks, at once and then each minute, so an origin that was away or was put back from a backup catches up.
+An origin of an older release refuses derived tokens. A controller that sees it do so hands out the standing one and raises a notice. While it cannot tell, it hands out the derived one.
+Machines of earlier releases have seen the standing token, and only a rotation takes that back.
+
 ## Not covered
 - Each controller holds the node authority's key, so that any of them can enrol.
 - Tokens live in a file on each controller, not in the catalog. That keeps them working without a quorum and out of backups, but
   rotation means editing three to six files.
 - A join token has no limit on uses, and cannot be withdrawn alone.
-- A revoked machine keeps the origin's read token until that is rotated, and all machines may read all weights.
+- All machines may read all weights, and a bucket's credentials are the provider's to withdraw.
 - A restore from backup forgets revocations made after the backup.
 - The systemd units pass `systemd-analyze verify` but were never run under systemd. The tests stop nodes as the units would.

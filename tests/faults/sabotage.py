@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -25,6 +25,8 @@ class Sabotage:
     options: tuple[str, ...] = ()
     seconds: int = 60
     suite: str = "tests.faults"
+    elsewhere: dict[str, dict[str, str]] = field(default_factory=dict)
+    """Edits by file, for a safeguard that another one backs up."""
 
 
 SAFEGUARDS = {
@@ -87,6 +89,7 @@ SAFEGUARDS = {
         ["lose_at_origin"],
         {"last_copy_lost"},
         seconds=120,
+        elsewhere={"policy/planner/advice.py": {"v.last_holder is host": "False"}},
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",
@@ -144,21 +147,25 @@ SAFEGUARDS = {
 }
 
 
-def spoiled(source: Path, sabotage: Sabotage) -> str:
-    """The text of the sabotaged file."""
-    text = (source / "weightline" / sabotage.file).read_text()
-    for old, new in sabotage.edits.items():
-        if text.count(old) != 1:
-            raise ValueError(f"{sabotage.file} no longer has `{old}` once; update {__file__}")
-        text = text.replace(old, new)
-    return text
+def spoiled(source: Path, sabotage: Sabotage) -> dict[Path, str]:
+    """The texts of the sabotaged files."""
+    texts = {}
+    for file, edits in ({sabotage.file: sabotage.edits} | sabotage.elsewhere).items():
+        text = (path := source / "weightline" / file).read_text()
+        for old, new in edits.items():
+            if text.count(old) != 1:
+                raise ValueError(f"{file} no longer has `{old}` once; update {__file__}")
+            text = text.replace(old, new)
+        texts[path] = text
+    return texts
 
 
 def is_caught(name: str) -> bool:
     sabotage = SAFEGUARDS[name]
     with tempfile.TemporaryDirectory(prefix="weightline-sabotage-") as scratch:
         source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
-        (source / "weightline" / sabotage.file).write_text(spoiled(source, sabotage))
+        for path, text in spoiled(source, sabotage).items():
+            path.write_text(text)
         options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
         options += [f"--only={fault}" for fault in sabotage.faults]
         result = subprocess.run(

@@ -9,4 +9,5 @@ from tests.faults.sabotage import ROOT, SAFEGUARDS, spoiled
 
 @pytest.mark.parametrize("name", SAFEGUARDS)
 def test_each_sabotage_still_matches_the_source(name):
-    ast.parse(spoiled(ROOT / "src", SAFEGUARDS[name]))
+    for text in spoiled(ROOT / "src", SAFEGUARDS[name]).values():
+        ast.parse(text)

@@ -1,16 +1,19 @@
 """Joining, against real controllers."""
 
+import asyncio
 import os
 import random
 import shutil
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.clusters import eventually, write_model
+from tests.support.origin import may_read
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 from weightline.common import config
@@ -154,7 +157,11 @@ def test_a_store_with_only_a_pin_cannot_be_left(real, tmp_path):
 def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
     real.join("leaver")
     real.await_ready("leaver")
+    origin = config.load(real.root / "leaver/config.toml", config.AgentConfig).origin
+    kept = Path(origin.token_file).read_text().strip()
+    assert asyncio.run(may_read(origin.url, kept, origin.ca_file))
     real.run("forget", "leaver")
+    eventually(lambda: not asyncio.run(may_read(origin.url, kept, origin.ca_file)))
     assert real.failure("leaver")
     assert real.processes["leaver"].returncode == os.EX_NOPERM
     with pytest.raises(WeightlineError, match="not enrolled"):
@@ -166,6 +173,8 @@ def test_a_forgotten_machine_is_shut_out_until_it_joins_again(real):
     shutil.rmtree(real.root / "leaver/credentials")
     real.join("leaver")
     real.await_ready("leaver")
+    assert asyncio.run(may_read(origin.url, Path(origin.token_file).read_text().strip(), origin.ca_file))
+    assert not asyncio.run(may_read(origin.url, kept, origin.ca_file))
 
 
 def test_the_fewest_flags_are_enough_and_are_remembered(real):

@@ -31,7 +31,7 @@ async def leader(origin, tmp_path, monkeypatch):
         versions.record_damage(cache, command)
 
     catalog = SimpleNamespace(state=cache.state, loaded=True, format=2)
-    audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time)
+    audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {})
     cache.listeners.append(lambda old, new: audit.catalog_changed([(old, new)]))
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
     cache.write(Version("m:1", manifest, 1, time.time()))
@@ -46,12 +46,12 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
     state, passes = SchedulerCache(), []
     state.write(Version("m:1", manifest("m:1"), 1, 0.0))
 
-    async def damage_in(files, read):
+    async def damage_in(files, read, closely):
         passes.append(answer := asyncio.get_running_loop().create_future())
         return await answer
 
     catalog = SimpleNamespace(state=state.state, format=1)
-    audit = Audit(catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time)
+    audit = Audit(catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time, {})
     first = asyncio.create_task(audit.verify("m:1", ()))
     await until(lambda: len(passes) == 1)
     later = [asyncio.create_task(audit.verify("m:1", ())) for _ in range(10)]

@@ -1,5 +1,7 @@
 """A file that the origin has lost or damaged is noticed, kept on machines, and repaired."""
 
+import asyncio
+import os
 from pathlib import Path
 
 import pytest
@@ -24,6 +26,12 @@ def stored(cluster, content: bytes) -> Path:
     objects = (cluster.layout.disk("origin") / "objects").iterdir()
     (found,) = (path for path in objects if path.read_bytes() == content)
     return found
+
+
+def age(objects) -> None:
+    """Dates at the origin are whole seconds, and a test takes less."""
+    for path in objects:
+        os.utime(path, (path.stat().st_mtime - 10,) * 2)
 
 
 def notices(cluster) -> str:
@@ -60,6 +68,45 @@ async def test_damage_is_a_fact_about_a_file_until_it_is_proved_sound(origin, tm
     await upload(write_folder(tmp_path / "n", {"v": files["w"]}), writer)
     assert await damaged() == []
     assert await read_all(origin.reader(), manifest.files) == files
+
+
+@pytest.mark.parametrize(("size", "kind"), [(1000, "files"), (3_000_000, "data"), (3_000_000, "files")])
+@pytest.mark.parametrize("harm", HARMS)
+async def test_a_close_look_finds_any_object_that_was_written_again(origin, tmp_path, size, kind, harm):
+    manifest = await save(origin.writer(), "m:1", write_folder(tmp_path / "m", {"w": noise(size)}))
+    age(origin.objects())
+    reader = origin.reader()
+
+    async def is_damaged() -> bool:
+        examiner = Examiner(reader.bucket, reader.copies, may_mark=False)
+        return bool(await examiner.damage_in(manifest.files, closely=True))
+
+    assert not await is_damaged()
+    assert await asyncio.to_thread(origin.counter, "sent") < 2000
+    (path,) = origin.objects(kind)
+    right = path.read_bytes()
+    path.write_bytes(right)
+    assert not await is_damaged()
+    HARMS[harm](path)
+    assert await is_damaged()
+
+
+@pytest.mark.parametrize("harm", ["removed", "rotten"])
+def test_a_last_copy_is_not_evicted_although_nobody_has_seen_the_damage(up, tmp_path, harm):
+    cluster = up(machines=1, disk_bytes=32_000_000)
+    weights = {name: noise(12_000_000, name) for name in ("lost:1", "sound:1", "new:1")}
+    with cluster.client() as client:
+        for name, content in weights.items():
+            client.publish(name, write_folder(tmp_path / name, {"w": content}), warm=0)
+        for name in ("lost:1", "sound:1"):
+            (start,) = run_replicas(cluster, name)
+            client.stop(start.id)
+            eventually(lambda: client.get_start(start.id).state == "stopped")  # noqa: B023
+        age((cluster.layout.disk("origin") / "objects").iterdir())
+        HARMS[harm](stored(cluster, weights["lost:1"]))
+        run_replicas(cluster, "new:1")
+        assert {copy.version for copy in client.copies()} == {"lost:1", "new:1"}
+        eventually(lambda: "'w' of lost:1" in notices(cluster))
 
 
 async def test_a_machine_that_met_rot_finds_the_repair_at_once(tmp_path, monkeypatch):

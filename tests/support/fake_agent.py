@@ -151,6 +151,10 @@ class FakeAgent:
         for follow_up in launched:
             self.tell(follow_up)
 
+    def examine_origin(self, version: str) -> None:
+        """A test may replace it, to answer otherwise or later."""
+        self.tell(events.OriginExamined(version))
+
     def chores(self) -> list[Chore]:
         scans = [self._scan_mounts] if self._scans else []
         return [*self.disk_chores(), *self.fetch_chores(), *self.read_chores(), *self.server_chores(), *scans]
@@ -300,6 +304,8 @@ class FakeAgent:
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
                 self._proven -= {self.mapped.pop(number, None) for number in action.numbers}
+            case actions.ConfirmAtOrigin():
+                self.examine_origin(action.manifest.version)
             case _ if self._skipping:
                 pass
             case actions.Offer():

@@ -21,6 +21,7 @@ from weightline.origin.process import serve
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.reasons import WeightlineError
 
 
 @dataclass
@@ -130,6 +131,15 @@ async def save(origin: Origin, version: str, source: str, **options: bool) -> Ma
     manifest = await origin.complete_manifest(version, listing(await upload(source, origin, **options)))
     await origin.claim(manifest)
     return manifest
+
+
+async def may_read(url: str, token: str, ca_file: str | None = None) -> bool:
+    try:
+        await Origin(OriginAccess(url=url, ca_file=ca_file), token=token).bucket.sizes("v1/versions")
+    except WeightlineError as error:
+        assert "401" in str(error)
+        return False
+    return True
 
 
 async def read_range(origin: Origin, file: FileEntry, offset: int, length: int) -> bytes:

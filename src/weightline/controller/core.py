@@ -14,6 +14,7 @@ from weightline.controller.leader.leadership import Leadership
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
 from weightline.controller.origin_probe import OriginProbe
+from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.recovery import Recovery
 from weightline.controller.sessions import agents
 from weightline.controller.sessions.balancer import Balancer
@@ -59,6 +60,7 @@ class Core:
         self.replica = catalog.replica
         self.origin = Origin(config.origin, network)
         self._origin_probe = OriginProbe(config.name, self.origin.bucket)
+        self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
@@ -72,6 +74,7 @@ class Core:
             self._submitter.submit,
             lambda: self.leader() == config.name,
             clock.now,
+            self.telemetry.reports,
         )
         self._sessions = agents.AgentSessions(
             clock, catalog, self._health, self._relay, self._submitter.submit
@@ -99,6 +102,7 @@ class Core:
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(self._origin_probe.run())
+            tasks.create_task(self.origin_tokens.run())
 
     async def run_scheduling(self) -> None:
         """All of `run` but the work on the origin. It reaches the world only through its surroundings."""
@@ -138,7 +142,9 @@ class Core:
 
     def notices(self) -> list[str]:
         notices = self.catalog.notices() + self.recovery.notices() + self.audit.notices()
-        notices += self._origin_probe.notices() + self._expiry.notices(self.now())
+        notices += (
+            self._origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
+        )
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
                 f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"
@@ -223,6 +229,7 @@ class Core:
         self._submitter.catalog_changed()
         self.recovery.catalog_changed(transitions)
         self.audit.catalog_changed(transitions)
+        self.origin_tokens.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()
         for subscriber in self._subscribers.copy():

@@ -21,8 +21,9 @@ from weightline.common.config import (
 )
 from weightline.common.files import write_secret
 from weightline.net.channel import split_address
-from weightline.net.pki.authority import AUTHORITY_DAYS, Authority
+from weightline.net.pki.authority import AUTHORITY_DAYS, Authority, credential_of, load_key
 from weightline.net.pki.identity import Role
+from weightline.origin.machine_tokens import machine_token
 from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.records.joining import DAY_S
 
@@ -99,13 +100,14 @@ class Installation:
     def add_agent(self, name: str, dir: Path | str, **settings: Any) -> Path:
         """For a local cluster. A real machine makes its own key and enrols."""
         home = self._make_folder(name)
-        self._nodes.issue(home / "credentials", Role.AGENT, name, days=AUTHORITY_DAYS)
+        issued = self._nodes.issue(home / "credentials", Role.AGENT, name, days=AUTHORITY_DAYS)
+        credential = credential_of(name, load_key(issued.key).public_key())
         settings.setdefault("controllers", tuple(member.address for member in self.members))
         agent = AgentConfig(
             name=name,
             dir=str(dir),
             credentials="credentials",
-            origin=self._grant_origin(home, "read"),
+            origin=self._grant_origin(home, "read", credential),
             **settings,
         )
         return _save(home, agent)
@@ -133,18 +135,19 @@ class Installation:
         (self.folder / name).mkdir(mode=0o700, parents=True, exist_ok=True)
         return self.folder / name
 
-    def _grant_origin(self, home: Path, right: str) -> OriginAccess:
+    def _grant_origin(self, home: Path, right: str, credential: str | None = None) -> OriginAccess:
         if not self._own_origin:
             return self._origin
         return msgspec.structs.replace(
             self._origin,
-            token_file=self._write_origin_token(home, right),
+            token_file=self._write_origin_token(home, right, credential),
             ca_file="credentials/ca.pem" if self._origin.url.startswith("https:") else None,
         )
 
-    def _write_origin_token(self, home: Path, right: str) -> str:
-        name = f"origin-{right}.token"
-        write_secret(home / name, f"{self._origin_tokens[right]}\n".encode())
+    def _write_origin_token(self, home: Path, right: str, credential: str | None = None) -> str:
+        name, standing = f"origin-{right}.token", self._origin_tokens[right]
+        token = machine_token(standing, credential) if credential else standing
+        write_secret(home / name, f"{token}\n".encode())
         return name
 
 

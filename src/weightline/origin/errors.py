@@ -25,6 +25,10 @@ class TooSlow(WeightlineError):
     """An upload took too long each time that it was sent."""
 
 
+class Unauthorized(WeightlineError):
+    """The server does not accept the credentials."""
+
+
 class OddKey(WeightlineError):
     """A listing has a key, such as one with `//`, on which obstore gives up."""
 
@@ -33,6 +37,8 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
     text = str(error)
     if re.search(r"EmptySegment|BadSegment", text):
         return OddKey
+    if "status code: 401 " in text:
+        return Unauthorized
     if timed_out(error):
         return TooSlow if uploading else WeightlineError
     retried = re.search(r"after \d+ retries", text)

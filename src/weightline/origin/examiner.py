@@ -7,12 +7,13 @@ forgets. A marked copy counts as sound again only once it has been read and foun
 
 import asyncio
 from collections.abc import Collection, Sequence
+from datetime import datetime
 
 from weightline.common.chunks import HASH_BYTES, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
 from weightline.origin.layout import Kind, StoredCopy
-from weightline.origin.tasks import in_parallel
+from weightline.origin.tasks import in_parallel, together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
@@ -26,15 +27,21 @@ _RANGE_S = 120.0
 class Examiner:
     """Checks a version's files at the origin, by size or by content."""
 
-    def __init__(self, bucket: Bucket, copies: Copies) -> None:
+    def __init__(self, bucket: Bucket, copies: Copies, may_mark: bool = True) -> None:
+        self._may_mark = may_mark
         self._bucket = bucket
         self._copies = copies
         self._reading = asyncio.Semaphore(_RANGES_AT_ONCE)
         self._verdicts: dict[str, tuple[object, bool]] = {}
-        """By the id of a marked copy: its ETag and date when it was last read, and whether it was right."""
+        """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
 
-    async def damage_in(self, files: Sequence[FileEntry], read: Collection[str] = ()) -> list[Damage]:
-        """The files that have no sound copy. Sizes are compared, and bytes too for the SHA-256s in `read`."""
+    async def damage_in(
+        self, files: Sequence[FileEntry], read: Collection[str] = (), closely: bool = False
+    ) -> list[Damage]:
+        """The files that have no sound copy. Sizes are compared, and bytes too for the SHA-256s in `read`.
+
+        `closely` also checks each chunk list, and reads files of one chunk and those that were written again.
+        """
         distinct = {file.sha256: file for file in reversed(files) if file.bytes}
         try:
             found = await self._copies.find(distinct)
@@ -45,23 +52,32 @@ class Examiner:
             marked = True
             for copy in found.get(file.sha256, ()):
                 if copy.digest == file.digest:
-                    if await self._is_sound(copy, file.sha256 in read):
+                    if await self._is_sound(copy, file.sha256 in read, closely):
                         return None
-                    marked &= copy.marked or await self._mark(copy)
+                    marked &= copy.marked or (self._may_mark and await self._mark(copy))
             return Damage(file.path, file.sha256, marked)
 
         damage = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)
         return sorted(filter(None, damage), key=lambda each: each.path)
 
-    async def _is_sound(self, copy: StoredCopy, read: bool) -> bool:
-        if copy.kind is Kind.INLINE and not (read or copy.unfit):
+    async def _is_sound(self, copy: StoredCopy, read: bool, closely: bool) -> bool:
+        if copy.kind is Kind.INLINE and not (read or closely or copy.unfit):
             return True  # The listing has shown its size.
         try:
             place = await self._copies.place(copy)
-            meta = await place.bucket.head(place.key, place.version)
+            if closely and copy.kind is Kind.INLINE and not copy.unfit:
+                return await self._reads_right(copy, place)
+            head = asyncio.ensure_future(place.bucket.head(place.key, place.version))
+            recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if closely else None
+            await together(*filter(None, (head, recorded_at)))
+            meta = head.result()
             if meta["size"] != copy.bytes:
                 return False
-            if not copy.unfit:
+            # An upload writes the bytes and then the record, and never writes either again.
+            rewritten = (
+                recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
+            )
+            if not (copy.unfit or rewritten):
                 return not read or await self._reads_right(copy, place)
             stamp = meta["e_tag"], meta["last_modified"]
             if read or self._verdicts.get(copy.id, (None,))[0] != stamp:
@@ -69,6 +85,12 @@ class Examiner:
             return self._verdicts[copy.id][1]
         except Gone:
             return False
+
+    async def _recorded_at(self, copy: StoredCopy) -> datetime:
+        """Raises Gone unless the copy's chunk list is intact."""
+        head = asyncio.ensure_future(self._bucket.head(copy.key))
+        await together(head, self._copies.record(copy))
+        return head.result()["last_modified"]
 
     async def _reads_right(self, copy: StoredCopy, place: Place) -> bool:
         async def check(start: int) -> None:

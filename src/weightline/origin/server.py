@@ -19,6 +19,7 @@ from weightline.net.pki.tokens import TokenFile
 from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY, ObjectFiles
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
+from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 
 FAR_DELAY_S = (0.03, 0.1)
@@ -75,13 +76,18 @@ class StandIn:
         raise Refusal(HTTPStatus.FORBIDDEN, "this needs the admin token")
 
     def _is_read_token(self, token: str) -> bool:
-        """The file is looked at each time, so that adding or withdrawing a token needs no restart."""
+        """A standing token, or a machine's that has not been revoked.
+
+        The file is looked at each time, so that adding or withdrawing a token needs no restart.
+        """
         try:
             status = os.stat(self._read_token_file)
             known = _words_in(self._read_token_file, (status.st_ino, status.st_size, status.st_ctime_ns))
         except FileNotFoundError:
             return False
-        return any(compare_digest(token.encode(errors="replace"), each) for each in known)
+        if (credential := credential_in(token, known)) is not None:
+            return not self._disk.has(revocation_key(credential))
+        return any(compare_digest(token.encode(errors="replace"), each.encode()) for each in known)
 
     def _route(self, request: Request) -> Reply | None:
         if request.path == "/metrics":
@@ -221,8 +227,8 @@ def range_in(header: str, size: int) -> tuple[int, int]:
 
 
 @lru_cache(maxsize=4)
-def _words_in(path: str, stamp: object) -> list[bytes]:
-    return Path(path).read_bytes().split()
+def _words_in(path: str, stamp: object) -> list[str]:
+    return Path(path).read_text(errors="replace").split()
 
 
 def _etag(status: os.stat_result) -> str:

@@ -134,6 +134,11 @@ class Origin:
             raise name_taken(manifest.version)
         return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
 
+    async def is_claimed_by_other(self, manifest: Manifest) -> bool:
+        """Whether that version's name is tied to other bytes."""
+        owner = await self._read_claim(layout.version_key(manifest.version))
+        return owner is not None and not owner.manifest.same_bytes(manifest)
+
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
         keys = (await self.bucket.sizes(layout.VERSIONS)).keys() - set(map(layout.version_key, known))

@@ -19,6 +19,8 @@ class Wants(Data):
     """How many of `evict` a fetch that no start waits for may take."""
     protect: tuple[str, ...] = ()
     """Copies that are never evicted: kept by an operator, or the last of a version with a broken origin."""
+    last: tuple[str, ...] = ()
+    """Copies that may be the last. Each is evicted only after the origin is confirmed to have its files."""
 
 
 class Guidance(Data, tag="guidance"):

@@ -80,6 +80,8 @@ class Report(Data, tag="report"):
     """How fast its re-reads have been."""
     slow_disk: bool = False
     """Its disk has lately been so slow that starts should go elsewhere if they can."""
+    lost_at_origin: tuple[str, ...] = ()
+    """Copies that it was about to evict, and kept because the origin lacks their files."""
 
 
 class Presence(StrEnum):

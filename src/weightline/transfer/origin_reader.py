@@ -13,8 +13,10 @@ from obstore.store import MemoryStore
 
 from weightline.common import threads
 from weightline.origin.bucket import IDLE_S
+from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
 from weightline.origin.store import Origin
+from weightline.records.manifests import Manifest
 
 T = TypeVar("T")
 
@@ -49,6 +51,7 @@ class OriginReader:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """For whole ranges. The bucket itself repeats a request that is slow to be answered at all."""
+        self._examiner = Examiner(origin.bucket, origin.copies, may_mark=False)
         self._sources: set[object] = set()
         self._bytes = self._reads = 0
         self._lock = threading.Lock()
@@ -65,6 +68,17 @@ class OriginReader:
 
     def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(read, self._loop)
+
+    async def has_lost(self, manifest: Manifest) -> bool:
+        """Whether a file of that version is missing at the origin or has changed. From any event loop."""
+
+        async def examine() -> bool:
+            if not await self._examiner.damage_in(manifest.files, closely=True):
+                return False
+            # A disk that came from another cluster may hold other files under a name of this one.
+            return not await self.origin.is_claimed_by_other(manifest)
+
+        return await asyncio.wrap_future(self.submit(examine()))
 
     def join(self, source: object) -> None:
         self._sources.add(source)

@@ -7,7 +7,7 @@ clears the flag. Any controller examines on request, and the leader also goes th
 import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
@@ -19,6 +19,7 @@ from weightline.records.machines import Duty, Machine
 from weightline.records.manifests import FileEntry
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Report
 from weightline.records.versions import MAX_DAMAGE, Damage, Version
 
 POLL_S = 0.5
@@ -55,7 +56,9 @@ class Audit:
         submit: Callable[[Command], Awaitable[Outcome]],
         leads: Callable[[], bool],
         now: Callable[[], float],
+        reports: Mapping[str, Report],
     ) -> None:
+        self._reports = reports
         self._catalog = catalog
         self._examiner = examiner
         self._submit = submit
@@ -73,7 +76,13 @@ class Audit:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for step in (self._follow_up, self._go_round, self._read_the_rest, self._scrub):
+            for step in (
+                self._follow_up,
+                self._heed_agents,
+                self._go_round,
+                self._read_the_rest,
+                self._scrub,
+            ):
                 tasks.create_task(self._while_leading(step))
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
@@ -112,12 +121,12 @@ class Audit:
             f"SOURCE`, where SOURCE is {source}; to give the version up, retire and purge it"
         )
 
-    async def examine(self, name: str, read: Collection[str] = ()) -> list[Damage]:
+    async def examine(self, name: str, read: Collection[str] = (), closely: bool = False) -> list[Damage]:
         """Checks the sizes of a version's files, and the bytes of those in `read` or under suspicion."""
         version = self._catalog.state.versions.get(name)
         if version is None or version.purged:
             return []
-        damage = await self._examiner.damage_in(version.manifest.files, {*read, *_suspects(version)})
+        damage = await self._examiner.damage_in(version.manifest.files, {*read, *_suspects(version)}, closely)
         # Those that are not marked at the origin would be forgotten if they were left out.
         found = tuple(sorted(damage, key=lambda each: each.marked)[:MAX_DAMAGE])
         if (bool(found), found) != (version.origin_broken, version.damage) and self._catalog.format >= 2:
@@ -187,7 +196,7 @@ class Audit:
             async with asyncio.timeout(FORGET_WAITS_S):
                 for name in self._held_on(leaving):
                     if leaving.issuperset(holders[name]):
-                        await self.examine(name)
+                        await self.examine(name, closely=True)
 
     async def _while_leading(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:
@@ -199,10 +208,10 @@ class Audit:
                 log.exception("the audit of the origin failed")
                 await asyncio.sleep(RETRY_S)
 
-    async def _try(self, name: str, read: Collection[str] = ()) -> list[Damage] | None:
+    async def _try(self, name: str, read: Collection[str] = (), closely: bool = False) -> list[Damage] | None:
         """One version's trouble, such as a bucket that refuses us, does not hold up the others."""
         try:
-            return await self.examine(name, read)
+            return await self.examine(name, read, closely)
         except WeightlineError as error:
             log.info("cannot examine %s at the origin: %s", name, error)
             return None
@@ -224,6 +233,13 @@ class Audit:
                 self._to_read.put_nowait(name)
         if self._due & due:
             await asyncio.sleep(RETRY_S)
+
+    async def _heed_agents(self) -> None:
+        """Examines what agents found wanting when they were about to evict it."""
+        lost = {name for report in self._reports.values() for name in report.lost_at_origin}
+        for name in lost - self._broken:
+            await self._try(name, closely=True)
+        await asyncio.sleep(RETRY_S if lost - self._broken else POLL_S)
 
     async def _go_round(self) -> None:
         await asyncio.sleep(ROUND_PAUSE_S)

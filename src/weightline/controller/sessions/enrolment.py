@@ -46,7 +46,8 @@ class _EnrolmentHandler:
             await self._enrol(name, credential_of(name, key), bearer.removeprefix("Bearer "))
         else:
             await self._check_enrolled(name, credential_of(name, key))
-        admission = self._admission(self._authority.sign(Role.AGENT, name, key).decode())
+        origin_token = await self._core.origin_tokens.token_for(credential_of(name, key))
+        admission = self._admission(self._authority.sign(Role.AGENT, name, key).decode(), origin_token)
         return web.Response(body=msgspec.json.encode(admission), content_type="application/json")
 
     async def _enrol(self, name: str, credential: str, token: str) -> None:
@@ -74,7 +75,7 @@ class _EnrolmentHandler:
         )
 
     async def _check_enrolled(self, name: str, credential: str) -> None:
-        # A stale mirror would hand the origin's token to a machine that was just forgotten.
+        # A stale mirror would renew the certificate of a machine that was just forgotten.
         await self._core.barrier()
         enrolment = self._core.catalog.state.enrolments.get(name)
         if enrolment is None or enrolment.credential != credential:
@@ -83,7 +84,7 @@ class _EnrolmentHandler:
                 f"this key is not enrolled as {name}; delete the agent's credentials folder and join again",
             )
 
-    def _admission(self, certificate: str) -> Admission:
+    def _admission(self, certificate: str, origin_token: str | None) -> Admission:
         config, members = self._core.config, self._core.catalog.members
         origin = config.agent_origin
         if origin is None:
@@ -96,6 +97,6 @@ class _EnrolmentHandler:
             controllers=tuple(member.address for member in members),
             api=tuple(member.api for member in members),
             origin=msgspec.structs.replace(origin, token_file=None, ca_file=None),
-            origin_token=origin.token_file and Path(origin.token_file).read_text(),
+            origin_token=origin_token,
             origin_authority=origin.ca_file and Path(origin.ca_file).read_text(),
         )

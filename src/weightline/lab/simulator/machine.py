@@ -10,9 +10,16 @@ from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
 from weightline.lab.workloads.model import Fleet
-from weightline.policy.agent.actions import ActionQueue, BeginFetch, BeginFlush, DiskJob, EndJob
+from weightline.policy.agent.actions import (
+    ActionQueue,
+    BeginFetch,
+    BeginFlush,
+    ConfirmAtOrigin,
+    DiskJob,
+    EndJob,
+)
 from weightline.policy.agent.disk_usage import Copy, Stage
-from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed
+from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, OriginExamined
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.records.guidance import Wants
@@ -131,7 +138,9 @@ class SimulatedMachine:
                     self.store.flushed(Flushed(action.job), self._clock.now)
                 elif isinstance(action, DiskJob):
                     self.store.disk_done(DiskDone(action.job))
-                answered |= isinstance(action, BeginFlush | DiskJob)
+                elif isinstance(action, ConfirmAtOrigin):
+                    self.store.last_copies.examined(OriginExamined(action.manifest.version), self._clock.now)
+                answered |= isinstance(action, BeginFlush | DiskJob | ConfirmAtOrigin)
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
             if version not in self.store.usage.copies:
                 self.memory.forget(version)

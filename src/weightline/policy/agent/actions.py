@@ -146,7 +146,15 @@ class Unmap(Data):
     """Also drop their pages from the page cache."""
 
 
-StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap
+class ConfirmAtOrigin(Data):
+    """Checks that the origin has these files, unchanged. Answered by OriginExamined."""
+
+    manifest: Manifest
+
+
+StoreAction = (
+    DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap | ConfirmAtOrigin
+)
 
 
 class SteerFetch(Data):

@@ -181,6 +181,13 @@ class DamageSuspected(Data):
     digest: str
 
 
+class OriginExamined(Data):
+    version: str
+    lost: bool = False
+    problem: str | None = None
+    """Why it could not be found out."""
+
+
 class ServerLaunched(Data):
     start_id: str
     endpoint: str | None
@@ -277,6 +284,7 @@ Event = (
     | CachesFound
     | CapChanged
     | DamageSuspected
+    | OriginExamined
     | ServerLaunched
     | ServerReady
     | ServerTrouble

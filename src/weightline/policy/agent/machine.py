@@ -108,6 +108,7 @@ class AgentState:
             wire_bytes=self.wire_bytes,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
+            lost_at_origin=self.store.last_copies.lost(),
         )
         if report != self._sent_report:
             self._sent_report = report
@@ -178,6 +179,8 @@ class AgentState:
                 self.store.usage.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest)
+            case events.OriginExamined():
+                self.store.last_copies.examined(event, now)
             case events.ServerLaunched():
                 self.holdings.launched(event, now)
             case events.ServerReady():

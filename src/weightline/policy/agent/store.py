@@ -10,6 +10,7 @@ from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdra
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
+from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.stages import Stages
@@ -80,6 +81,7 @@ class Store:
         """`lock_bytes` bounds the copies that may be pinned before they are on the disk."""
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
+        self.last_copies = LastCopies(actions_due)
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
         self.refusals: dict[str, Reason] = {}
@@ -92,6 +94,8 @@ class Store:
         self._attempts: dict[str, _Attempt] = {}
         self._repairs: dict[str, Manifest] = {}
         self._setbacks: dict[str, Setback] = {}
+        self._held_up: dict[str, CopyWork] = {}
+        """Versions whose room waits for an answer from the origin that is overdue."""
         self._stuck: dict[str, float] = {}
         """By name: folders that could not be removed, and when to try again."""
         self._survey_job = self._tidy_job = self._stray_bytes = 0
@@ -137,6 +141,7 @@ class Store:
     def work(self) -> Iterator[CopyWork]:
         yield from self._stages.work(self.health)
         yield from (setback.work for setback in self._setbacks.values())
+        yield from self._held_up.values()
 
     def survey(self) -> None:
         """Drops the account of the store, which is rebuilt from a listing of the disk."""
@@ -235,6 +240,8 @@ class Store:
         return False
 
     def advance(self, needs: Needs, now: float) -> None:
+        self.last_copies.expire(now)
+        self._held_up = {}
         if self.condition is Condition.BROKEN:
             reason, failed_at = self._survey_failure
             self.failures |= dict.fromkeys(needs.awaited, reason)
@@ -337,9 +344,13 @@ class Store:
         urgent = pin.versions[0] in needs.awaited
         newcomers = {attempt.manifest.version: attempt.needs for attempt in attempts}
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
-        victims = (copy for copy in self._victims(needs, urgent) if copy.committed or not lack)
+        victims = (copy for copy in self._victims(needs, urgent, now) if copy.committed or not lack)
         if eviction := self.usage.plan_eviction(newcomers, victims, self._kept_leftovers(needs), lack):
-            if needs.guided or not eviction.copies:
+            if not self.last_copies.allow(eviction.copies, needs.wants.last, now):
+                if reason := self.last_copies.reason_to_wait(now):
+                    for version, size in ((a.manifest.version, a.manifest.bytes) for a in attempts):
+                        self._held_up[version] = CopyWork(version, Phase.WAITING, 0, size, reason=reason)
+            elif needs.guided or not eviction.copies:
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
@@ -367,22 +378,25 @@ class Store:
         lack, self._launch_lack = self._launch_lack, None
         if not lack and self.usage.used_bytes <= self.usage.capacity_bytes:
             return
-        victims = list(self._victims(needs, urgent=True)) if needs.guided else []
+        victims = list(self._victims(needs, True, now)) if needs.guided else []
         eviction = self.usage.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
         if eviction is None and lack:
             self._cramped_until = now + RETRY_FETCH_S
         elif eviction or needs.guided:
             leftovers = sorted(self.usage.leftovers.keys() - self._kept_leftovers(needs))
             eviction = eviction or Eviction(leftovers, victims)
-            self._release(eviction, needs)
-            self._stages.evict(eviction)
-            self._launch_job = max(self._stages.removals) if lack else self._launch_job
+            if self.last_copies.allow(eviction.copies, needs.wants.last, now):
+                self._release(eviction, needs)
+                self._stages.evict(eviction)
+                self._launch_job = max(self._stages.removals) if lack else self._launch_job
+            elif lack and self.last_copies.reason_to_wait(now):
+                self._cramped_until = now + RETRY_FETCH_S
 
     def _kept_leftovers(self, needs: Needs) -> set[str]:
         """A protected version's leftover may hold the last good bytes of a file that the origin has lost."""
         return {*self._stuck, *map(copy_folder, needs.wants.protect)}
 
-    def _victims(self, needs: Needs, urgent: bool) -> Iterator[Copy]:
+    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterable[Copy]:
         wants, copies = needs.wants, self.usage.copies
         if urgent:
             # After the scheduler's ranking: least recently used, and last what is wanted here ahead.
@@ -391,9 +405,12 @@ class Store:
         else:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
         held = {*needs.pinned, *needs.awaited, *wants.protect}
-        for version in dict.fromkeys(order):
-            if version in copies and version not in held and copy_folder(version) not in self._stuck:
-                yield copies[version]
+        victims = (
+            copies[version]
+            for version in dict.fromkeys(order)
+            if version in copies and version not in held and copy_folder(version) not in self._stuck
+        )
+        return self.last_copies.order(victims, wants.last, now)
 
     def _release(self, eviction: Eviction, needs: Needs) -> None:
         if pinned := [copy.version for copy in eviction.copies if copy.version in needs.pinned]:

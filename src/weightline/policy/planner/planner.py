@@ -83,7 +83,10 @@ class Planner:
             if new is None:
                 self._forget_if_gone(host, now)
         elif isinstance(record, Machine):
-            self._fleet.describe(host := self._fleet.host(record.name), record if new else None)
+            host, before = self._fleet.host(record.name), (self._fleet.staying, self._fleet.alive)
+            self._fleet.describe(host, record if new else None)
+            for version in host.held if before != (self._fleet.staying, self._fleet.alive) else ():
+                index.review_last_holder(version, host)
             index.review_warm(host)
             index.dirty_versions |= self._requests.in_force
             self._forget_if_gone(host, now)

@@ -7,6 +7,7 @@ from random import Random
 
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
 from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.last_copies import review_last_holder
 from weightline.policy.planner.index.masks import Mask, assign, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
@@ -82,6 +83,7 @@ class CopyIndex:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
         for version in [v for v in host.held if v not in before] + [v for v in before if v not in host.held]:
             version.holders ^= host.bit
+            self.review_last_holder(version, host)
             self.shared_files.review(version)
             version.footprint = version.footprint if version.holders else None
             if version.fetches or (version.record and (version.record.keep or version.record.origin_broken)):
@@ -92,6 +94,9 @@ class CopyIndex:
                 if version.name in start.spec.versions:
                     self._await_copy(host, version, start, now)
         self.set_load(host, host.load if host.load in host.held else None)
+
+    def review_last_holder(self, version: VersionState, changed: MachineEntry) -> None:
+        self.dirty_machines |= dict.fromkeys(review_last_holder(self.fleet, version, changed))
 
     def forget(self, host: MachineEntry, now: float) -> None:
         """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""

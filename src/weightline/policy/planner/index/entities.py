@@ -169,6 +169,8 @@ class VersionState:
     """How many starts fit in the free GPUs beside its warm copies."""
     slow: Mask = 0
     protected: Mask = 0
+    last_holder: MachineEntry | None = None
+    """The one that asks the origin before it evicts its copy."""
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     cohorts: list[tuple[float, Mask]] = field(default_factory=list)
     """Incoming copies in groups, by the time at which they should be whole; earliest first."""
