@@ -32,7 +32,8 @@ async def leader(origin, tmp_path, monkeypatch):
 
     catalog = SimpleNamespace(state=cache.state, loaded=True, format=2)
     audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {})
-    cache.listeners.append(lambda old, new: audit.catalog_changed([(old, new)]))
+    for kind in cache.state.tables:
+        cache.listen(kind, lambda old, new: audit.catalog_changed([(old, new)]))
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
     cache.write(Version("m:1", manifest, 1, time.time()))
     cache.write(Inventory("m0", 1, 1, ("m:1",), ""))

@@ -219,16 +219,20 @@ class Core:
             self._begin_generation()
         self._sessions.catalog_changed(transitions)
         self._leadership.catalog_changed(transitions)
+        now = self.monotonic()
         for old, new in transitions:
-            if isinstance(old, Start | None) and isinstance(new, Start | None):
-                self.telemetry.start_changed(old, new, self.monotonic())
+            if type(new) is Start:
+                self.telemetry.start_changed(old if type(old) is Start else None, new, now)
+            elif type(old) is Start:
+                self.telemetry.start_changed(old, None, now)
             elif isinstance(new, Machine):
                 self.telemetry.expect(new.name, self._clock.awake_s)
             elif isinstance(old, Machine):
                 self.telemetry.forget(old.name)
         self._submitter.catalog_changed()
-        self.recovery.catalog_changed(transitions)
-        self.audit.catalog_changed(transitions)
+        others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
+        self.recovery.catalog_changed(others)
+        self.audit.catalog_changed(others)
         self.origin_tokens.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()

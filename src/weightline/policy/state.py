@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, cast
 
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.demand import Demand
@@ -20,12 +20,17 @@ def machines_in(
     transitions: Iterable[Transition], kinds: tuple[type[Machine | Inventory], ...]
 ) -> Iterator[str]:
     """The machines of the starts that changed, and those whose record of one of these kinds did."""
-    for transition in transitions:
-        for record in transition:
-            if isinstance(record, kinds):
-                yield record.name
-            elif isinstance(record, Start) and record.machine:
-                yield record.machine
+    for old, new in transitions:
+        if type(new) is Start:
+            if new.machine:
+                yield new.machine
+        elif type(new) in kinds and new:
+            yield new.name
+        if type(old) is Start:
+            if old.machine and not (type(new) is Start and new.machine == old.machine):
+                yield old.machine
+        elif new is None and type(old) in kinds and old:
+            yield old.name
 
 
 class CatalogState:
@@ -67,15 +72,16 @@ class CatalogState:
 
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
-        table = self.tables.get(change.kind if isinstance(change, Deletion) else type(change))
+        if type(change) is Deletion:
+            table, new = self.tables.get(change.kind), None
+        else:
+            table, new = self.tables.get(type(change)), cast(Any, change)
         if table is None:
             return None, None
-        old = table.get(change.name)
-        if isinstance(change, Deletion):
-            table.pop(change.name, None)
+        if new is None:
+            old = table.pop(change.name, None)
         else:
-            table[change.name] = change
-        new = table.get(change.name)
+            old, table[change.name] = table.get(change.name), new
         if table is self.starts:
             self._index_start(old, new)
         elif table is self.inventories:

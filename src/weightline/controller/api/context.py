@@ -162,7 +162,7 @@ class Api:
             start_metrics.count(transitions, ended)
         self.names.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
-        starts = [new for _, new in transitions if isinstance(new, Start)] + ended
+        starts = [new for _, new in transitions if type(new) is Start] + ended
         for start in starts:
             self.starts.put(start)
         self.events.append(revision, starts)

@@ -23,6 +23,8 @@ UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
 
 _EVERY_START: Term = ("", None)
 _BEYOND_ALL_IDS = "\U0010ffff"
+_MOST_UNINDEXED = 3_000
+"""A read first indexes these, which takes about 10 ms."""
 
 
 class Names:
@@ -104,14 +106,27 @@ class StartIndex:
             state: defaultdict(dict) for state in State
         }
         """Ids are sorted only when a list asks for them. Most have left their state again by then."""
+        self._unindexed: dict[str, Start] = {}
+        """The latest changes. A start changes three times in its first second, and is indexed only once."""
 
     def __contains__(self, start_id: str) -> bool:
-        return start_id in self._summaries
+        return start_id in self._summaries or start_id in self._unindexed
 
     def summary(self, start_id: str) -> StartSummary:
+        self._catch_up()
         return self._summaries[start_id]
 
     def put(self, start: Start) -> None:
+        self._unindexed[start.name] = start
+        if len(self._unindexed) > _MOST_UNINDEXED:
+            for name in list(islice(self._unindexed, _MOST_UNINDEXED // 10)):
+                self._index(self._unindexed.pop(name))
+
+    def _catch_up(self) -> None:
+        while self._unindexed:
+            self._index(self._unindexed.popitem()[1])
+
+    def _index(self, start: Start) -> None:
         waited_until = start.running_at or start.ended_at
         summary = StartSummary(
             start.state,
@@ -137,6 +152,7 @@ class StartIndex:
             unsorted[term][start.name] = None
 
     def remove(self, start_id: str) -> None:
+        self._unindexed.pop(start_id, None)
         if summary := self._summaries.pop(start_id, None):
             unsorted, lists = self._unsorted[summary.state], self._ids[summary.state]
             for term in summary.terms():
@@ -150,6 +166,7 @@ class StartIndex:
                         del lists[term]
 
     def count(self, state: State, term: Term = _EVERY_START) -> int:
+        self._catch_up()
         return len(self._ids[state].get(term, ())) + len(self._unsorted[state].get(term, ()))
 
     def find(
@@ -161,6 +178,7 @@ class StartIndex:
         reverse: bool = False,
     ) -> list[str]:
         """The first ids beyond `after` that are in one of the states and have every term."""
+        self._catch_up()
         rarest = min(
             terms, key=lambda term: sum(self.count(state, term) for state in states), default=_EVERY_START
         )

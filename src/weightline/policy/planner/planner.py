@@ -35,7 +35,7 @@ from weightline.records.machines import Inventory, Machine
 from weightline.records.pods import PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
 
 _NEWS_S = 10.0
@@ -70,14 +70,16 @@ class Planner:
         self._placer = Placer(index, chooser(index, values))
         self._holding_back = HoldingBack(state, fleet, working_s)
         self._advisor = Advisor(index, values)
+        self._state = state
+        self._last_need: Need | None = None
         self._reviews: list[tuple[float, str]] = []
         self._scheduled: set[VersionState] = set()
         self._movable: dict[VersionState, None] = {}
 
     def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
-        record, index = new or old, self._index
+        record, index, self._last_need = new or old, self._index, None
         if isinstance(record, Start):
-            self._start_changed(old if isinstance(old, Start) else None, record if new else None, now)
+            self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
             index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
             if new is None:
@@ -114,21 +116,23 @@ class Planner:
                 self._holding_back.release(deployment)
             self._index.forget(host, now)
 
-    def _start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
-        index = self._index
+    def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
+        index, spreading = self._index, self._placer.spreading
         if new and old is None and not index.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
-        self._placer.spreading.count(old, -1)
-        self._placer.spreading.count(new, 1)
-        if not (new and new.machine) or (old and (old.machine, old.spec) == (new.machine, new.spec)):
-            return index.set_start(old, new, now)
+        stays = old and new and old.machine == new.machine and old.gpus == new.gpus and old.spec == new.spec
+        if not stays or (old and new and State.STOPPING in (old.state, new.state)):
+            spreading.count(old, -1)
+            spreading.count(new, 1)
+        if stays or not (new and new.machine):
+            return index.set_start(old, new, now, bool(stays))
         host = self._fleet.host(new.machine)
-        for version in map(index.version, new.spec.versions):
-            begun = version in host.held or version in host.fetches or not index.leading
+        for version in map(index.version, new.spec.versions) if index.leading else ():
+            begun = version in host.held or version in host.fetches
             self._budget.used(host, version, 0 if begun else index.missing_bytes(host, version))
             if host.load not in (None, version) and not version.verified & host.bit:
                 index.set_load(host, None)
-        index.set_start(old, new, now)
+        index.set_start(old, new, now, False)
         if host.fetches and self._fleet.awaited & host.bit:
             self._warmer.make_way(host, now)
         return None
@@ -159,7 +163,7 @@ class Planner:
     def requested(self, spec: StartSpec, count: int, now: float) -> None:
         """Counts towards demand, also if there is no room now. What no machine could ever run does not."""
         need = self._need(spec)
-        if isinstance(need, Reason) or count < 1 or not filters.passing(self._fleet, need, filters.LASTING):
+        if isinstance(need, Reason) or count < 1 or not need.possible:
             return
         for version in [version for version in need.versions if version.startable]:
             version.gpus = max(1, need.gpus)
@@ -202,7 +206,7 @@ class Planner:
         ending = Counter(name for start in leaving for name in start.spec.versions)
         pinned = [version for version, starts in host.live.items() if starts > ending[version.name]]
         roomy = fleet.has_room(host, need.versions) or host.has_room(need.versions, pinned)
-        if not (roomy and filters.passing(fleet, need, (*filters.LASTING, filters.USABLE)) & host.bit):
+        if not (roomy and need.possible & fleet.usable & host.bit):
             return 0
         return ((host.level or 0) + sum(map(gpus_of, leaving))) // need.gpus if need.gpus else MAX_REPLICAS
 
@@ -237,14 +241,16 @@ class Planner:
     def _need(
         self, spec: StartSpec, deployment: str | None = None, avoid: Collection[str] = ()
     ) -> Need | Reason:
-        versions, gpus = [], spec.gpus
-        for name in spec.versions:
-            version = self._index.versions.get(name)
-            if version is None or version.record is None:
-                return Reason(Code.UNKNOWN_VERSION, f"{name} is not a saved version")
-            versions.append(version)
-            gpus = version.record.gpus if gpus is None else gpus
-        return Need(tuple(versions), spec, gpus or 0, deployment, self._fleet.mask(avoid) if avoid else 0)
+        """The latest is remembered, since the starts of one request all need the same."""
+        if self._last_need is None or self._last_need.spec != spec:
+            if unknown := [name for name in spec.versions if name not in self._state.versions]:
+                return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
+            gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
+            versions = tuple(map(self._index.version, spec.versions))
+            self._last_need = filters.need_of(self._fleet, versions, spec, gpus)
+        if deployment or avoid:
+            return self._last_need._replace(deployment=deployment, avoided=self._fleet.mask(avoid))
+        return self._last_need
 
     def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Assignment]]:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
@@ -257,6 +263,7 @@ class Planner:
         """What has changed since the last call."""
         index, dirty = self._index, self._index.dirty_versions
         index.effort = EFFORT_PER_CALL
+        self._fleet.count_slots()
         while self._reviews and self._reviews[0][0] <= now:
             self._scheduled.remove(version := index.versions[heapq.heappop(self._reviews)[1]])
             dirty[version] = self._movable[version] = None

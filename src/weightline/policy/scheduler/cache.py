@@ -1,6 +1,7 @@
 """The scheduler's view of the catalog: what is committed, plus what it has decided since."""
 
 from collections.abc import Callable
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -11,6 +12,8 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 from weightline.records.versions import Version
+
+R = TypeVar("R", bound=MirroredRecord)
 
 MAX_TICK_S = 1.0
 
@@ -29,7 +32,7 @@ class SchedulerCache:
         self.format = CATALOG_FORMAT
         self.revision = 0
         self.epoch = 0
-        self.listeners: list[Callable[[MirroredRecord | None, MirroredRecord | None], None]] = []
+        self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []
         self._committed_at: float | None = None
         self._batch: dict[tuple[type, str], Change] = {}
@@ -40,14 +43,18 @@ class SchedulerCache:
         self._committed_at = self.now
         self.generation, self.revision = generation, revision
 
+    def listen(self, kind: type[R], listener: Callable[[R | None, R | None], None]) -> None:
+        """The listener gets each record of this kind as it was and as it is, when it changes."""
+        self._listeners[kind].append(listener)
+
     def observe(self, change: Change) -> None:
         old, new = self.state.apply(change)
         if old or new:
-            for listener in self.listeners:
+            for listener in self._listeners[type(new or old)]:
                 listener(old, new)
 
     def write(self, change: Change) -> None:
-        self._batch[change.kind if isinstance(change, Deletion) else type(change), change.name] = change
+        self._batch[change.kind if type(change) is Deletion else type(change), change.name] = change
         self.observe(change)
 
     def end(self, start: Start, state: State, reason: Reason | None) -> Start:

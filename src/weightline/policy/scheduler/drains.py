@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.catalog import MirroredRecord
 from weightline.records.deployments import RollLimits
 from weightline.records.starts import Start
 
@@ -15,7 +14,7 @@ class Drains:
         self._cache = cache
         self._spans: dict[str, tuple[float, float]] = {}
         """When each drain began and when it ends, on the cache's `working_s`."""
-        cache.listeners.append(self._changed)
+        cache.listen(Start, self._changed)
 
     def elapsed_s(self, start: Start) -> float:
         return self._cache.working_s - self._spans[start.name][0]
@@ -38,11 +37,11 @@ class Drains:
         for name in [name for name, (_, end_s) in self._spans.items() if end_s <= cache.working_s]:
             self.end(cache.state.starts[name])
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(new, Start) and new.stop_at is not None:
+    def _changed(self, old: Start | None, new: Start | None) -> None:
+        if new and new.stop_at is not None:
             if new.name not in self._spans:
                 self._spans[new.name] = self._cache.working_s, self._cache.working_s + self._length_s(new)
-        elif isinstance(old, Start):
+        elif old:
             self._spans.pop(old.name, None)
 
     def _length_s(self, start: Start) -> float:

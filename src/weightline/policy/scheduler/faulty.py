@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Machine
 from weightline.records.starts import Start, StartSpec, State
 
@@ -32,7 +31,8 @@ class FaultyMachines:
         self._strikes: dict[str, list[Release]] = {}
         self._set_aside: dict[str, float] = {}
         """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
-        cache.listeners.append(self._changed)
+        cache.listen(Start, self._start_changed)
+        cache.listen(Machine, self._machine_changed)
 
     def suspects(self, spec: StartSpec) -> Collection[str]:
         """Machines to try last. A faulty one has a warm copy and free GPUs, so it would draw every start."""
@@ -70,23 +70,24 @@ class FaultyMachines:
 
     def _record(self, spec: StartSpec) -> _Record:
         release = _release(spec)
-        record = self._releases[release] = self._releases.pop(release, _Record())
+        record = self._releases[release] = self._releases.pop(release, None) or _Record()
         if len(self._releases) > MAX_RELEASES:
             del self._releases[next(iter(self._releases))]
         return record
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(new, Start):
-            if new.state is State.RUNNING and new.machine:
-                record = self._record(new.spec)
-                record.worked_on = new.machine
-                record.failed_on.pop(new.machine, None)
-                self._strikes.pop(new.machine, None)
-        elif isinstance(new, Machine) and new.set_aside_until and not new.dead:
+    def _start_changed(self, old: Start | None, new: Start | None) -> None:
+        if new and new.state is State.RUNNING and new.machine:
+            record = self._record(new.spec)
+            record.worked_on = new.machine
+            record.failed_on.pop(new.machine, None)
+            self._strikes.pop(new.machine, None)
+
+    def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
+        if new and new.set_aside_until and not new.dead:
             self._set_aside.setdefault(new.name, self._cache.working_s)
-        elif isinstance(old, Machine):
+        elif old:
             self._set_aside.pop(old.name, None)
-            if not isinstance(new, Machine) or new.dead:
+            if not new or new.dead:
                 self._strikes.pop(old.name, None)
 
 

@@ -7,8 +7,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
-from weightline.policy.telemetry import holding_of, runs_outdated_runtime, trouble_of
-from weightline.records.catalog import MirroredRecord
+from weightline.policy.telemetry import runs_outdated_runtime, trouble_of
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
 from weightline.records.reports import Phase
@@ -16,6 +15,7 @@ from weightline.records.starts import Start, State
 
 WRITES_PER_STEP = 250
 """A whole fleet can fall silent at once, and saying so must not hold up other commits."""
+_SERVING = (State.RUNNING, State.STOPPING)
 
 
 class Health:
@@ -28,19 +28,20 @@ class Health:
         self._cache = cache
         self._liveness = liveness
         self._unwritten: dict[str, None] = {}
-        cache.listeners.append(self._changed)
+        cache.listen(Start, self._changed)
 
     def review(self, machine: Machine) -> None:
         """After any news of the machine."""
         cache = self._cache
         report, silent = cache.report_of(machine), self._liveness.is_silent(machine.name)
-        for start in list(cache.state.starts_on[machine.name].values()):
-            if start.state not in (State.RUNNING, State.STOPPING):
-                continue
-            name, held = start.name, holding_of(report, start)
-            if held and held.phase is Phase.READY and held.endpoint not in (None, start.endpoint):
+        holdings = {(held.start_id, held.attempt): held for held in report.holdings} if report else {}
+        for start in [s for s in cache.state.starts_on[machine.name].values() if s.state in _SERVING]:
+            name, held = start.name, holdings.get((start.name, start.attempt))
+            if held and held.endpoint not in (None, start.endpoint) and held.phase is Phase.READY:
                 cache.write(replace(start, endpoint=held.endpoint))
             trouble, outdated = trouble_of(start, silent, held), runs_outdated_runtime(machine, held)
+            if not (trouble or outdated or start.reason or name in self.troubles or name in self.outdated):
+                continue
             if (_kind(trouble), outdated) != (_kind(self.troubles.get(name)), name in self.outdated):
                 self._forget(name)
                 if trouble:
@@ -66,8 +67,8 @@ class Health:
         self.troubles.pop(name, None)
         self.outdated.discard(name)
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(old, Start) and not (isinstance(new, Start) and new.running_at is not None):
+    def _changed(self, old: Start | None, new: Start | None) -> None:
+        if old and not (new and new.running_at is not None):
             self._forget(old.name)
             self._unwritten.pop(old.name, None)
 

@@ -40,19 +40,22 @@ class Lifecycle:
         live = cache.state.starts_on[machine.name]
         report = None if machine.dead else cache.report_of(machine)
         holdings = report.holdings if report else ()
+        busy_gpus = {gpu for held in holdings if held.phase in ALIVE for gpu in held.gpus}
+        queued, running, ready = State.QUEUED, State.RUNNING, Phase.READY
         for holding in holdings:
             start = live.get(holding.start_id)
             if start is None or start.attempt != holding.attempt:
                 continue
-            if start.state is State.QUEUED:
-                self._follow_queued(machine, start, holding, holdings)
-            else:
+            if start.state is queued:
+                self._follow_queued(machine, start, holding, busy_gpus)
+            elif start.state is not running or holding.phase is not ready:
                 self._follow_placed(machine, start, holding)
+        draining = machine.duty is Duty.DRAINING
         for start in list(live.values()):
-            if start.state is State.QUEUED:
+            if start.state is queued:
                 self._waiting.move_if_stranded(start)
             elif (
-                machine.duty is Duty.DRAINING
+                draining
                 and start.deployment not in cache.state.deployments
                 and not _serves_an_outside_server(start, machine)
             ):
@@ -97,9 +100,7 @@ class Lifecycle:
                 )
             )
 
-    def _follow_queued(
-        self, machine: Machine, start: Start, holding: Holding, neighbours: tuple[Holding, ...]
-    ) -> None:
+    def _follow_queued(self, machine: Machine, start: Start, holding: Holding, busy_gpus: set[int]) -> None:
         now = self._cache.now
         if holding.phase is Phase.PINNED and is_steered(start):
             if start.fetched and start.fetched_at is None:
@@ -108,9 +109,7 @@ class Lifecycle:
             self._cache.end(start, State.STOPPED, None)
         elif holding.phase is Phase.PINNED and (start.claimed or machine.duty is not Duty.DRAINING):
             # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
-            if start.gpus and any(
-                held.phase in ALIVE and set(held.gpus) & set(start.gpus) for held in neighbours
-            ):
+            if not busy_gpus.isdisjoint(start.gpus):
                 return
             self._cache.write(
                 replace(

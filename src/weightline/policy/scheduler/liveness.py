@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
@@ -42,7 +41,7 @@ class Liveness:
         """Neither silent nor reconciled: about to be one or the other."""
         self._dead_since: dict[str, float] = {}
         """Longest dead first. A controller that restarts begins to count again."""
-        cache.listeners.append(self._changed)
+        cache.listen(Machine, self._changed)
 
     @property
     def alive(self) -> int:
@@ -135,12 +134,12 @@ class Liveness:
         ):
             self._cache.write(replace(machine, dead=False, dead_revision=0, lost=()))
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(new, Machine):
-            if isinstance(old, Machine) and old.incarnation != new.incarnation and self.is_silent(new.name):
+    def _changed(self, old: Machine | None, new: Machine | None) -> None:
+        if new:
+            if old and old.incarnation != new.incarnation and self.is_silent(new.name):
                 self._silent_since[new.name] = self._cache.working_s
             self.review(new.name)
-        elif isinstance(old, Machine):
+        elif old:
             self._silent_since.pop(old.name, None)
             self._cache.reports.pop(old.name, None)
             self.review(old.name)

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.machines import enrol
-from weightline.records.catalog import MirroredRecord
 from weightline.records.commands import EnrolMachine, RegisterAgent
 from weightline.records.machines import Duty, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
@@ -37,7 +36,7 @@ class Registrations:
         self._cache = cache
         self._refused: dict[str, _Refused] = {}
         self._contested: dict[str, Machine] = {}
-        cache.listeners.append(self._changed)
+        cache.listen(Machine, self._changed)
 
     def register(self, command: RegisterAgent, heard: bool) -> None:
         """`heard`: the machine's present process is sending heartbeats."""
@@ -116,10 +115,10 @@ class Registrations:
                 Code.NAME_IN_USE, f"another agent process is running as machine {known.name}"
             )
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(new, Machine) and new.rival:
+    def _changed(self, old: Machine | None, new: Machine | None) -> None:
+        if new and new.rival:
             self._contested[new.name] = new
-        elif isinstance(old, Machine):
+        elif old:
             self._contested.pop(old.name, None)
 
 

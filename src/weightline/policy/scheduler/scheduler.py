@@ -73,7 +73,10 @@ class Scheduler:
         cache = self._cache = SchedulerCache()
         self.state = cache.state
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
-        cache.listeners += [self._tell_planner, self._changed]
+        cache.listen(Start, lambda old, new: self.planner.start_changed(old, new, cache.now))
+        for kind in cache.state.tables.keys() - {Start}:
+            cache.listen(kind, self._tell_planner)
+        cache.listen(Machine, self._machine_changed)
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)
         self._faulty = FaultyMachines(cache)
@@ -140,7 +143,7 @@ class Scheduler:
             return
         last = self._cache.reports.get(news.machine)
         self._cache.reports[news.machine] = news
-        if last is None or not _is_only_progress(last, news):
+        if self._guide and (last is None or not _is_only_progress(last, news)):
             self._due[news.machine] = None
         self.planner.heard(news, now)
         if last is None or (last.generation, last.incarnation) != (news.generation, news.incarnation):
@@ -319,8 +322,8 @@ class Scheduler:
     def _tell_planner(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         self.planner.changed(as_planned(old), as_planned(new), self._cache.now)
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(record := new or old, Machine):
+    def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
+        if record := new or old:
             self._due[record.name] = None
             if new is None:
                 self._inventories.pop(record.name, None)

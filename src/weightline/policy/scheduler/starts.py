@@ -64,7 +64,9 @@ class Starts:
     def find_spot(
         self, spec: StartSpec, avoid: Collection[str] = (), deployment: str | None = None
     ) -> Assignment | Reason:
-        now, avoid = self._cache.now, {*avoid, *self.reserved_against(deployment)}
+        now = self._cache.now
+        if self._reserved:
+            avoid = {*avoid, *self.reserved_against(deployment)}
         if suspects := self._faulty.suspects(spec):
             spot = self._planner.place(spec, now, {*avoid, *suspects}, deployment)
             if isinstance(spot, Assignment):

@@ -13,18 +13,16 @@ _NEAREST_FIRST = list(CopySource)
 
 def farthest_source(cache: SchedulerCache, start: Start, machine: str) -> CopySource:
     """Where the start's copies are as it goes to `machine`, or where they were if that was farther."""
-    report = cache.reports.get(machine)
-
-    def source_of(version: str) -> CopySource:
-        holders = cache.state.holders.get(version, {})
-        if machine not in holders:
-            return CopySource.PEER if holders else CopySource.ORIGIN
-        in_memory = report and (version in report.fresh or version in report.resident)
-        return CopySource.MEMORY if in_memory else CopySource.DISK
-
-    return max(
-        (start.source or CopySource.MEMORY, *map(source_of, start.spec.versions)), key=_NEAREST_FIRST.index
-    )
+    report, farthest = cache.reports.get(machine), start.source or _NEAREST_FIRST[0]
+    for version in start.spec.versions:
+        if machine not in (holders := cache.state.holders.get(version, ())):
+            source = CopySource.PEER if holders else CopySource.ORIGIN
+        else:
+            in_memory = report and (version in report.fresh or version in report.resident)
+            source = CopySource.MEMORY if in_memory else CopySource.DISK
+        if _NEAREST_FIRST.index(source) > _NEAREST_FIRST.index(farthest):
+            farthest = source
+    return farthest
 
 
 def note_delay(cache: SchedulerCache, start: Start, reason: Reason, since: float) -> None:

@@ -10,7 +10,6 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import note_delay
 from weightline.policy.telemetry import holding_of, work_for
-from weightline.records.catalog import MirroredRecord
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -42,7 +41,7 @@ class Waiting:
         self._liveness = liveness
         self._stall_timeout_s = stall_timeout_s
         self._queued: dict[str, _Wait] = {}
-        cache.listeners.append(self._changed)
+        cache.listen(Start, self._changed)
 
     @property
     def queued(self) -> int:
@@ -126,11 +125,11 @@ class Waiting:
         elif give_up_machine:
             self._starts.unassign(start, spot)
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
-        if isinstance(new, Start) and new.state is State.QUEUED:
+    def _changed(self, old: Start | None, new: Start | None) -> None:
+        if new and new.state is State.QUEUED:
             now = self._cache.working_s
             wait = self._queued.setdefault(new.name, _Wait(now, now))
-            if isinstance(old, Start) and old.attempt != new.attempt:
+            if old and old.attempt != new.attempt:
                 wait.attempted_s = now
-        elif isinstance(old, Start):
+        elif old:
             self._queued.pop(old.name, None)

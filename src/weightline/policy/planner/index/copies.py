@@ -111,23 +111,21 @@ class CopyIndex:
         self.fleet.freed.pop(host, None)
         self.fleet.remove(host)
 
-    def set_start(self, old: Start | None, new: Start | None, now: float) -> None:
-        same_place = old and new and (old.machine, old.gpus, old.spec) == (new.machine, new.gpus, new.spec)
+    def set_start(self, old: Start | None, new: Start | None, now: float, stays: bool) -> None:
+        """`stays`: it has the same machine, GPUs and spec as before."""
+        awaited = new.spec.versions if new and new.state is State.QUEUED else ()
         if new and new.machine:
-            host = self.fleet.host(new.machine)
-            if not same_place:
-                self._count_start(host, new, 1)
-            for name in new.spec.versions:
-                self._await_copy(host, self.version(name), new, now)
+            if not stays:
+                self._count_start(self.fleet.host(new.machine), new, 1)
+            for name in awaited:
+                self._await_copy(self.fleet.host(new.machine), self.version(name), new, now)
         if old and old.machine:
             host = self.fleet.host(old.machine)
-            if not same_place:
+            if not stays:
                 self._count_start(host, old, -1)
-            queued_here = new and new.machine == old.machine and new.state is State.QUEUED
-            awaited = new.spec.versions if new and queued_here else ()
             for fetch in host.fetches.values():
-                if old.name in fetch.waiting and fetch.version.name not in awaited:
-                    del fetch.waiting[old.name]
+                still = new and new.machine == old.machine and fetch.version.name in awaited
+                if not still and fetch.waiting.pop(old.name, None):
                     self._reindex_fetches(host)
                     self.dirty_versions[fetch.version] = None
 
@@ -153,7 +151,7 @@ class CopyIndex:
             version.spread = spread if spread.total else None
 
     def _await_copy(self, host: MachineEntry, version: VersionState, start: Start, now: float) -> None:
-        if start.state is State.QUEUED and version not in host.held:
+        if version not in host.held and start.state is State.QUEUED:
             fetch = host.fetches.get(version) or self.begin_fetch(host, version, Purpose.START, now)
             if not fetch.waiting:
                 self.dirty_machines[host] = None

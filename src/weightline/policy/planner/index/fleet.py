@@ -17,6 +17,7 @@ Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
 
 _REMEMBERED_VERSIONS = 64
+_MOST_UNCOUNTED = 400
 
 
 def _traits(spec: MachineSpec) -> Iterator[Trait]:
@@ -70,6 +71,7 @@ class Fleet:
         self._spare_indexes: list[int] = []
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
+        self._uncounted: dict[MachineEntry, None] = {}
 
     def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
@@ -152,7 +154,14 @@ class Fleet:
         if (level or 0) > (host.level or 0):
             self.freed[host] = None
         host.level = level
-        self._count_slots(host)
+        self._uncounted[host] = None
+        if len(self._uncounted) > _MOST_UNCOUNTED:
+            self.count_slots()
+
+    def count_slots(self) -> None:
+        """Brings each version's `slots` up to date. One batch of starts changes a machine many times."""
+        while self._uncounted:
+            self._count_slots(self._uncounted.popitem()[0])
 
     def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
         before, host.warm = host.warm, dict.fromkeys(versions, 0)

@@ -20,6 +20,8 @@ class Need(NamedTuple):
     """Every version that it pins, the main one first."""
     spec: StartSpec
     gpus: int
+    possible: Mask = 0
+    """The machines that pass the `LASTING` rules."""
     deployment: str | None = None
     avoided: Mask = 0
 
@@ -95,7 +97,7 @@ def _not_held_back(fleet: Fleet, need: Need) -> Mask:
 
 
 def _held_back_refusal(fleet: Fleet, need: Need) -> str:
-    open_to_it = passing(fleet, need, (*LASTING, USABLE, FREE_GPUS))
+    open_to_it = passing(fleet, need, (USABLE, FREE_GPUS))
     deployment, host = next(each for each in fleet.held_back.items() if each[1].bit & open_to_it)
     return (
         f"{host.name} has {_free_gpus(need.gpus)}, but is held back for deployment {deployment}, whose "
@@ -195,11 +197,17 @@ DISK_ROOM = Rule(
     lambda host, need: "has no disk room beside its pinned and kept copies",
 )
 """Too costly to index, so a machine passes until `Fleet.has_room` has looked at it."""
-ALL = (*LASTING, USABLE, FREE_GPUS, NOT_HELD_BACK, DISK_ROOM)
+CHANGING = (USABLE, FREE_GPUS, NOT_HELD_BACK, DISK_ROOM)
+ALL = (*LASTING, *CHANGING)
 
 
-def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Mask:
-    machines = fleet.registered
+def need_of(fleet: Fleet, versions: Versions, spec: StartSpec, gpus: int) -> Need:
+    need = Need(versions, spec, gpus, fleet.registered)
+    return need._replace(possible=passing(fleet, need, LASTING))
+
+
+def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = CHANGING) -> Mask:
+    machines = need.possible
     for rule in rules:
         machines &= rule.passing(fleet, need)
     return machines

@@ -16,7 +16,6 @@ MOST_HELD_SHARE = 0.1
 PATIENCE_S = 600.0
 """A machine on which no GPU has come free for this long is given up for another."""
 _COMPARED_MACHINES = 64
-_RULES = (*filters.LASTING, filters.USABLE, filters.NOT_HELD_BACK)
 
 
 @dataclass(slots=True)
@@ -37,7 +36,7 @@ class HoldingBack:
 
     def hold(self, deployment: str, need: Need) -> MachineEntry | None:
         fleet, now = self._fleet, self._working_s()
-        possible = filters.passing(fleet, need, _RULES)
+        possible = filters.passing(fleet, need, (filters.USABLE, filters.NOT_HELD_BACK))
         given_up = 0
         if host := fleet.held_back.get(deployment):
             progress = self._progress[deployment]

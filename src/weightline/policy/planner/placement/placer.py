@@ -55,6 +55,8 @@ class Placer:
         extras = [(version.holders, index.rates.fetch_s(version)) for version in need.versions[1:]]
         if "cache" not in spec.with_versions and (cached := index.caches.get((spec.runtime, spec.version))):
             extras.append((cached, _COMPILE_S))
+        if not extras:
+            return self._chooser.choose(need.version, need.gpus, candidates, now)
         groups = [(0.0, candidates)]
         for having, lack_s in extras:
             split = [(s, mask & having) for s, mask in groups] + [
@@ -63,7 +65,7 @@ class Placer:
             groups = [group for group in split if group[1]]
         choices = [(s, self._chooser.choose(need.version, need.gpus, mask, now)) for s, mask in groups]
         extra_s, choice = min(choices, key=lambda each: each[0] + each[1].seconds)
-        return choice._replace(seconds=choice.seconds + extra_s) if extra_s else choice
+        return choice._replace(seconds=choice.seconds + extra_s)
 
     def moves(self, version: VersionState, avoid: Avoid, now: float) -> Iterator[tuple[Start, Assignment]]:
         """Starts that wait for the version and would be ready sooner elsewhere, the latest first."""
@@ -83,7 +85,8 @@ class Placer:
                 if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
                     continue
                 versions = tuple(map(index.version, start.spec.versions))
-                need = Need(versions, start.spec, gpus_of(start), start.deployment, fleet.mask(avoid(start)))
+                need = filters.need_of(fleet, versions, start.spec, gpus_of(start))
+                need = need._replace(deployment=start.deployment, avoided=fleet.mask(avoid(start)))
                 self.spreading.count(start, -1)
                 choice = self.choose(need, within, now)
                 self.spreading.count(start, 1)

@@ -26,7 +26,9 @@ class Deployments:
         self._room_was_freed = False
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
-        context.cache.listeners.append(self._changed)
+        context.cache.listen(Start, self._start_changed)
+        for kind in (Deployment, Machine, Version):
+            context.cache.listen(kind, self._changed)
         context.cache.end_listeners.append(self._ended)
         context.health.on_change = self._touch
 
@@ -173,12 +175,14 @@ class Deployments:
         if start.deployment in self._cache.state.deployments:
             self._due[start.deployment] = None
 
+    def _start_changed(self, old: Start | None, new: Start | None) -> None:
+        if (start := new or old) and start.deployment:
+            self._touch(start)
+        self._room_was_freed |= new is None
+
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         record = new or old
-        if isinstance(record, Start):
-            self._touch(record)
-            self._room_was_freed |= new is None
-        elif isinstance(new, Deployment):
+        if isinstance(new, Deployment):
             self._due[new.name] = None
         elif isinstance(record, Machine):
             self.touch_machine(record.name)
