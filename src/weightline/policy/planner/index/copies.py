@@ -125,7 +125,8 @@ class CopyIndex:
                 self._count_start(host, old, -1)
             for fetch in host.fetches.values():
                 still = new and new.machine == old.machine and fetch.version.name in awaited
-                if not still and fetch.waiting.pop(old.name, None):
+                if not still and old.name in fetch.waiting:
+                    del fetch.waiting[old.name]
                     self._reindex_fetches(host)
                     self.dirty_versions[fetch.version] = None
 
