@@ -1,10 +1,11 @@
 """A bucket that speaks enough of S3 and of Google's XML API, and misbehaves as a test tells it to."""
 
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from urllib.parse import quote_plus
-from xml.sax.saxutils import escape
+from xml.sax.saxutils import escape, unescape
 
 from aiohttp import web
 
@@ -39,11 +40,15 @@ class FakeBucket:
         if request.method in ("GET", "HEAD"):
             return self.get(request, key)
         body = await request.content.read()
+        if "delete" in query:
+            return self._delete(re.findall("<Key>(.*?)</Key>", body.decode()))
         if "uploads" in query:
             return web.Response(text="<R><UploadId>u</UploadId></R>")
         if "partNumber" in query:
             self._parts[key, int(query["partNumber"])] = body
         elif request.method == "PUT":
+            if key in self.objects and "if-none-match" in request.headers:
+                return refusal(412, "PreconditionFailed")
             self.objects[key] = body
         elif request.method == "POST":
             self.objects[key] = b"".join(self._parts[part] for part in sorted(self._parts) if part[0] == key)
@@ -56,8 +61,16 @@ class FakeBucket:
         if "range" not in request.headers:
             return web.Response(body=data, headers=headers)
         start, stop, _ = request.http_range.indices(len(data))
+        if start >= len(data):
+            return refusal(416, "InvalidRange")
         headers["content-range"] = f"bytes {start}-{stop - 1}/{len(data)}"
         return web.Response(status=206, body=data[start:stop], headers=headers)
+
+    def _delete(self, keys: list[str]) -> web.Response:
+        for key in keys:
+            self.objects.pop(unescape(key), None)
+        deleted = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)
+        return web.Response(text=f"<DeleteResult>{deleted}</DeleteResult>")
 
     def _list(self, prefix: str, encoding: str | None) -> web.Response:
         """Always from the first key, as Azure's emulator does."""

@@ -8,8 +8,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from tests.support.commit_checker import CommitChecker
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
-from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.catalog import Change
 from weightline.records.deployments import RollLimits
@@ -17,7 +17,7 @@ from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase, Presence, Report
-from weightline.records.starts import EndedStart, Start, StartSpec, State
+from weightline.records.starts import Start, StartSpec, State
 
 TICK_S = 0.25
 
@@ -38,8 +38,8 @@ class Fleet:
     ) -> None:
         self.settings = SchedulerSettings(**settings)
         self.scheduler = Scheduler(self.settings, Random(1))
-        self.catalog = CatalogState()
-        self.ended: dict[str, Start] = {}
+        self._checker = CommitChecker()
+        self.catalog, self.ended = self._checker.state, self._checker.ended
         self.now = 1_000_000.0
         self.revision = 1
         self.epoch = 1
@@ -131,15 +131,9 @@ class Fleet:
 
     def commit(self) -> list[Change]:
         changes = self.scheduler.step(self.now).changes
-        for change in changes:
-            self.catalog.apply(change)
-            if isinstance(change, EndedStart):
-                self.ended[change.name] = change.start
+        self._checker.committed(changes)
         self.revision += 1
         self.scheduler.committed(1, self.revision, self.now)
-        for starts in self.catalog.starts_on.values():
-            gpus = [gpu for start in starts.values() for gpu in start.gpus]
-            assert len(gpus) == len(set(gpus))
         return changes
 
     def run(self, seconds: float, each_tick: Callable[[], None] = lambda: None) -> None:

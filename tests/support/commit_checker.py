@@ -1,0 +1,48 @@
+"""The invariants that every commit must keep, whichever test drives the scheduler."""
+
+from collections.abc import Sequence
+
+from weightline.policy.state import CatalogState
+from weightline.records.catalog import Change
+from weightline.records.starts import EndedStart, Start, State
+from weightline.records.versions import Version
+
+_ORDER = list(State)
+
+
+class CommitChecker:
+    """Applies commits to a catalog of its own, and fails on the first that breaks an invariant."""
+
+    def __init__(self) -> None:
+        self.state = CatalogState()
+        self.ended: dict[str, Start] = {}
+        self.placed_on: dict[str, str] = {}
+
+    def committed(self, changes: Sequence[Change]) -> None:
+        for change in changes:
+            old, new = self.state.apply(change)
+            if isinstance(new, Start):
+                self.check_start(old, new)
+            elif isinstance(change, EndedStart):
+                self.check_end(change.start)
+            elif isinstance(new, Version) and old:
+                self.check_version(old, new)
+        for machine, starts in self.state.starts_on.items():
+            gpus = [gpu for start in starts.values() for gpu in start.gpus]
+            assert len(gpus) == len(set(gpus)), f"a GPU of {machine} is booked twice"
+
+    def check_version(self, old: Version, new: Version) -> None:
+        """A purge empties the manifest, and publishing the same bytes again brings it back."""
+        assert new.manifest == old.manifest or new.purged != old.purged, f"{new.name} changed its bytes"
+
+    def check_start(self, old: Start | None, new: Start) -> None:
+        assert new.name not in self.ended, f"{new.name} came back from its end"
+        assert not old or _ORDER.index(new.state) >= _ORDER.index(old.state), f"{new.name} went backwards"
+        if new.state is not State.QUEUED:
+            first = self.placed_on.setdefault(new.name, new.machine)
+            assert first == new.machine, f"{new.name} moved once placed"
+
+    def check_end(self, start: Start) -> None:
+        assert start.name not in self.ended, f"{start.name} ended twice"
+        assert start.reason or start.state is State.STOPPED, f"{start.name} is {start.state} with no reason"
+        self.ended[start.name] = start
