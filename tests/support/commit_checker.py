@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change
+from weightline.records.manifests import Manifest
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
 
@@ -17,6 +18,7 @@ class CommitChecker:
         self.state = CatalogState()
         self.ended: dict[str, Start] = {}
         self.placed_on: dict[str, str] = {}
+        self._first_manifests: dict[str, Manifest] = {}
 
     def committed(self, changes: Sequence[Change]) -> None:
         for change in changes:
@@ -32,8 +34,10 @@ class CommitChecker:
             assert len(gpus) == len(set(gpus)), f"a GPU of {machine} is booked twice"
 
     def check_version(self, old: Version, new: Version) -> None:
-        """A purge empties the manifest, and publishing the same bytes again brings it back."""
-        assert new.manifest == old.manifest or new.purged != old.purged, f"{new.name} changed its bytes"
+        """A purged version may lose its manifest, but can only ever get the first one back."""
+        first = self._first_manifests.setdefault(old.name, old.manifest)
+        emptied = new.purged and not new.manifest.files
+        assert emptied or new.manifest == first, f"{new.name} changed its bytes"
 
     def check_start(self, old: Start | None, new: Start) -> None:
         assert new.name not in self.ended, f"{new.name} came back from its end"
