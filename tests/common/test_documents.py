@@ -24,7 +24,11 @@ def test_numbers_as_people_write_them(tmp_path, encoding, text):
         ("3.0", "3.5", "machines"),
         ("125MB/s", "fast", "link_bytes_per_s"),
         ("1e9", "Infinity", "Infinity"),
-        ("}]}", "}],}", "line 2"),
+        ("}]}", "}],}", "line 2.*comma"),
+        ('{"machines"', '// Ours\n{"machines"', "line 1.*no comments"),
+        ('{"machines"', '```json\n{"machines"', "Markdown fence"),
+        ('"racks"', "\u201cracks\u201d", "left double quotation mark"),
+        (FLEET, "\n", "empty"),
     ],
 )
 def test_a_mistake_is_named(tmp_path, old, new, cause):

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from weightline.common.syntax import slip_at
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_setting
 
@@ -34,6 +35,9 @@ def read_json(
         ignored = dict.fromkeys(_unknown_keys(document, value))
     except OSError as error:
         raise WeightlineError(Code.BAD_REQUEST, f"cannot read the {what} {path}: {error.strerror}") from None
+    except json.JSONDecodeError as error:
+        message = f"{path} is not a valid {what}: {error}{slip_at(error.doc, error.pos)}"
+        raise WeightlineError(Code.BAD_REQUEST, message) from None
     except (ValueError, RecursionError) as error:
         raise WeightlineError(Code.BAD_REQUEST, f"{path} is not a valid {what}: {error}") from None
     if ignored and warn:
