@@ -7,6 +7,7 @@ cgroups, so limits are not enforced.
 import hashlib
 import io
 import json
+import os
 import platform
 import subprocess
 import sys
@@ -27,6 +28,9 @@ from weightline.etcd.supervisor.binary import install_once
 NODE = "gpu-1"
 NODE_ADDRESS = "192.0.2.100"
 IMAGE = "localhost/weightline:test"
+BUILT_ARCHIVE = os.environ.get("WEIGHTLINE_TEST_IMAGE")
+"""What build_image.sh made. If it is given, the chart runs that image, and nothing is borrowed."""
+CHART_IMAGE = "localhost/weightline:built" if BUILT_ARCHIVE else IMAGE
 
 _PACKAGES = "containerd runc containernetworking-plugins busybox-static"
 _BORROWED = {
@@ -135,7 +139,7 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
     node, ctr = Kubelet(box, plane.folder), "/mnt/debian/usr/bin/ctr"
     spec = json.loads(box.run(ctr, "oci", "spec"))
     del spec["process"]["rlimits"]
-    for name, folder in _BORROWED.items():
+    for name, folder in () if BUILT_ARCHIVE else _BORROWED.items():
         bind = {"type": "bind", "source": f"/mnt/{name}", "options": ["rbind", "ro"]}
         spec["mounts"].append(bind | {"destination": str(folder)})
     files = {
@@ -150,8 +154,9 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
         box.write(f"/run/node/{name}", text)
     node.spawn("containerd", "--config=/run/node/containerd.toml")
     eventually(box.path("/run/containerd/containerd.sock").exists)
-    image = _image(box.path("/mnt/debian/bin/busybox").read_bytes())
-    box.run(ctr, "--namespace=k8s.io", "images", "import", "--snapshotter=native", "-", stdin=image)
+    built = [Path(BUILT_ARCHIVE).read_bytes()] if BUILT_ARCHIVE else []
+    for image in _image(box.path("/mnt/debian/bin/busybox").read_bytes()), *built:
+        box.run(ctr, "--namespace=k8s.io", "images", "import", "--snapshotter=native", "-", stdin=image)
     node.start(*flags)
     eventually(lambda: node.is_running() and plane.answers("get", "node", NODE))
     yield node
