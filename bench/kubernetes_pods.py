@@ -12,11 +12,13 @@ The drivers really mount, so run it as root in a mount namespace of its own, as 
 import argparse
 import asyncio
 import json
+import re
 import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 
 import uvloop
@@ -41,6 +43,7 @@ from weightline.lab.workloads.summary import floor_s, percentile
 
 DEPLOYMENT_FROM = 20
 PATIENCE_S = 150.0
+SAMPLE_EVERY_S = 2.0
 _began = time.monotonic()
 
 
@@ -63,6 +66,7 @@ class Player:
         self, workload: Workload, client: Client, plane: ControlPlane, folder: Path, gated: bool
     ) -> None:
         self.waits: list[float] = []
+        self.origin_bytes: list[int] = []
         self.steering: Counter[str] = Counter()
         self.wrong = self.missing = 0
         self._workload = workload
@@ -89,6 +93,7 @@ class Player:
             await self._prepare(preparation)
         say("playing")
         zero = time.monotonic() - workload.prepared_by_s
+        sampling = asyncio.create_task(self._sample_origin(meters))
         async with asyncio.TaskGroup() as self._tasks:
             if workload.measure_from_s <= workload.prepared_by_s:
                 await asyncio.to_thread(meters.begin)
@@ -98,7 +103,15 @@ class Player:
                 await asyncio.sleep(zero + event.at_s - time.monotonic())
                 self._tasks.create_task(self._do(f"e{index}", event))
         await asyncio.sleep(1)
+        sampling.cancel()
         await asyncio.to_thread(meters.read)
+
+    async def _sample_origin(self, meters: Meters) -> None:
+        """Shows when the origin sent more than one copy needs."""
+        while True:
+            await asyncio.sleep(SAMPLE_EVERY_S)
+            await asyncio.to_thread(meters.read_origin)
+            self.origin_bytes.append(meters.origin_bytes)
 
     async def _prepare(self, events: list[Event]) -> None:
         """Fills the disks by `warm`, since Pods would take minutes at Kubernetes' default rates."""
@@ -223,6 +236,8 @@ async def measure(
         "gates": dict(player.steering),
         "on_another_node_of_100": moved,
         "origin_copies": round(meters.origin_bytes / workload.models[-1].bytes, 2),
+        "origin_mb_by_period": [round((b - a) / 1e6) for a, b in pairwise([0, *player.origin_bytes[:20]])],
+        "sources_left": _sources_left(cluster),
         "fetched_bytes": meters.fetched_bytes,
         "floor_s": round(floor, 2),
         "wait_p50_s": round(percentile(waits, 0.5), 3),
@@ -231,6 +246,12 @@ async def measure(
         "p99_over_floor": round(percentile(waits, 0.99) / floor, 3),
         "mean_over_floor": round(mean / floor, 3),
     }
+
+
+def _sources_left(cluster: LocalCluster) -> dict[str, int]:
+    """Why agents gave up a source, which is how they come to read the origin unplanned."""
+    text = "".join(log.read_text(errors="replace") for log in cluster.layout.logs.glob("*.log"))
+    return dict(Counter(re.findall(r"leaving source .*?: ([a-z ]+)", text)))
 
 
 def _sample(client: Client) -> list:
