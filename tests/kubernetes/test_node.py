@@ -5,7 +5,9 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -13,8 +15,11 @@ import pytest
 from tests.support.installed_chart import CHART, helm_program
 from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import mounted_versions
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
 from weightline.kubernetes import node
 from weightline.policy.agent.events import PodPin
+from weightline.policy.agent.layout import POD_PINS
 from weightline.records.names import check_name
 from weightline.records.starts import Owner, Start, StartSpec, State
 
@@ -52,6 +57,16 @@ def test_a_torn_pin_file_is_dropped_and_the_others_are_kept(tmp_path: Path) -> N
     shutil.copy(tmp_path / "uid", tmp_path / ".uid.draft")
     assert pin_files.load(tmp_path) == (pin,)
     assert os.listdir(tmp_path) == ["uid"]
+
+
+def test_the_store_can_be_surveyed_while_pin_files_come_and_go(tmp_path: Path) -> None:
+    disk = Disk(Directory(str(tmp_path)))
+    pin = PodPin(Start("s", StartSpec("a:1"), State.PLACED, 0.0, owner=Owner("n", "p", "uid")), ("/t",))
+    with ThreadPoolExecutor(1) as thread:
+        saves = thread.map(partial(pin_files.save, tmp_path / POD_PINS, "uid"), [pin, None] * 300)
+        for job in range(300):
+            disk.survey(job)
+        assert all(saves)
 
 
 def test_a_disk_that_the_kubelet_also_uses_is_filled_less(tmp_path: Path) -> None:

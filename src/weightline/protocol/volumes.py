@@ -1,6 +1,6 @@
 """What the CSI driver and the agent of one node say to each other, as lines of JSON on a Unix socket.
 
-Each connection carries one call. The driver keeps no state: the agent remembers every target.
+Each connection carries one call. The agent remembers every target, so the driver may restart at any time.
 """
 
 import asyncio
@@ -39,6 +39,14 @@ class Release(Data, tag="release"):
     target: str
 
 
+class Adopt(Data, tag="adopt"):
+    """A Pod whose volumes are all mounted, but whose pin file the agent has lost. Answered by Done."""
+
+    owner: Owner
+    spec: StartSpec
+    targets: tuple[str, ...]
+
+
 class ListTargets(Data, tag="list"):
     """Answered by Done."""
 
@@ -62,7 +70,7 @@ class Done(Data, tag="done"):
     targets: tuple[str, ...] = ()
 
 
-Call = Acquire | Mounted | Release | ListTargets
+Call = Acquire | Mounted | Release | Adopt | ListTargets
 Reply = Waiting | Refused | Granted | Done
 
 

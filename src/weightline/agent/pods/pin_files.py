@@ -1,7 +1,7 @@
 """The files that tell the next agent process which Pods hold pins.
 
 They only keep copies from being evicted, and allow no mount. So they are not synced, and one that is lost or
-torn costs only the Pod's record in the catalog: its mounts still keep its copies.
+torn costs only the Pod's start: its mounts still keep its copies, and the driver has it adopted.
 """
 
 import logging
@@ -29,7 +29,8 @@ def load(folder: Path) -> tuple[PodPin, ...]:
     return tuple(pins)
 
 
-def save(folder: Path, uid: str, pin: PodPin | None) -> None:
+def save(folder: Path, uid: str, pin: PodPin | None) -> bool:
+    """Returns whether it worked."""
     try:
         if pin:
             write_secret(folder / uid, msgspec.json.encode(pin))
@@ -37,3 +38,5 @@ def save(folder: Path, uid: str, pin: PodPin | None) -> None:
             (folder / uid).unlink(missing_ok=True)
     except OSError as error:
         log.warning("cannot update the pin file %s: %s", folder / uid, error)
+        return False
+    return True

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import os
+import secrets
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -15,12 +17,15 @@ from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
 from weightline.protocol import volumes
 from weightline.records.names import check_name
+from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Start, State, start_id
 
 log = logging.getLogger(__name__)
 
 REPORT_EVERY_S = 0.5
 SCAN_AGAIN_S = 1.0
+SAVE_AGAIN_S = 2.0
 SAVE_PATIENCE_S = 1.0
 """A disk that hangs delays a mount by no more than this. The mount keeps the copy without the pin file."""
 
@@ -37,6 +42,8 @@ class PodService:
         self._emit = emit
         self._answers: dict[str, set[asyncio.Future[Reason | None]]] = {}
         self._saves: asyncio.Queue[actions.SavePodPin] = asyncio.Queue()
+        self._latest: dict[str, actions.SavePodPin] = {}
+        """By UID, until it is on the disk."""
 
     async def boot(self) -> None:
         """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
@@ -59,6 +66,7 @@ class PodService:
     def perform(self, action: actions.SavePodPin | actions.AnswerVolume | actions.ScanMounts) -> None:
         match action:
             case actions.SavePodPin():
+                self._latest[action.uid] = action
                 self._saves.put_nowait(action)
             case actions.AnswerVolume():
                 for answer in self._answers.pop(action.target, ()):
@@ -80,6 +88,9 @@ class PodService:
                         volumes.send(writer, volumes.Done())
                     case volumes.Mounted() as call:
                         self._confirm(call, writer)
+                    case volumes.Adopt() as call:
+                        self._adopt(call)
+                        volumes.send(writer, volumes.Done())
                     case volumes.ListTargets():
                         volumes.send(writer, volumes.Done(tuple(self._state.holdings.pods.targets)))
             except (ValueError, msgspec.DecodeError, WeightlineError) as error:
@@ -111,6 +122,14 @@ class PodService:
             self._emit(events.VolumeMounted(call.target))
             volumes.send(writer, volumes.Done())
 
+    def _adopt(self, call: volumes.Adopt) -> None:
+        check_name("Pod UID", call.owner.uid)
+        machine, now = self._state.settings.machine, time.time()
+        spec = msgspec.structs.replace(call.spec, runtime=POD_RUNTIME, machine=machine)
+        name = start_id(now, secrets.randbits(12), secrets.randbits(20))
+        start = Start(name, spec, State.PLACED, now, machine, 1, owner=call.owner)
+        self._emit(events.PodsFound((events.PodPin(start, call.targets),), frozenset()))
+
     def _progress(self, call: volumes.Acquire) -> volumes.Waiting:
         state = self._state
         work = (*state.store.work(), *state.verifier.work())
@@ -124,8 +143,16 @@ class PodService:
     async def _save_in_order(self) -> None:
         while True:
             save = await self._saves.get()
-            await in_thread("disk", pin_files.save, self._root / layout.POD_PINS, save.uid, save.pin)
+            saved = await in_thread("disk", pin_files.save, self._root / layout.POD_PINS, save.uid, save.pin)
+            if not saved:
+                asyncio.get_running_loop().call_later(SAVE_AGAIN_S, self._save_again, save)
+            elif self._latest.get(save.uid) is save:
+                del self._latest[save.uid]
             self._saves.task_done()
+
+    def _save_again(self, save: actions.SavePodPin) -> None:
+        if self._latest.get(save.uid) is save:
+            self._saves.put_nowait(save)
 
     async def _scan(self, job: int) -> None:
         self._emit(events.MountsScanned(job, await self._find_mounts()))

@@ -69,7 +69,8 @@ class Disk:
         """Raises OSError."""
         self.directory.claim()
         stamps, folders, manifests = {}, [], []
-        for path, status in files.walk(str(self.root), skip=(layout.LOGS, "lost+found")):
+        # Logs and pin files come and go meanwhile, and a file that vanishes would fail the survey.
+        for path, status in files.walk(str(self.root), skip=(layout.LOGS, layout.POD_PINS, "lost+found")):
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 continue

@@ -32,7 +32,8 @@ SWEEP_EVERY_S = 5.0
 class Driver:
     """Answers the kubelet's calls for volumes.
 
-    It keeps no state that matters, so it may restart at any moment. The agent remembers the targets.
+    It may restart at any moment, since the agent remembers the targets. What it keeps in memory only stands
+    in for a pin file that the agent could not write.
     """
 
     def __init__(self, agent_socket: str, client: AsyncClient, progress: Progress) -> None:
@@ -40,6 +41,7 @@ class Driver:
         self._client = client
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._mounted: dict[str, volumes.Acquire] = {}
 
     async def publish(self, target: str, context: dict[str, str]) -> None:
         """Waits for as long as waiting can help, since the kubelet doubles its pause after each failure.
@@ -59,22 +61,32 @@ class Driver:
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
                 raise
+            self._mounted[target] = call
         self._progress.pinned(owner, call.spec.versions)
 
     async def unpublish(self, target: str) -> None:
         """Without the agent it still succeeds, and `sweep` releases the pin later."""
         async with self._lock(target):
+            self._mounted.pop(target, None)
             await asyncio.to_thread(binding.unbind, Path(target))
             await self._try_to_call(volumes.Release(target))
 
     async def sweep(self) -> None:
-        """Releases the targets whose folder the kubelet has removed, for which no call will come any more."""
+        """Keeps the agent's list of targets right, also where no call from the kubelet will come."""
         while True:
-            listed = await self._try_to_call(volumes.ListTargets())
-            for target in listed.targets if isinstance(listed, volumes.Done) else ():
-                if target not in self._locks and not Path(target).parent.exists():
-                    await self.unpublish(target)
+            if isinstance(listed := await self._try_to_call(volumes.ListTargets()), volumes.Done):
+                for owner in {call.owner for t, call in self._mounted.items() if t not in listed.targets}:
+                    await self._offer_for_adoption(owner)
+                for target in listed.targets:
+                    if target not in self._locks and not Path(target).parent.exists():
+                        await self.unpublish(target)
             await asyncio.sleep(SWEEP_EVERY_S)
+
+    async def _offer_for_adoption(self, owner: Owner) -> None:
+        """A Pod that still lacks a volume needs no adoption, since the call for that one claims anew."""
+        calls = [c for c in self._mounted.values() if c.owner == owner and binding.is_bound(Path(c.target))]
+        if calls and {call.version for call in calls} == set(calls[0].spec.versions):
+            await self._try_to_call(volumes.Adopt(owner, calls[0].spec, tuple(call.target for call in calls)))
 
     async def _read_pod(self, owner: Owner) -> Pod:
         while (pod := await self._try_to_read(owner)) is None:

@@ -79,6 +79,7 @@ class _Service:
         return {}
 
     async def _publish(self, request: Any, context: Any) -> dict[str, Any]:
+        await _check_target(request, context)
         try:
             await self._driver.publish(request.target_path, dict(request.volume_context))
         except WeightlineError as error:
@@ -88,8 +89,14 @@ class _Service:
         return {}
 
     async def _unpublish(self, request: Any, context: Any) -> dict[str, Any]:
+        await _check_target(request, context)
         await self._driver.unpublish(request.target_path)
         return {}
+
+
+async def _check_target(request: Any, context: Any) -> None:
+    if not Path(request.target_path).is_absolute():
+        await context.abort(grpc.StatusCode.INVALID_ARGUMENT, "`target_path` must be an absolute path")
 
 
 def _constant(reply: dict[str, Any]) -> protocol.Handler:

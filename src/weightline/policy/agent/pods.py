@@ -72,7 +72,7 @@ class Pods:
     def handle(self, event: events.PodEvent) -> None:
         match event:
             case events.PodsFound():
-                self.mounted = dict.fromkeys(sorted(event.mounted))
+                self.mounted |= dict.fromkeys(sorted(event.mounted))
                 for pin in event.pins:
                     self._inherit(pin)
             case events.VolumeAsked():
@@ -210,10 +210,16 @@ class Pods:
             self._doubt(pod.granted.pin.versions)
 
     def _inherit(self, pin: events.PodPin) -> None:
+        """From a pin file, or from the driver if that file was lost."""
+        if pin.start.owner and (known := self._pods.get(pin.start.owner.uid)):
+            known.targets.update(pin.targets)
+            self._save(known)
+            return
         phase = Phase.READY if pin.targets else Phase.STOPPING
         hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
         if pin.targets and (owner := pin.start.owner):
             self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
+            self._save(self._pods[owner.uid])
 
     def _save(self, pod: Pod) -> None:
         if pod.granted:
