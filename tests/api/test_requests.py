@@ -30,13 +30,16 @@ def tokens_file(cluster):
 
 def test_every_call_needs_a_token_of_its_role(cluster):
     tokens = {role: listed[0] for role, listed in tomllib.loads(tokens_file(cluster).read_text()).items()}
-    roles = ["metrics", "read", "start", "admin"]
+    roles = ["metrics", "read", "start", "gate", "admin"]
     for route in ROUTES:
         path = route.path.replace("{", "").replace("}", "")
         for token in ("", "wrong", "\xff", tokens["join"]):
             assert Http(cluster, token=token)(route.method, path).refusal == (401, "unauthorized"), path
         for role in roles[: roles.index(route.role)]:
             assert Http(cluster, token=tokens[role])(route.method, path).refusal == (403, "forbidden"), path
+        if route.role != "gate":
+            assert Http(cluster, token=tokens["gate"])(route.method, path).refusal == (403, "forbidden"), path
+        assert route.role != "gate" or path.startswith("/v1/kubernetes/")
         assert route.role != "read" or route.method == "GET" or path == "/v1/lookups"
     assert Http(cluster, token=tokens["read"])("GET", "/v1/machines").status == 200
 

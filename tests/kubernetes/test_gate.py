@@ -18,9 +18,9 @@ from lightkube.types import PatchType
 
 from tests.conftest import Up
 from tests.support.clusters import eventually, publish
-from tests.support.gates import Gates, join_kubernetes, pods_socket, running_gates
+from tests.support.gates import Gates, gate_token, join_kubernetes, pods_socket, running_gates
 from tests.support.kubernetes import ControlPlane, control_plane, node, pod
-from weightline.client import Client, State
+from weightline.client import Client, ClusterFile, State, WeightlineError
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT, owner_of, spec_of
 from weightline.lab.cluster import LocalCluster
@@ -304,6 +304,21 @@ def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scen
     assert len(scene.kube.get(Node, "m0").spec.taints) == 2
     scene.patch_node("m0", {"metadata": {"labels": {MACHINE_LABEL: "m0"}}})
     eventually(lambda: len(scene.kube.get(Node, "m0").spec.taints) == 1)
+
+
+def test_the_gates_token_cannot_remove_or_replace_a_machine_that_answers(scene: Scene) -> None:
+    cluster_file = scene.cluster.layout.cluster_file
+    with Client(ClusterFile.load(cluster_file).api, gate_token(cluster_file)) as client:
+        calls = KubernetesCalls(client)
+        with pytest.raises(WeightlineError, match="m0 still answers"):
+            calls.forget("m0")
+        with pytest.raises(WeightlineError, match="another machine is enrolled as m0"):
+            calls.enrol("m0", "0" * 32)
+        # A key that no Node accounts for is revoked, although no agent ever came with it.
+        calls.enrol("absent", "0" * 32)
+        eventually(lambda: not calls.read().unregistered)
+        with pytest.raises(WeightlineError, match="absent was forgotten"):
+            calls.enrol("absent", "0" * 32)
 
 
 def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene: Scene) -> None:

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,9 @@ from pathlib import Path
 import grpc
 import pytest
 import yaml
+from lightkube import Client as Kube
+from lightkube import KubeConfig
+from lightkube.resources.certificates_v1 import CertificateSigningRequest
 from lightkube.resources.core_v1 import Event, Pod
 
 from tests.support.clusters import eventually, sha256_of_files
@@ -21,6 +25,8 @@ from tests.support.kubelet import IMAGE, NODE
 from weightline.client import State
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
+from weightline.kubernetes.node import SIGNER
+from weightline.net.pki.authority import create_key, signing_request
 from weightline.records.reasons import WeightlineError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
@@ -203,6 +209,7 @@ def test_the_pin_lasts_through_restarts_of_the_agent_the_driver_and_the_kubelet(
 def test_a_mount_alone_keeps_its_copy(site: Installation) -> None:
     hashes = run_pod(site, "unrecorded", 5 * MB)
     shutil.rmtree(site.node.box.path(f"{STORE}/pins"))
+    kill(site, "csi")
     kill(site, "node-agent")
     try_to_evict_everything(site, "after-loss")
     assert seen_by(site, "unrecorded") == hashes
@@ -283,18 +290,34 @@ def test_without_the_catalog_a_new_pod_says_so_and_a_running_one_is_unharmed(sit
     assert site.checked("later") == under("v0", hashes)
 
 
-def test_a_pod_on_a_damaged_copy_is_evicted_and_its_successor_reads_good_bytes(site: Installation) -> None:
+@pytest.mark.parametrize("name", ["victim", "unfiled"])
+def test_a_pod_on_a_damaged_copy_is_evicted_and_its_successor_reads_good_bytes(
+    site: Installation, name: str
+) -> None:
     owner = {"apiVersion": "v1", "kind": "Node", "name": NODE, "controller": True}
     owner["uid"] = site.plane.kubectl("get", "node", NODE, "--output=jsonpath={.metadata.uid}")
-    hashes = run_pod(site, "victim")
-    site.api.patch(Pod, "victim", {"metadata": {"ownerReferences": [owner]}})
-    with site.node.box.path(f"{STORE}/copies/ok+victim@1/shards/0.bin").open("r+b") as file:
+    hashes, version = run_pod(site, name), f"ok/{name}:1"
+    site.api.patch(Pod, name, {"metadata": {"ownerReferences": [owner]}})
+    if name == "unfiled":
+        pins = site.pins(version)
+        shutil.rmtree(site.node.box.path(f"{STORE}/pins"))
+        kill(site, "node-agent")
+        eventually(lambda: site.pins(version) not in (pins, []), 30)
+        eventually(lambda: list(site.node.box.path(f"{STORE}/pins").glob("*")))
+    with site.node.box.path(f"{STORE}/copies/ok+{name}@1/shards/0.bin").open("r+b") as file:
         file.write(b"rot")
     site.client.verify([NODE])
 
-    eventually(lambda: not site.node.processes("victim"))
-    site.create("successor", "ok/victim:1")
-    assert site.checked("successor") == under("v0", hashes)
+    eventually(lambda: not site.node.processes(name))
+    site.create(f"after-{name}", version)
+    assert site.checked(f"after-{name}") == under("v0", hashes)
+
+
+def test_a_pin_file_that_could_not_be_written_is_written_later(site: Installation) -> None:
+    site.node.box.run("sh", "-c", f"rm -rf {STORE}/pins; touch {STORE}/pins")
+    run_pod(site, "obstructed")
+    site.node.box.run("rm", f"{STORE}/pins")
+    eventually(lambda: list(site.node.box.path(f"{STORE}/pins").glob("*")), 30)
 
 
 def test_a_fetch_outlives_its_call_and_a_target_that_is_never_unpublished_is_swept(
@@ -334,19 +357,47 @@ def test_a_deleted_node_is_forgotten_and_enrols_again_under_its_name(site: Insta
     run_pod(site, "newcomer", gated=True)
 
 
+def test_a_node_that_has_lost_its_key_enrols_again_and_its_pods_keep_a_pin(site: Installation) -> None:
+    hashes, pins = run_pod(site, "bystander"), site.pins("ok/bystander:1")
+    site.node.box.run("find", "/var/lib/weightline/agent", "-mindepth", "1", "-delete")
+    kill(site, "node-agent")
+    eventually(lambda: site.pins("ok/bystander:1") not in (pins, []))
+    assert seen_by(site, "bystander") == hashes
+
+
+def test_a_node_can_enrol_only_under_its_own_name(site: Installation, tmp_path: Path) -> None:
+    def verdict(name: str, *token_options: str) -> str:
+        token = site.plane.kubectl("create", "token", "weightline-node", "-n", "weightline", *token_options)
+        kubeconfig = site.plane.write_kubeconfig(tmp_path / "kubeconfig", token.strip())
+        pem = signing_request(name, create_key(tmp_path / "key.pem")).encode()
+        spec = {"request": b64encode(pem).decode(), "signerName": SIGNER, "usages": ["client auth"]}
+        request = CertificateSigningRequest.from_dict({"metadata": {"generateName": "test-"}, "spec": spec})
+        made = Kube(KubeConfig.from_file(kubeconfig), trust_env=False).create(request).metadata.name
+        (answer,) = eventually(lambda: site.api.get(CertificateSigningRequest, made).status.conditions)
+        return f"{answer.type}: {answer.message}"
+
+    (own,) = site.api.list(Pod, namespace="weightline", labels={"app.kubernetes.io/name": "weightline-node"})
+    as_its_pod = "--bound-object-kind=Pod", f"--bound-object-name={own.metadata.name}"
+    assert verdict("gpu-2", *as_its_pod) == f"Denied: node {NODE} may enrol only as {NODE}"
+    assert verdict(NODE).startswith("Denied: only a Pod that runs as")
+    assert [volume.name for volume in own.spec.volumes if volume.secret] == []
+
+
 def test_the_chart_grants_and_takes_no_more_than_it_needs(site: Installation) -> None:
     for account, verb, resource in [
         ("node", "list", "pods"),
         ("node", "patch", "pods"),
         ("node", "patch", "nodes"),
         ("node", "get", "secrets"),
+        ("node", "patch", "certificatesigningrequests --subresource=approval"),
+        ("gate", "approve", "signers.certificates.k8s.io/kubernetes.io/kube-apiserver-client"),
         ("gate", "get", "secrets"),
         ("gate", "create", "pods"),
         ("gate", "delete", "nodes"),
         ("gate", "update", "leases/another"),
     ]:
         who = f"--as=system:serviceaccount:weightline:weightline-{account}", "--namespace=weightline"
-        assert site.plane.kubectl("auth", "can-i", verb, resource, *who, check=False).strip() == "no"
+        assert site.plane.kubectl("auth", "can-i", verb, *resource.split(), *who, check=False).strip() == "no"
     for process in (*site.node.processes("node-agent"), *site.node.processes("gate")):
         assert re.search(r"CapEff:\s+0+\n", Path(f"/proc/{process.pid}/status").read_text())
     containers = [c for pod in site.api.list(Pod, namespace="weightline") for c in pod.spec.containers]

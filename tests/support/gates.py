@@ -12,7 +12,9 @@ import msgspec
 
 from tests.support.clusters import eventually
 from tests.support.kubernetes import ControlPlane, node
+from weightline.client import ClusterFile
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.common import config
 from weightline.common.files import write_secret
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
@@ -20,6 +22,11 @@ from weightline.lab.cluster import LocalCluster
 
 def pods_socket(cluster: LocalCluster, machine: str) -> Path:
     return cluster.layout.run / f"{machine}.pods"
+
+
+def gate_token(cluster_file: Path) -> str:
+    tokens_file = LocalCluster(cluster_file.parent).layout.config("c0").with_name("tokens.toml")
+    return config.load(tokens_file, config.Tokens).gate[0]
 
 
 def join_kubernetes(cluster: LocalCluster, plane: ControlPlane) -> list[str]:
@@ -43,7 +50,9 @@ class Gates:
 
     def __init__(self, cluster_file: Path, plane: ControlPlane) -> None:
         self.replicas: list[subprocess.Popen[bytes]] = []
-        self._cluster_file = cluster_file
+        self._cluster = ClusterFile.load(cluster_file)
+        self._token_file = plane.folder / "gate.token"
+        write_secret(self._token_file, gate_token(cluster_file).encode())
         self._plane = plane
         self._settings_file = plane.folder / "gate.json"
 
@@ -54,7 +63,9 @@ class Gates:
         )
 
     def add(self) -> None:
-        command = ["gate", "--cluster", str(self._cluster_file), "--settings", str(self._settings_file)]
+        command = ["gate", f"--token-file={self._token_file}", f"--settings={self._settings_file}"]
+        command += [f"--controller={url}" for url in self._cluster.api]
+        command += [f"--ca-file={self._cluster.ca_file}"] * bool(self._cluster.ca_file)
         with self._log(len(self.replicas)).open("wb") as log:
             self.replicas.append(
                 subprocess.Popen(

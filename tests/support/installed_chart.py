@@ -16,7 +16,7 @@ from lightkube import Client as KubeClient
 from lightkube.resources.core_v1 import Pod
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
-from tests.support.kubelet import IMAGE, NODE, NODE_ADDRESS, Kubelet, kubelet, node_tools
+from tests.support.kubelet import CHART_IMAGE, IMAGE, NODE, NODE_ADDRESS, Kubelet, kubelet, node_tools
 from tests.support.kubernetes import ControlPlane, control_plane, kubectl_program, pod_spec, server_program
 from tests.support.real_cluster import RealCluster
 from tests.support.sandbox import FIRST_HOST_ID, sandbox
@@ -137,7 +137,7 @@ def installed_chart(
         cluster.await_voters()
         site = Installation(cluster, stack.enter_context(cluster.client()), plane, plane.client(), node)
         try:
-            values = {"image": IMAGE, "controllers": [cluster.host("c0")], "allowedVersions": allowed}
+            values = {"image": CHART_IMAGE, "controllers": [cluster.host("c0")], "allowedVersions": allowed}
             _install(site, values | {"node": node_values})
             yield site
         except BaseException:
@@ -156,12 +156,8 @@ def report(site: Installation) -> str:
 def _install(site: Installation, values: dict[str, object]) -> None:
     setup, kubectl = site.cluster.setup, site.plane.kubectl
     kubectl("create", "namespace", "weightline")
-    for name, files in (
-        ("weightline-join", ["join.token"]),
-        ("weightline-admin", ["cluster.json", "ca.pem"]),
-    ):
-        sources = [f"--from-file={setup / file}" for file in files]
-        kubectl("create", "secret", "generic", name, "--namespace=weightline", *sources)
+    for what, file in ("secret generic weightline-gate", "gate.token"), ("configmap weightline-ca", "ca.pem"):
+        kubectl("create", *what.split(), "--namespace=weightline", f"--from-file={setup / file}")
     (setup / "values.json").write_text(json.dumps(values))
     site.helm("install", "weightline", CHART, f"--values={setup / 'values.json'}")
     site.cluster.await_ready(NODE)

@@ -4,13 +4,13 @@ imagePullSecrets: []
 
 # HOST[:PORT] of Weightline's controllers, as given to `weightline init`.
 controllers: []
+# A ConfigMap with the key ca.pem.
+authority: weightline-ca
 
 # The versions that each namespace may mount, such as {serving: ["llama-3:*"]}. A * stands for any text.
 allowedVersions: {}
 
 node:
-  # A Secret with the key join.token.
-  secret: weightline-join
   # Secrets whose keys become environment variables of the agent, such as the credentials for a bucket.
   environmentSecrets: []
   # Where weights go on each node. A disk of their own is best.
@@ -35,8 +35,8 @@ node:
   serviceAccountAnnotations: {}
 
 gate:
-  # A Secret with the keys cluster.json and ca.pem.
-  secret: weightline-admin
+  # A Secret with the key gate.token.
+  secret: weightline-gate
   # A gate outlasts its controller, so one stands by.
   replicas: 2
   # While the catalog is away, a gate is lifted after this long.

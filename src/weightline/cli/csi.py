@@ -1,6 +1,7 @@
 """The two processes that the chart runs on each Kubernetes node."""
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 from weightline.cli.options import parse_quantity
@@ -32,7 +33,7 @@ def node_agent(
     store: Path,
     socket: Path,
     join: list[str],
-    token_file: Path,
+    ca_file: Path,
     host: str,
     port: int | None = None,
     disk: str | None = None,
@@ -54,8 +55,8 @@ def node_agent(
         Where to listen for the CSI driver. It should lie on the kubelet's disk, as an emptyDir does.
     join
         A controller's HOST[:PORT]. Repeats.
-    token_file
-        A file with the join token.
+    ca_file
+        The cluster's ca.pem.
     host
         How other nodes reach this one.
     port
@@ -72,6 +73,7 @@ def node_agent(
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
+    from weightline.kubernetes.joining import enrol
     from weightline.kubernetes.node import disk_fill, machine_name, rack_of
 
     home, name = dir.absolute(), machine_name(node)
@@ -89,7 +91,7 @@ def node_agent(
         "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
         "rack": rack_of(node, rack_label) if rack_label else "default",
     }
-    settings = machine.prepare(home, given, host, port, join, token_file)
+    settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
     keep_renewing(lambda: machine.renew(home))
     try:
         run(settings, home / config.CONFIG_NAME)

@@ -2,18 +2,37 @@
 
 from pathlib import Path
 
-from weightline.cli.options import ClusterOption
 from weightline.client import Client
 from weightline.common.node import run_until_stopped
+from weightline.install.addresses import CONTROLLER_PORT, Site
+from weightline.records.reasons import Code, WeightlineError
 
 
-def gate(*, settings: Path, lease_namespace: str | None = None, cluster: ClusterOption = None) -> None:
-    """Run a replica of the controller that steers gated Pods to copies. It needs the admin token.
+def gate(
+    *,
+    settings: Path,
+    controller: list[str],
+    token_file: Path,
+    ca_file: Path | None = None,
+    lease_namespace: str | None = None,
+) -> None:
+    """Run a replica of the controller that steers gated Pods to copies and enrols nodes.
 
     Args:
         settings: A JSON file with `allowedVersions`, `liftAfterSeconds` and `strict`. Changes apply at once.
+        controller: A controller's HOST[:PORT] or URL. Repeats.
+        token_file: A file with the gate token.
+        ca_file: The cluster's ca.pem.
         lease_namespace: Where the replicas keep their Lease. Default: this Pod's own namespace.
     """
     from weightline.kubernetes.gate.process import GateController
 
-    run_until_stopped("gate", GateController(Client.from_file(cluster), settings, lease_namespace).run)
+    try:
+        token = token_file.read_text("utf-8-sig", "replace").strip()
+    except OSError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot read the token file: {error.strerror}") from None
+    urls = [
+        url if "://" in url else Site.parse("--controller", url, CONTROLLER_PORT).url for url in controller
+    ]
+    client = Client(urls, token, ca_file=str(ca_file) if ca_file else None)
+    run_until_stopped("gate", GateController(client, settings, lease_namespace).run)

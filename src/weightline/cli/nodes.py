@@ -25,7 +25,7 @@ def init(
     Parameters
     ----------
     dir
-        A new folder. It gets one folder for each controller, cluster.json and join.token.
+        A new folder. It gets one folder for each controller, cluster.json, join.token and gate.token.
     controller
         HOST[:PORT] of each of 3 or 5 controllers. Each uses PORT (7401) and the next three.
     origin

@@ -1,6 +1,7 @@
 """The calls that the Kubernetes gate controller makes."""
 
 from collections.abc import Mapping, Sequence
+from urllib.parse import quote
 
 from weightline.client.calls import Client
 from weightline.records import pods
@@ -9,13 +10,13 @@ from weightline.records.pods import KubernetesView, PodGroup, PodRequest, PodSta
 
 
 class KubernetesCalls:
-    """One method for each call under `/v1/kubernetes`. All but `read` need the admin token."""
+    """One method for each call under `/v1/kubernetes`. They need the gate token or the admin token."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
 
     def read(self) -> KubernetesView:
-        return self._client.call("GET", "/v1/kubernetes", KubernetesView)
+        return self._client.call("GET", "/v1/kubernetes/state", KubernetesView)
 
     def allow(self, allowed: Mapping[str, Sequence[str]]) -> None:
         self._client.call("PUT", "/v1/kubernetes/access", pods.AccessBody, {"allowed": allowed})
@@ -38,6 +39,9 @@ class KubernetesCalls:
         body = pods.PodLookupBody(tuple(ids), tuple(uids))
         return self._client.call("POST", "/v1/kubernetes/lookups", PodStarts, body)
 
+    def enrol(self, machine: str, credential: str) -> None:
+        path = f"/v1/kubernetes/nodes/{quote(machine, safe='')}/key"
+        self._client.call("PUT", path, pods.KeyBody, pods.KeyBody(credential))
+
     def forget(self, machine: str) -> None:
-        self._client.manage("declare-dead", machine)
-        self._client.manage("forget", machine)
+        self._client.call("DELETE", f"/v1/kubernetes/nodes/{quote(machine, safe='')}", pods.Described)

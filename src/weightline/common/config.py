@@ -189,6 +189,7 @@ class Tokens(Config, kw_only=True):
     read: tuple[Token, ...] = ()
     start: tuple[Token, ...] = ()
     admin: tuple[Token, ...] = ()
+    gate: tuple[Token, ...] = ()
     join: tuple[Token, ...] = ()
 
 

@@ -58,6 +58,7 @@ class Installation:
             read=(_new_token(),),
             start=(_new_token(),),
             admin=(_new_token(),),
+            gate=(_new_token(),),
             join=(new_join_token(self._nodes.pem.decode()),),
         )
         self._origin_tokens = {"read": _new_token(), "write": _new_token()}
@@ -87,7 +88,7 @@ class Installation:
             certify_origin(home, self._origin.url, self._nodes)
             settings["credentials"] = "credentials"
         admin = (*self.tokens.admin, self._origin_tokens["write"])
-        config.save(home / "tokens.toml", msgspec.structs.replace(self.tokens, admin=admin, join=()))
+        config.save(home / "tokens.toml", msgspec.structs.replace(self.tokens, admin=admin, gate=(), join=()))
         origin = OriginConfig(
             dir=str(dir),
             listen=listen,

@@ -58,6 +58,7 @@ def initialise(
             installation.add_origin("data", origin_site.listen())
         installation.write_cluster_file(draft / "cluster.json")
         write_secret(draft / "join.token", f"{installation.join_token(FIRST_TOKEN_DAYS)}\n".encode())
+        write_secret(draft / "gate.token", f"{installation.tokens.gate[0]}\n".encode())
         for made in draft.rglob("*"):
             sync(made)
         for entry in list(draft.iterdir()):

@@ -74,6 +74,17 @@ def renew(name: str, credentials: Credentials, url: str) -> Admission:
     return msgspec.json.decode(reply, type=Admission)
 
 
+def renew_at_any(name: str, credentials: Credentials, urls: Sequence[str]) -> Admission:
+    """Tries them in turn, unless one refuses the key."""
+    for url in urls[:-1]:
+        try:
+            return renew(name, credentials, url)
+        except WeightlineError as error:
+            if error.reason.code is Code.UNAUTHORIZED:
+                raise
+    return renew(name, credentials, urls[-1])
+
+
 def _application(name: str, credentials: Credentials) -> bytes:
     return msgspec.json.encode(Application(signing_request(name, load_key(credentials.key))))
 

@@ -3,7 +3,7 @@
 import os
 import random
 import socket
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -34,8 +34,12 @@ def prepare(
     port: int | None = None,
     join: Sequence[str] = (),
     token_file: Path | None = None,
+    enrol: Callable[[str, Credentials, Sequence[str]], Admission] | None = None,
 ) -> AgentConfig:
-    """Lays `settings` over the saved configuration, and enrols the machine unless it is enrolled already."""
+    """Lays `settings` over the saved configuration, and enrols the machine unless it is enrolled already.
+
+    `enrol` takes the place of a join token. It gets the machine's name, credentials and controllers.
+    """
     path, own_token = home / CONFIG_NAME, home / "join.token"
     saved = config.load(path, AgentConfig) if path.exists() else None
     table = (msgspec.to_builtins(saved) if saved else _first_settings(settings)) | settings
@@ -58,8 +62,10 @@ def prepare(
                 f"{home} is enrolled as {saved.name}; to rename it, run `weightline forget {saved.name}`, "
                 f"delete {credentials.folder} and join again",
             )
+    elif enrol:
+        agent = _accept(agent, enrol(agent.name, credentials, _urls(join)))
     else:
-        urls = [Site.parse("--join", url, CONTROLLER_PORT).url for url in join] or agent.api
+        urls = _urls(join) or agent.api
         if not urls or not (token_file or own_token.exists()):
             raise WeightlineError(
                 Code.BAD_CONFIG,
@@ -101,19 +107,17 @@ def check_owner(home: Path) -> None:
         )
 
 
+def _urls(join: Sequence[str]) -> list[str]:
+    return [Site.parse("--join", url, CONTROLLER_PORT).url for url in join]
+
+
 def _ask_to_renew(agent: AgentConfig) -> Admission:
     """The running agent hears at once of a controller's replacement, and the configuration only here."""
     credentials = Credentials(agent.credentials)
     lists = KnownControllers.load(credentials).api, agent.api
     if not (urls := list(dict.fromkeys(url for each in lists for url in random.sample(each, len(each))))):
         raise WeightlineError(Code.BAD_CONFIG, "this agent did not enrol, so it has nothing to renew")
-    for url in urls[:-1]:
-        try:
-            return joining.renew(agent.name, credentials, url)
-        except WeightlineError as error:
-            if error.reason.code is Code.UNAUTHORIZED:
-                raise
-    return joining.renew(agent.name, credentials, urls[-1])
+    return joining.renew_at_any(agent.name, credentials, urls)
 
 
 def _check_store(home: Path, saved: AgentConfig, store: Path) -> None:

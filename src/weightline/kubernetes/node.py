@@ -1,4 +1,4 @@
-"""An agent on a Kubernetes node: it names, sizes and enrols itself from what the DaemonSet gives it."""
+"""An agent on a Kubernetes node: it names and sizes itself from what the DaemonSet gives it."""
 
 import shutil
 from hashlib import sha256
@@ -6,6 +6,8 @@ from pathlib import Path
 
 from weightline.records.reasons import Code, WeightlineError
 
+SIGNER = "weightline.internal/node"
+"""Marks the CertificateSigningRequests with which nodes enrol."""
 MAX_LABEL_LENGTH = 63
 OWN_DISK_FILL = 0.95
 SHARED_DISK_FILL = 0.75

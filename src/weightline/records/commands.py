@@ -101,6 +101,7 @@ class ForgetMachines(Data, tag=True):
 class EnrolMachine(Data, tag=True):
     machine: str
     credential: str
+    for_pods: bool = False
 
 
 class RegisterAgent(Data, tag=True):

@@ -105,3 +105,5 @@ class Enrolment(Data, tag="enrolment"):
     lost: tuple[str, ...] = ()
     duty: Duty = Duty.ACTIVE
     """These two are kept from a Machine record that was removed, until the name is registered again."""
+    for_pods: bool = False
+    """The gate controller enrolled it, so it may register only as a Kubernetes node."""

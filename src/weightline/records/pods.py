@@ -47,6 +47,12 @@ class PodAccess(Data, tag="pod_access"):
     allowed: dict[str, tuple[str, ...]] = {}
     """Patterns of versions, by pattern of namespaces. In both, `*` stands for any text."""
     name: str = "pods"
+    generation: int = 0
+    """Of the catalog when the gate controller wrote it."""
+
+    def is_confirmed(self, generation: int) -> bool:
+        """A restore brings back the backup's allowances, which may have been withdrawn since."""
+        return not self.allowed or self.generation == generation
 
     def refusal(self, namespace: str, versions: tuple[str, ...]) -> Reason | None:
         patterns = [
@@ -64,6 +70,11 @@ class PodAccess(Data, tag="pod_access"):
 
 class AccessBody(Body):
     allowed: dict[str, tuple[str, ...]]
+
+
+class KeyBody(Body):
+    credential: Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
+    """The digest of a machine's name and public key."""
 
 
 class NodesBody(Body):
@@ -103,7 +114,8 @@ class KubernetesView(View):
     """`nodes` has every machine that is a Kubernetes node, with null until it has been described.
 
     `unclaimed` lists the UIDs of Pods whose starts wait for them, and `damaged` the Pods on a damaged copy.
-    `groups` has the digest of each group of Pods.
+    `groups` has the digest of each group of Pods. `unregistered` lists the nodes that have a key but no
+    machine. After a restore `confirmed` is false, and nothing is allowed until the allowances are set again.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -112,3 +124,5 @@ class KubernetesView(View):
     unclaimed: tuple[str, ...]
     damaged: tuple[Owner, ...]
     groups: dict[str, str]
+    unregistered: tuple[str, ...] = ()
+    confirmed: bool = True

@@ -110,6 +110,23 @@ def test_nothing_is_allowed_by_default_and_a_claim_is_checked_afresh() -> None:
     assert fleet.claim("k0", request("a")).refusal.code is Code.FORBIDDEN
 
 
+def test_allowances_from_before_a_restore_count_only_once_they_are_confirmed() -> None:
+    fleet = Nodes(1)
+    fleet.scheduler.committed(2, fleet.revision, fleet.now)
+    claim = commands.ClaimPod("k0", request("a"))
+    assert fleet.scheduler.submit(claim, fleet.now).refusal.code is Code.CATALOG_UNAVAILABLE
+    fleet.scheduler.submit(commands.AllowVersions(PodAccess({"team": ("m:*",)})), fleet.now)
+    assert fleet.scheduler.submit(claim, fleet.now).refusal is None
+
+
+def test_a_key_that_the_gate_controller_enrolled_serves_only_pods() -> None:
+    fleet = Nodes(0)
+    fleet.submit(commands.EnrolMachine("new", "key-new", for_pods=True))
+    ordinary = commands.RegisterAgent("new", "key-new", "p", 0, 0, replace(fleet.spec, kubernetes=False))
+    assert fleet.submit(ordinary).refusal.code is Code.UNAUTHORIZED
+    fleet.join("new")
+
+
 def test_pods_and_our_own_starts_never_share_a_machine() -> None:
     fleet = Nodes(2)
     assert [start.machine for start in fleet.start("m:1", 9)] == ["m0"] * 8 + [None]

@@ -1,5 +1,6 @@
 {{- $name := printf "%s-gate" .Release.Name }}
 {{- $gate := .Values.gate }}
+{{- $nodeAccount := printf "system:serviceaccount:%s:%s-node" .Release.Namespace .Release.Name }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -19,6 +20,10 @@ rules:
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   # `patch` removes the taint weightline/not-ready.
   - {apiGroups: [""], resources: [nodes], verbs: [list, watch, patch]}
+  # To answer the nodes that ask to enrol. It can approve no other signer's requests.
+  - {apiGroups: [certificates.k8s.io], resources: [certificatesigningrequests], verbs: [list, watch]}
+  - {apiGroups: [certificates.k8s.io], resources: [certificatesigningrequests/approval], verbs: [patch]}
+  - {apiGroups: [certificates.k8s.io], resources: [signers], resourceNames: [weightline.internal/node], verbs: [approve]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -52,7 +57,7 @@ metadata:
   name: {{ $name }}
   namespace: {{ .Release.Namespace }}
 data:
-  settings.json: {{ dict "allowedVersions" .Values.allowedVersions "liftAfterSeconds" $gate.liftAfterSeconds "strict" $gate.strict | toJson | quote }}
+  settings.json: {{ dict "allowedVersions" .Values.allowedVersions "liftAfterSeconds" $gate.liftAfterSeconds "strict" $gate.strict "nodeAccount" $nodeAccount | toJson | quote }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -85,7 +90,11 @@ spec:
           command:
             - weightline
             - gate
-            - --cluster=/etc/weightline/admin/cluster.json
+            {{- range .Values.controllers }}
+            - {{ printf "--controller=%s" . | quote }}
+            {{- end }}
+            - --token-file=/etc/weightline/token/gate.token
+            - --ca-file=/etc/weightline/authority/ca.pem
             - --settings=/etc/weightline/settings/settings.json
           resources:
             requests: {cpu: 200m, memory: 256Mi}
@@ -97,10 +106,12 @@ spec:
             capabilities: {drop: [ALL]}
             seccompProfile: {type: RuntimeDefault}
           volumeMounts:
-            - {name: admin, mountPath: /etc/weightline/admin, readOnly: true}
+            - {name: token, mountPath: /etc/weightline/token, readOnly: true}
+            - {name: authority, mountPath: /etc/weightline/authority, readOnly: true}
             - {name: settings, mountPath: /etc/weightline/settings, readOnly: true}
       volumes:
-        - {name: admin, secret: {secretName: {{ quote $gate.secret }}}}
+        - {name: token, secret: {secretName: {{ quote $gate.secret }}, items: [{key: gate.token, path: gate.token}]}}
+        - {name: authority, configMap: {name: {{ quote .Values.authority }}}}
         - {name: settings, configMap: {name: {{ $name }}}}
 ---
 apiVersion: policy/v1

@@ -17,6 +17,8 @@ rules:
   # To learn all of a Pod's volumes, and to show what it waits for.
   - {apiGroups: [""], resources: [pods], verbs: [get]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
+  # To ask the gate controller to enrol this node.
+  - {apiGroups: [certificates.k8s.io], resources: [certificatesigningrequests], verbs: [create, get]}
   {{- if $node.rackLabel }}
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
   {{- end }}
@@ -65,7 +67,7 @@ spec:
             - --dir=/var/lib/weightline-agent
             - {{ printf "--store=%s" $node.storePath | quote }}
             - --socket=/run/weightline/agent.sock
-            - --token-file=/etc/weightline/join.token
+            - --ca-file=/etc/weightline/ca.pem
             {{- range .Values.controllers }}
             - {{ printf "--join=%s" . | quote }}
             {{- end }}
@@ -96,7 +98,7 @@ spec:
             - {name: state, mountPath: /var/lib/weightline-agent}
             - {name: store, mountPath: {{ quote $node.storePath }}}
             - {name: socket, mountPath: /run/weightline}
-            - {name: join, mountPath: /etc/weightline, readOnly: true}
+            - {name: authority, mountPath: /etc/weightline, readOnly: true}
         - name: driver
           image: {{ quote $image }}
           command:
@@ -125,4 +127,4 @@ spec:
         - {name: pods, hostPath: {path: {{ printf "%s/pods" $node.kubeletDir | quote }}, type: Directory}}
         - {name: plugins, hostPath: {path: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}, type: Directory}}
         - {name: socket, emptyDir: {}}
-        - {name: join, secret: {secretName: {{ quote $node.secret }}, defaultMode: 0400}}
+        - {name: authority, configMap: {name: {{ quote .Values.authority }}}}

@@ -7,8 +7,18 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
 from weightline.policy.scheduler.pods import is_steered
 from weightline.records import pods
-from weightline.records.commands import AllowVersions, DescribeNodes, Outcome, SteerPods
+from weightline.records.commands import (
+    AllowVersions,
+    Command,
+    DeclareDead,
+    DescribeNodes,
+    EnrolMachine,
+    ForgetMachines,
+    Outcome,
+    SteerPods,
+)
 from weightline.records.limits import MAX_GPUS
+from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
@@ -21,12 +31,18 @@ routes = Routes()
 @routes("GET /v1/kubernetes", "read", Lane.LIST)
 async def read_kubernetes(api: Api) -> pods.KubernetesView:
     """Read what the catalog knows of the Kubernetes cluster."""
+    return await read_for_gate(api)
+
+
+@routes("GET /v1/kubernetes/state", "gate", Lane.LIST)
+async def read_for_gate(api: Api) -> pods.KubernetesView:
+    """The same, for the gate controller's token, which can read nothing else."""
     await api.catch_up()
     state, presence = api.state, api.core.telemetry.presence
     nodes = {name: machine.node for name, machine in state.machines.items() if machine.spec.kubernetes}
-    starts = state.start_of_pod
+    starts, confirmed = state.start_of_pod, state.pod_access.is_confirmed(api.core.catalog.generation)
     return pods.KubernetesView(
-        allowed=state.pod_access.allowed,
+        allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
         silent=tuple(name for name in nodes if presence(name) is Presence.SILENT),
         unclaimed=tuple(uid for uid, start in starts.items() if is_steered(start)),
@@ -36,17 +52,19 @@ async def read_kubernetes(api: Api) -> pods.KubernetesView:
             if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
         ),
         groups={name: group.digest for name, group in state.pod_groups.items()},
+        unregistered=tuple(name for name in state.enrolments if _is_unregistered(api, name)),
+        confirmed=confirmed,
     )
 
 
-@routes("PUT /v1/kubernetes/access", "admin", Lane.WRITE)
+@routes("PUT /v1/kubernetes/access", "gate", Lane.WRITE)
 async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> pods.AccessBody:
     """Say which versions each namespace may mount. Pods that have mounted theirs keep them."""
     await _submit(api, AllowVersions(pods.PodAccess(body.allowed)), key)
     return body
 
 
-@routes("PATCH /v1/kubernetes/nodes", "admin", Lane.WRITE)
+@routes("PATCH /v1/kubernetes/nodes", "gate", Lane.WRITE)
 async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pods.Described:
     """Say how many GPUs these machines have for Pods, and which groups of Pods they suit."""
     _check_gpus(node.gpus for node in body.nodes.values())
@@ -55,14 +73,36 @@ async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pod
     return pods.Described(tuple(machine.name for machine in machines if machine.spec.kubernetes))
 
 
-@routes("POST /v1/kubernetes/pods", "admin", Lane.WRITE)
+@routes("PUT /v1/kubernetes/nodes/{name}/key", "gate", Lane.WRITE)
+async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -> pods.KeyBody:
+    """Let a key enrol under a free name, as a machine that serves Pods and takes no other starts."""
+    check_name("machine", name)
+    await _submit(api, EnrolMachine(name, body.credential, for_pods=True), key)
+    return body
+
+
+@routes("DELETE /v1/kubernetes/nodes/{name}", "gate", Lane.WRITE)
+async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
+    """Give up on a Kubernetes node that has fallen silent, revoke its key and free its name."""
+    await api.catch_up()
+    if not _is_unregistered(api, name):
+        if not api.machine(name).spec.kubernetes:
+            raise WeightlineError(Code.FORBIDDEN, f"machine {name} is not a Kubernetes node")
+        if api.core.telemetry.presence(name) is not Presence.SILENT:
+            raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
+        await api.core.submit(DeclareDead((name,)))
+    await api.core.submit(ForgetMachines((name,)), key)
+    return pods.Described((name,))
+
+
+@routes("POST /v1/kubernetes/pods", "gate", Lane.WRITE)
 async def steer_pods(api: Api, body: pods.SteerBody, key: str | None) -> pods.PodStarts:
     """Give each gated Pod a start, unless it has one, and cancel the unclaimed starts of `released`."""
     _check_gpus(pod.spec.gpus or 0 for pod in body.pods)
     return _answer(api, (await _submit(api, SteerPods(body.pods, body.released), key)).starts)
 
 
-@routes("POST /v1/kubernetes/lookups", "admin", Lane.LIST)
+@routes("POST /v1/kubernetes/lookups", "gate", Lane.LIST)
 async def look_up_pods(api: Api, body: pods.PodLookupBody) -> pods.PodStarts:
     """Read Pods' starts by id, and live ones by the Pod's UID. Unknown ones are left out."""
     await api.catch_up()
@@ -70,7 +110,12 @@ async def look_up_pods(api: Api, body: pods.PodLookupBody) -> pods.PodStarts:
     return _answer(api, [*starts, *filter(None, map(api.state.start_of_pod.get, body.uids))])
 
 
-async def _submit(api: Api, command: AllowVersions | DescribeNodes | SteerPods, key: str | None) -> Outcome:
+def _is_unregistered(api: Api, name: str) -> bool:
+    enrolment = api.state.enrolments.get(name)
+    return bool(enrolment and enrolment.for_pods and enrolment.credential) and name not in api.state.machines
+
+
+async def _submit(api: Api, command: Command, key: str | None) -> Outcome:
     await api.require_upgrade("Kubernetes")
     return await api.core.submit(command, key)
 

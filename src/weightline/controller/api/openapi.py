@@ -9,7 +9,7 @@ import msgspec
 
 from weightline.controller.api.errors import STATUSES
 from weightline.controller.api.inputs import MAX_KEY_LENGTH
-from weightline.controller.api.routes import Route
+from weightline.controller.api.routes import ACCEPTED_TOKENS, Route
 from weightline.records.views import Failure
 
 Schema = dict[str, Any]
@@ -61,7 +61,7 @@ def _operation(route: Route, schema_of: dict[Any, Schema], components: Schema) -
     operation = {
         "operationId": route.handler.__name__,
         "summary": route.description.partition("\n")[0],
-        "description": f"{route.description}\n\nNeeds the {route.role} token, or a higher one.",
+        "description": f"{route.description}\n\nTokens: {', '.join(ACCEPTED_TOKENS[route.role])}.",
         "parameters": parameters,
         "responses": {
             "200": {"description": "Done.", "content": reply},

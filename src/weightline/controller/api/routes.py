@@ -8,7 +8,15 @@ from enum import StrEnum
 from typing import Any, Literal, TypeVar, get_type_hints
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
-Role = Literal["metrics", "read", "start", "admin"]
+Role = Literal["metrics", "read", "start", "gate", "admin"]
+ACCEPTED_TOKENS: dict[Role, tuple[Role, ...]] = {
+    "metrics": ("metrics", "read", "start", "admin"),
+    "read": ("read", "start", "admin"),
+    "start": ("start", "admin"),
+    "gate": ("gate", "admin"),
+    "admin": ("admin",),
+}
+"""For a call of each role. The token of the Kubernetes gate controller opens its own calls and no others."""
 
 
 class Lane(StrEnum):

@@ -33,7 +33,7 @@ from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
-from weightline.controller.api.routes import Lane, Role, Route, Routes
+from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
 from weightline.controller.core import Core
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import split_address
@@ -58,8 +58,6 @@ MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 
 """For one caller. All together may have twice as many."""
 OPEN_PATHS = ("/v1/enrolment", "/console")
 """Enrolment checks its own credentials, and the console's static files hold no data."""
-
-_RANK: dict[Role, int] = {"metrics": 0, "read": 1, "start": 2, "admin": 3}
 
 ROUTES = Routes(
     route
@@ -195,7 +193,7 @@ class _Front:
         if role is None:
             problem = "the token is not valid" if "Authorization" in request.headers else "no token was sent"
             raise WeightlineError(Code.UNAUTHORIZED, f"{problem}; send `Authorization: Bearer TOKEN`")
-        if _RANK[role] < _RANK[needed]:
+        if role not in ACCEPTED_TOKENS[needed]:
             raise WeightlineError(Code.FORBIDDEN, f"this needs the {needed} token, not the {role} token")
 
     async def _answer(self, request: web.Request) -> web.StreamResponse:

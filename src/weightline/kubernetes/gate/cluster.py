@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from lightkube.resources import core_v1
 
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
-from weightline.kubernetes.pods import DRIVER, MACHINE_LABEL, count_gpus, gpus_of, owner_of
+from weightline.kubernetes.node import machine_name
+from weightline.kubernetes.pods import DRIVER, count_gpus, gpus_of, owner_of
 from weightline.records.machines import Node
 from weightline.records.pods import PodGroup
 
@@ -76,7 +77,7 @@ class Cluster:
             bool(node.spec.unschedulable),
             count_gpus(node.status.allocatable if node.status else None),
         )
-        machine = facts.labels.get(MACHINE_LABEL, facts.name)
+        machine = machine_name(facts.name)
         if self.nodes.get(machine) != facts:
             self.remove_node(facts.name)
             self.nodes[machine], self._machine_of[facts.name] = facts, machine

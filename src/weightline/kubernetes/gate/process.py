@@ -15,6 +15,7 @@ from weightline.kubernetes.api import kube_config
 from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
+from weightline.kubernetes.gate.enrolment import Enrolment
 from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.gate.transport import Connection, WatchedPod
 from weightline.kubernetes.gate.upkeep import Upkeep
@@ -38,6 +39,7 @@ class GateController:
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
         self._cluster = Cluster()
         self._steering = Steering(connection, self._calls, self._cluster, lambda: self._settings)
+        self._enrolment = Enrolment(kube, self._calls, self._cluster, self._settings.node_account)
 
     async def run(self) -> None:
         gc.freeze()
@@ -65,7 +67,11 @@ class GateController:
             async with asyncio.TaskGroup() as tasks:
                 work = [
                     tasks.create_task(each)
-                    for each in (upkeep.run(), self._steering.run(upkeep.describe_nodes))
+                    for each in (
+                        upkeep.run(),
+                        self._steering.run(upkeep.describe_nodes),
+                        self._enrolment.run(),
+                    )
                 ]
                 await self._election.hold()
                 for task in work:

@@ -15,6 +15,8 @@ class Settings(msgspec.Struct, frozen=True, rename="camel", forbid_unknown_field
     """A gate is lifted once the catalog has not answered for this long."""
     strict: bool = False
     """Makes the affinity for a copy's holders required. The Pod then waits for good if they all fill."""
+    node_account: str = ""
+    """The user name of the service account whose Pods may enrol their nodes. It is read only at the start."""
 
 
 def load(path: Path) -> Settings:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import islice
 
 from httpx2 import HTTPError
@@ -112,7 +112,7 @@ class Upkeep:
         self._steering.release_unexpected(view.unclaimed)
         self._cluster.drop_idle_groups(self._steering.groups)
         await self._find_startless_pods()
-        await self._forget_orphans()
+        await self._forget_orphans(view.unregistered)
         for name, node in list(self._cluster.nodes.items()):
             tainted = any(taint.key == NOT_READY_TAINT for taint in node.taints)
             if tainted and MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent:
@@ -122,7 +122,7 @@ class Upkeep:
 
     async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
         """A `stale` view was read while Nodes were being described, so it may lack those changes."""
-        if view.allowed != (allowed := self._settings().allowed_versions):
+        if view.allowed != (allowed := self._settings().allowed_versions) or not view.confirmed:
             await asyncio.to_thread(self._calls.allow, allowed)
             self._steering.ask_again()
         before, self._silent = self._described or {}, set(view.silent)
@@ -154,15 +154,16 @@ class Upkeep:
             for uid in lingering:
                 self._cluster.set_has_start(uid, uid in known)
 
-    async def _forget_orphans(self) -> None:
+    async def _forget_orphans(self, unregistered: Sequence[str]) -> None:
         """A machine that still answers is kept, whatever has become of its Node."""
         now, nodes = time.monotonic(), self._cluster.nodes
-        self._orphaned_at = {
-            name: self._orphaned_at.get(name, now)
+        orphans = [name for name in unregistered if name not in nodes] + [
+            name
             for name, described in (self._described or {}).items()
             if name in self._silent
             and (name not in nodes or (described and described.uid not in ("", nodes[name].uid)))
-        }
+        ]
+        self._orphaned_at = {name: self._orphaned_at.get(name, now) for name in orphans}
         due = [name for name, since in self._orphaned_at.items() if now - since >= FORGET_AFTER_S]
         for name in due[:FORGOTTEN_A_PASS]:
             log.info("forgetting machine %s, whose Node was deleted", name)

@@ -11,8 +11,8 @@ from weightline.records.reasons import WeightlineError
 
 log = logging.getLogger(__name__)
 
-TokenRole = Literal["metrics", "read", "start", "admin", "join"]
-_ROLES: tuple[TokenRole, ...] = ("admin", "start", "read", "metrics", "join")
+TokenRole = Literal["metrics", "read", "start", "admin", "gate", "join"]
+_ROLES: tuple[TokenRole, ...] = ("admin", "start", "gate", "read", "metrics", "join")
 
 
 class TokenFile:

@@ -19,7 +19,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        cache.write(replace(known, credential=command.credential))
+        cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
         raise WeightlineError(
             Code.NAME_IN_USE,

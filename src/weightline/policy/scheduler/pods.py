@@ -90,12 +90,15 @@ class Pods:
 
     def allow(self, access: PodAccess) -> None:
         self._require_upgrade()
-        self._cache.write(access)
+        self._cache.write(replace(access, generation=self._cache.generation))
 
     def _accepted(self, request: PodRequest) -> StartSpec:
+        spec, access = _as_pod(request.spec), self._cache.state.pod_access
+        if not access.is_confirmed(self._cache.generation):
+            message = "the gate controller has not confirmed `allowedVersions` since a restore or an upgrade"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "allowances_unconfirmed")
         # The namespace comes first, so that a refusal does not show it which versions exist.
-        spec = _as_pod(request.spec)
-        reason = self._cache.state.pod_access.refusal(request.owner.namespace, spec.versions)
+        reason = access.refusal(request.owner.namespace, spec.versions)
         if reason is None:
             for version in spec.versions:
                 self._cache.version(version)

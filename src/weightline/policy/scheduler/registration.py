@@ -42,6 +42,9 @@ class Registrations:
         """`heard`: the machine's present process is sending heartbeats."""
         cache, name = self._cache, command.machine
         enrol(cache, EnrolMachine(name, command.credential))
+        if cache.state.enrolments[name].for_pods and not command.spec.kubernetes:
+            message = f"{name} was enrolled as a Kubernetes node; forget it, and enrol it with a join token"
+            raise WeightlineError(Code.UNAUTHORIZED, message)
         known = cache.state.machines.get(name)
         restored = command.incarnation > 0 and command.generation != cache.generation
         if known and known.process_id == command.process_id:

@@ -1,0 +1,63 @@
+"""A node's side of enrolment, which needs no token.
+
+It puts a new key in a CertificateSigningRequest, on which the API server notes the node that sent it.
+The gate controller enrols that key under that node's name, and the controllers then certify it.
+"""
+
+import base64
+import logging
+import random
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from httpx2 import HTTPError
+from lightkube import Client
+from lightkube.models.certificates_v1 import CertificateSigningRequestSpec
+from lightkube.models.meta_v1 import ObjectMeta
+from lightkube.resources.certificates_v1 import CertificateSigningRequest
+
+from weightline.common.files import write_secret
+from weightline.install.joining import renew_at_any
+from weightline.kubernetes.api import kube_config
+from weightline.kubernetes.node import SIGNER
+from weightline.net.pki.authority import create_key, signing_request
+from weightline.net.pki.identity import Credentials
+from weightline.protocol.enrolment import Admission
+from weightline.records.reasons import Code, WeightlineError
+
+log = logging.getLogger(__name__)
+
+FIRST_PAUSE_S, MOST_PAUSE_S = 0.1, 4.0
+
+
+def enrol(ca_file: Path, name: str, credentials: Credentials, urls: Sequence[str]) -> Admission:
+    """Waits for the gate controller. Each try has a new key, since an earlier one may have been revoked."""
+    try:
+        write_secret(credentials.authority, ca_file.read_bytes())
+    except OSError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot copy {ca_file}: {error.strerror}") from None
+    pem = signing_request(name, create_key(credentials.key, durable=True))
+    spec = CertificateSigningRequestSpec(
+        request=base64.b64encode(pem.encode()).decode(),
+        signerName=SIGNER,
+        usages=["client auth", "server auth"],
+    )
+    request = CertificateSigningRequest(metadata=ObjectMeta(generateName=f"weightline-{name}-"), spec=spec)
+    try:
+        kube = Client(kube_config())
+        _await_approval(kube, kube.create(request))
+    except HTTPError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot ask Kubernetes to enrol this node: {error}") from None
+    return renew_at_any(name, credentials, random.sample(urls, len(urls)))
+
+
+def _await_approval(kube: Client, request: CertificateSigningRequest) -> None:
+    assert request.metadata and request.metadata.name
+    name, pause_s = request.metadata.name, FIRST_PAUSE_S
+    log.info("waiting for the gate controller to approve the CertificateSigningRequest %s", name)
+    while not (request.status and request.status.conditions):
+        time.sleep(pause_s)
+        request, pause_s = kube.get(CertificateSigningRequest, name), min(2 * pause_s, MOST_PAUSE_S)
+    if (verdict := request.status.conditions[0]).type != "Approved":
+        raise WeightlineError(Code.UNAUTHORIZED, f"this node may not enrol: {verdict.message}")
