@@ -147,7 +147,10 @@ class Catalog(Mirror):
         return revision
 
     async def read(self, kind: type[R], names: Iterable[str], *, revision: int = 0) -> dict[str, R]:
-        """At `revision`, or else no older than the mirror. Call `barrier` first for the latest."""
+        """Reads records by name, at `revision` or else no older than the mirror.
+
+        Call `barrier` first for the latest.
+        """
         with self.connection().noting_damage() as etcd:
             return await read_records(etcd, kind, names, revision, self.revision)
 
@@ -160,7 +163,10 @@ class Catalog(Mirror):
         prefix: str = "",
         revision: int = 0,
     ) -> list[R]:
-        """In order of name, and as fresh as `read`. Of large records it gives fewer than `limit`."""
+        """Reads records in order of name, as fresh as `read` does.
+
+        Of large records it gives fewer than `limit`.
+        """
         if limit <= 0:
             return []
         start, end = codec.prefix_range(codec.key_of(kind, prefix))
@@ -215,5 +221,8 @@ class Catalog(Mirror):
                 await asyncio.sleep(_POLL_S)
 
     def _allowing_for_lag(self, timeout_s: float) -> float:
-        """A fixed limit would stop a catalog that is slow but working."""
+        """Lengthens a time limit while etcd lags.
+
+        A fixed one would stop a catalog that is slow but working.
+        """
         return max(timeout_s, min(3 * self.replica.describe().lag_s, SLOW_CALL_S))

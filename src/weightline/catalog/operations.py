@@ -96,7 +96,10 @@ async def _knock(catalog: Catalog, names: Collection[str]) -> dict[str, absence.
 def _check_absent(
     catalog: Catalog, named: Collection[str], signs: dict[str, absence.Sign], answered: Collection[str] | None
 ) -> None:
-    """A controller that is cut off takes the others for dead, and going on alone would drop their writes."""
+    """Refuses to go on without controllers that may still be at work.
+
+    A controller that is cut off takes the others for dead, and going on alone would drop their writes.
+    """
     rejoin = catalog.replica.rejoin
     if rejoin.own.override:
         raise WeightlineError(Code.CONFLICT, "a new generation is being started already")

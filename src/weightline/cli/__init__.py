@@ -57,7 +57,7 @@ def main() -> None:
         print(version("weightline"))
         return
     if isinstance(sys.stdout, io.TextIOWrapper):
-        # A name that the locale cannot spell must not hide the rest.
+        # A name that the locale cannot encode is printed with escapes, so that the rest still appears.
         sys.stdout.reconfigure(errors="backslashreplace")
     words = _command_first(sys.argv[1:])
     try:

@@ -15,7 +15,7 @@ from weightline.records.units import format_bytes
 from weightline.records.views import MachineState, MachineView, Page
 
 STATUS_TIMEOUT_S = 4.0
-"""Long enough for a failover. Beyond it, whom the controllers wait for is the answer."""
+"""How long `status` waits, which allows for a failover. After that it says whom the controllers wait for."""
 DRAIN_POLL_S = 0.25
 DRAIN_REMINDER_S = 10.0
 
@@ -115,7 +115,7 @@ def _manage(action: MachineAction, names: tuple[str, ...], cluster: str | None) 
 
 
 def _name_pins(client: Client, machine: str) -> None:
-    """The drain has told every other start outside a deployment to stop."""
+    """Names the pins that the drain waits for. It has told every other start outside a deployment to stop."""
     for start in client.starts(machine=machine, state=f"{State.PLACED},{State.RUNNING}"):
         if start.deployment is None:
             _say(
@@ -143,7 +143,7 @@ def _await_empty(client: Client, name: str) -> None:
 
 
 def _await_last_copies(client: Client, name: str, leaving: set[str]) -> None:
-    """A version that the origin has lost is being copied to the machines that stay."""
+    """Waits until the versions that the origin has lost have been copied to machines that stay."""
     for held in [copy.version for copy in client.copies(machine=name)]:
         remind_at = 0.0
         while (version := client.get_version(held)).origin_broken and not version.retired:

@@ -16,7 +16,7 @@ def print_json(value: object) -> None:
 
 
 def printable(text: str) -> str:
-    """Keeps other people's text from steering the terminal."""
+    """Makes text safe to print, so that control characters in it cannot act on the terminal."""
     return _CONTROLS.sub(lambda match: f"\\x{ord(match[0]):02x}", text)
 
 

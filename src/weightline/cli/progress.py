@@ -15,7 +15,10 @@ REDRAW_S = 0.5
 
 
 def wait_with_progress(client: Client, starts: list[StartView]) -> list[StartView]:
-    """Events end the wait at once. Byte counts are not events, so they are read for each redraw."""
+    """Waits for starts, and draws their progress.
+
+    An event ends the wait at once. Byte counts are not events, so they are read for each redraw.
+    """
     bars = Progress(
         TextColumn("{task.description}"),
         BarColumn(),

@@ -59,7 +59,7 @@ class Client:
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
-        """With no path, uses the file that WEIGHTLINE_CLUSTER names."""
+        """Makes a client from a cluster file. With no path, uses the file that WEIGHTLINE_CLUSTER names."""
         cluster = ClusterFile.load(path)
         client = cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
         client._described = cluster
@@ -336,7 +336,7 @@ class Client:
         return self.call("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
 
     def join_token(self, valid_s: float = DAY_S) -> JoinToken:
-        """With which any number of machines can enrol for that long."""
+        """Makes a token with which any number of machines can enrol for that long."""
         return self.call("POST", "/v1/join-tokens", JoinToken, JoinTokenBody(valid_s))
 
     def cluster(self) -> views.ClusterView:

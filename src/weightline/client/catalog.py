@@ -104,7 +104,7 @@ class CatalogClient(Client):
         return self.call("POST", "/v1/catalog/replicas", views.CatalogView, new)
 
     def _answering(self, names: Collection[str]) -> tuple[str, ...]:
-        """A controller that is cut off cannot find this out for itself."""
+        """Which of these controllers answer the client. One that is cut off cannot find that out."""
 
         def answers(replica: views.ReplicaView) -> bool:
             try:

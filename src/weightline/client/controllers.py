@@ -23,9 +23,12 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 
 HEDGE_S = 0.7
-"""Short enough that two silent controllers of five still leave time for a third within 3 s."""
+"""When a call is also sent to the next controller.
+
+Two silent controllers of five then still leave time for a third within 3 s.
+"""
 MAX_FIRST_HEDGE_S = 1.8
-"""The same holds for this, which is the wait after a slow answer."""
+"""The longest that HEDGE_S grows to after a slow answer. It too leaves time for a third controller."""
 BUSY_PATIENCE = 4
 FIRST_RETRY_S = 0.2
 MAX_RETRY_S = 2.5

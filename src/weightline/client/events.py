@@ -39,7 +39,7 @@ class EventStream:
         self.close()
 
     def close(self) -> None:
-        """May be called from any thread."""
+        """Ends the stream. It may be called from any thread."""
         self._closed = True
         self._attempt.abandon()
 

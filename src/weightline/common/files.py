@@ -23,7 +23,7 @@ def write_secret(path: Path, content: bytes, *, durable: bool = False) -> None:
 
 
 def sync(path: Path | str) -> None:
-    """A file's bytes, or the names in a folder, then survive a loss of power."""
+    """Makes a file's bytes, or the names in a folder, survive a loss of power."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -39,7 +39,10 @@ def run_from_command_line(kind: type[Settings], run: Callable[[Settings], None])
 
 
 def run_until_stopped(name: str, work: Callable[[], Coroutine[None, None, None]]) -> None:
-    """SIGTERM and SIGINT cancel `work`. An expected failure in any of its tasks is raised alone."""
+    """Runs a node until SIGTERM or SIGINT cancels `work`.
+
+    If one of its tasks raises a WeightlineError, that is raised without the exception group around it.
+    """
 
     async def cancellable() -> None:
         task = asyncio.create_task(work())

@@ -33,7 +33,7 @@ async def start(name: str, work: Callable[[], object]) -> None:
 
 
 async def in_thread(name: str, work: Callable[..., T], *arguments: object) -> T:
-    """Cancelling it does not stop work that has begun."""
+    """Runs `work` on a thread and returns its result. Cancelling it does not stop work that has begun."""
     outcome: Future[T] = Future()
     await start(name, partial(_settle, outcome, partial(work, *arguments)))
     return await asyncio.wrap_future(outcome)

@@ -86,7 +86,10 @@ class Recovery:
         return self._lasting.cluster
 
     async def recover(self) -> None:
-        """One try, which is safe to repeat and to overlap with another controller's."""
+        """Tries once to save again what was lost.
+
+        It is safe to repeat, and to overlap with another controller.
+        """
         catalog = self._catalog
         try:
             await catalog.barrier()
@@ -109,7 +112,10 @@ class Recovery:
         self._problem = ""
 
     async def _repeat_own_facts(self) -> None:
-        """A controller that was away while a loss was accepted may know what its founder never saw."""
+        """Restores the facts that this controller has on its disk.
+
+        If it was away while a loss was accepted, it may know what the new generation's founder never saw.
+        """
         catalog, done = self._catalog, None
         while True:
             await asyncio.sleep(RETRY_S)
@@ -189,7 +195,10 @@ class Recovery:
 
 
 def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
-    """Each is to be committed before the next is taken, since the next depends on `state`."""
+    """Yields the commands that make the catalog show these facts.
+
+    Commit each before taking the next, which depends on `state`.
+    """
     for name in sorted(facts.retired & state.versions.keys()):
         if not state.versions[name].retired:
             yield commands.RetireVersion(name, force=True)

@@ -42,7 +42,7 @@ async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIt
 
 
 def check_replaceable(path: Path) -> None:
-    """A new backup may take the place of an older one, and of nothing else."""
+    """Refuses to overwrite a file that is not a backup."""
     with suppress(FileNotFoundError), open(path, "rb") as file:
         if file.read(len(_TITLE)) not in (_TITLE, b""):
             raise WeightlineError(Code.BAD_REQUEST, f"{path} exists and is not a backup; name another file")

@@ -40,7 +40,10 @@ def is_too_large(writes: Iterable[Write]) -> bool:
 
 
 def parts_of(writes: Iterable[Write]) -> Iterator[list[Write]]:
-    """In order. Only a part of a single write can be larger than `_PART_BYTES`."""
+    """Splits writes into parts, in order.
+
+    Only a part that is a single write can be larger than `_PART_BYTES`.
+    """
     part: list[Write] = []
     total = 0
     for write in writes:
@@ -121,7 +124,7 @@ async def _apply(etcd: Etcd, marker: _Marker, key: bytes, part: bytes, last: boo
 
 
 def add_clearing(transaction: Any) -> Any:
-    """This also removes the parts of any commit that was given up before its marker."""
+    """Makes the transaction delete all staged parts, also those of a commit that never got its marker."""
     deletion = transaction.success.add().request_delete_range
     deletion.key, deletion.range_end = codec.prefix_range(PREFIX)
     return transaction

@@ -50,9 +50,10 @@ class Site:
         )
 
     def listen(self, offset: int = 0) -> str:
-        """Every interface: on its own host a name often resolves to loopback, or to an address behind NAT.
+        """The address to listen on, which is every interface unless the host is loopback.
 
-        A name may have addresses of either family, and `::` takes both.
+        On its own host a name often resolves to loopback, or to an address behind NAT. A name may have
+        addresses of either family, and `::` takes both.
         """
         if is_loopback(self.host):
             return self.address(offset)

@@ -23,7 +23,10 @@ _JUMP_S = 86_400.0
 
 
 def keep_renewing(renew: Callable[[], None]) -> None:
-    """Now, and then hourly. A path that ran only once a year would be found broken when it mattered."""
+    """Calls `renew` now, and then hourly on a thread.
+
+    Renewing this often shows a fault long before the certificate expires.
+    """
 
     def loop() -> None:
         retry_s = _FIRST_RETRY_S

@@ -54,7 +54,10 @@ def spec_of(pod: Pod) -> StartSpec | None:
 
 
 def gpus_of(pod: Pod) -> int:
-    """As the Kubernetes scheduler counts them: init containers run one at a time, but sidecars stay."""
+    """A Pod's GPUs as the Kubernetes scheduler counts them.
+
+    Init containers run one at a time, but sidecars stay.
+    """
     assert pod.spec
     sidecars = peak = 0
     for container in pod.spec.initContainers or ():
@@ -65,7 +68,7 @@ def gpus_of(pod: Pod) -> int:
 
 
 def count_gpus(resources: Mapping[str, str] | None) -> int:
-    """Of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
+    """Counts the GPUs of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
     amounts = (amount for name, amount in (resources or {}).items() if name.endswith("/gpu"))
     return min(MAX_GPUS, sum(map(_count, amounts)))
 

@@ -171,12 +171,15 @@ class LocalCluster:
             launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
-        """Before a node starts again. An agent's servers stay, for it to adopt."""
+        """Ends what is left of nodes that are about to start again.
+
+        An agent's servers stay, for it to adopt.
+        """
         processes.kill([node.name for node in nodes if node.role is not Kind.AGENT])
         processes.resume([node.name for node in nodes if node.role is Kind.AGENT])
 
     def _discard(self) -> None:
-        """A cluster that never came up holds no data, and the next try may want other options."""
+        """Deletes a cluster that never came up. It holds no data, and the next try may want other options."""
         if self.layout.blueprint.exists():
             self.processes().kill(_names(self.layout.read_blueprint().nodes))
         for file in (self.layout.blueprint, self.layout.cluster_file):

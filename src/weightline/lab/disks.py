@@ -25,7 +25,7 @@ def used_bytes(folder: Path | str) -> int:
 
 
 def flip_byte(path: Path | str) -> None:
-    """As rot would: size, mode and modification time stay."""
+    """Damages one byte as bit rot would, so the size, mode and modification time stay."""
     status = os.stat(path)
     offset = random.randrange(status.st_size)
     os.chmod(path, status.st_mode | stat.S_IWUSR)
@@ -36,7 +36,7 @@ def flip_byte(path: Path | str) -> None:
 
 
 def remove_tree(folder: Path) -> None:
-    """Also where an agent has made folders read-only."""
+    """Deletes a folder, even if an agent has made parts of it read-only."""
     files: list[str] = []
     for parent, _, names in os.walk(folder):
         os.chmod(parent, stat.S_IRWXU)

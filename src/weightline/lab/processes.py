@@ -131,7 +131,10 @@ class NodeProcesses:
         self._signal_all(names, signal.SIGKILL, lambda process: process.alive)
 
     def pause(self, names: Collection[str]) -> None:
-        """An agent's mapper runs on, or its leases would hold up a write to the paused machine's disk."""
+        """Freezes these nodes.
+
+        An agent's mapper runs on, or its leases would hold up a write to the paused machine's disk.
+        """
         self._signal_all(names, signal.SIGSTOP, lambda process: process.active, spared=mapper.PROCESS_NAME)
 
     def resume(self, names: Collection[str]) -> None:
@@ -171,7 +174,10 @@ class NodeProcesses:
 
 
 def _environment(gpus: int) -> dict[str, str]:
-    """A local machine has as many GPUs as it was given. Those beyond the visible ones are made up."""
+    """A node's environment.
+
+    A local machine has as many GPUs as it was given. Those beyond the visible ones are made up.
+    """
     environment = dict(os.environ)
     if (visible := environment.get("CUDA_VISIBLE_DEVICES")) is not None:
         made_up = [f"none-{index}" for index in range(gpus)]

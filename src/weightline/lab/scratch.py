@@ -24,7 +24,10 @@ _INTERRUPTS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 def roomy_folder(need_bytes: int, say: Callable[[str], None]) -> Path:
-    """Memory if there is room: one disk shared by every machine would be the bottleneck of any burst."""
+    """Where to put a local cluster.
+
+    It prefers memory, since one disk shared by every machine would be the bottleneck of any burst.
+    """
     room = 0
     if _MEMORY_DISK.is_dir():
         room = int(0.8 * min(shutil.disk_usage(_MEMORY_DISK).free, psutil.virtual_memory().available))
@@ -61,7 +64,7 @@ def scratch_folder(parent: Path, keep: bool = False) -> Iterator[Path]:
         # Even after a second Ctrl-C, the next run must find the machine clear.
         for number in _INTERRUPTS:
             signal.signal(number, signal.SIG_IGN)
-        # A byte, since a forked child may hold the pipe open.
+        # The janitor is told by a byte and not by a close, since a forked child may hold the pipe open.
         janitor.communicate(b".")
         if janitor.returncode:
             _clean_up(folder, keep)

@@ -64,7 +64,7 @@ class Channel(asyncio.Protocol, Generic[In]):
             self.on_close()
 
     def segment_counts(self) -> loss.Counts:
-        """Only for a connection that this end dialled."""
+        """The TCP segments lost and sent. They are known only for a connection that this end dialled."""
         try:
             return loss.counts_of(self._transport.get_extra_info("socket"))
         except (OSError, AttributeError):  # It has just closed.

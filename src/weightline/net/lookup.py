@@ -58,7 +58,10 @@ async def resolve_async(host: str) -> list[str]:
 
 
 def last_answer(host: str) -> tuple[str, ...]:
-    """Never waits. If the answer is missing or old, a later call will have a new one."""
+    """The host's last known addresses, with no wait.
+
+    If they are missing or old, a later call will have new ones.
+    """
     return _refresh(host)[0].addresses
 
 
@@ -95,7 +98,7 @@ def is_numeric(host: str) -> bool:
 
 
 def _refresh(host: str) -> tuple[_Name, Future[None] | None]:
-    """Also gives the query to wait for, unless the last answer is fresh."""
+    """What is known of a name, and the query to wait for unless that is fresh."""
     with _lock:
         name = _names.setdefault(host, _Name())
         if name.addresses and time.monotonic() - name.found_at < FRESH_S:

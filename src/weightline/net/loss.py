@@ -19,7 +19,11 @@ Counts = tuple[int, int]
 
 
 def counts_of(connection: socket.socket) -> Counts:
-    """What the peer got twice was not lost. The kernel repeats up to a sixth while a peer is slow to read."""
+    """A connection's lost and sent segments.
+
+    Those that the peer got twice do not count as lost, since the kernel repeats up to a sixth while a peer is
+    slow to read.
+    """
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     retransmitted, sent, duplicated = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
     return retransmitted - duplicated, sent
@@ -36,7 +40,10 @@ class LossWatch:
         self._lossy_until = 0.0
 
     def is_lossy(self, connections: Mapping[object, Counts], peers: int, now: float) -> bool:
-        """Call it several times a second, with the one connection to each peer that has one."""
+        """Whether this host's link loses packets.
+
+        Call it several times a second, with the one connection to each peer that has one.
+        """
         self._samples = {key: self._samples.get(key, deque()) for key in connections}
         losing = 0
         for key, samples in self._samples.items():

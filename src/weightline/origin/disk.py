@@ -71,7 +71,7 @@ class ObjectFiles:
         return f"{self._objects}/{key.replace('/', ',')}"
 
     def has(self, key: str) -> bool:
-        """Only once it is durable."""
+        """Whether the object exists and is durable."""
         with self._indexing:
             at = bisect_left(self._keys, key)
             return self._keys[at : at + 1] == [key]
@@ -120,7 +120,7 @@ class ObjectFiles:
         self._sync()
 
     def _sync(self) -> None:
-        """One sync of the folder covers every change made before it began."""
+        """Syncs the folder, unless a sync that began after this change has done so."""
         with self._indexing:
             self._changes = mine = self._changes + 1
         with self._syncing:

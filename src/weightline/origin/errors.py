@@ -48,7 +48,7 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
 
 
 def cause_of(error: Exception) -> str:
-    """One line, without the request's URL, which may be signed."""
+    """The error as one line, without the request's URL, which may be signed."""
     summary, _, detail = str(error).partition("\n\nDebug source:")
     if re.search(r"/latest/api/token|/computeMetadata/|/metadata/identity/", summary):
         return "found no credentials; set the provider's variables, such as AWS_ACCESS_KEY_ID"
@@ -79,5 +79,5 @@ def timed_out(error: Exception) -> bool:
 
 
 def is_panic(error: BaseException) -> bool:
-    """Of obstore's Rust side. Neither class can be imported."""
+    """Whether obstore's Rust code panicked. It goes by the name, since neither class can be imported."""
     return type(error).__name__ in ("RustPanic", "PanicException")

@@ -114,7 +114,10 @@ class Examiner:
         return True
 
     async def _mark(self, copy: StoredCopy) -> bool:
-        """An origin that takes no writes must not keep the damage from being reported."""
+        """Marks a copy as damaged, and says whether that worked.
+
+        An origin that takes no writes must not keep the damage from being reported.
+        """
         try:
             await self._bucket.put(copy.mark_key, b"")
         except (Gone, WeightlineError):

@@ -99,7 +99,7 @@ class StoredCopy(Data):
 
 
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
-    """By SHA-256, from a listing of files/. Fit copies come first, then our own, then the newest."""
+    """The copies in a listing of files/, by SHA-256. Fit copies come first, then our own, then the newest."""
     doomed: set[str] = set()
     copies: dict[str, list[StoredCopy]] = {}
     for key in sorted(sizes):
@@ -136,7 +136,7 @@ def data_mark_key(copy_id: str) -> str:
 
 
 def id_in(key: str) -> str | None:
-    """Of the copy that a key under data/ or files/ belongs to. None for a key that we did not make."""
+    """The id of the copy that a key under data/ or files/ belongs to. None for a key that we did not make."""
     found = re.search(r"/(?:[a-z]+\.)?([0-9a-f]{28})(?:\.[^/]*)?$", key)
     return found[1] if found else None
 

@@ -36,7 +36,10 @@ class MultipartUpload:
         return (number - 1) * self._stride
 
     def write(self, offset: int, block: memoryview) -> None:
-        """A part that was given up and sent again may still be arriving when the upload ends."""
+        """Writes a block, unless the upload has ended.
+
+        A part that was given up and sent again may still be arriving then.
+        """
         if self.closed:
             raise Refusal(HTTPStatus.NOT_FOUND, "the upload has ended")
         self.draft.write(offset, block)

@@ -27,7 +27,7 @@ class Provider:
 
     @property
     def endpoint(self) -> str | None:
-        """None for the provider's own service."""
+        """The configured endpoint, or None for the provider's own service."""
         if self._prefix == "google_":
             return self.setting("base_url") or self.google_key.get("gcs_base_url")
         return self.setting("endpoint_url_s3", "endpoint_url", "endpoint", "storage_endpoint")

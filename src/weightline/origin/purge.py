@@ -87,7 +87,7 @@ class Purge:
             return []
 
     async def _delete(self, copy: StoredCopy) -> int:
-        """In an order that lets a repeated purge finish the job."""
+        """Deletes a copy's objects, in an order that lets a repeated purge finish the job."""
         with suppress(Gone):
             await in_parallel(self._bucket.delete, (await self._copies.record(copy)).hints)
         if copy.kind is Kind.STORED:

@@ -69,7 +69,10 @@ class Origin:
         raise _changed(file, problem)
 
     def forget_copies(self) -> None:
-        """For a reader that got wrong bytes, since a repair may have added a copy. Any thread may call it."""
+        """Drops the listed copies after a read gave wrong bytes, since a repair may have added one.
+
+        Any thread may call it.
+        """
         self._known_until = 0.0
 
     async def _candidates(self, file: FileEntry) -> AsyncIterator[StoredCopy]:

@@ -45,7 +45,10 @@ class Footprint(NamedTuple):
 
 
 def footprint(manifest: Manifest) -> Footprint:
-    """It takes time in proportion to the number of files, so keep the result."""
+    """The room that a version needs on a disk.
+
+    It takes time in proportion to the number of files, so keep the result.
+    """
     shared = shareable_files(manifest)
     private = (file_room(file) for file in manifest.files if shared.get(file.digest) is not file)
     own = overhead(manifest).plus(total_of(private))

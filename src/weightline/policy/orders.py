@@ -12,7 +12,7 @@ def orders_for(state: CatalogState, machine: Machine, generation: int, revision:
 
 
 def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:
-    """Of the servers that run although the orders, which the agent has seen, don't mention them."""
+    """The command to adopt the servers that run although the orders, which the agent has seen, omit them."""
     # An agent that is ahead of these orders, from another controller, may be running a start made since.
     if (report.generation, report.revision) != (orders.generation, orders.revision):
         return None

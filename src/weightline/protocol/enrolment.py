@@ -37,17 +37,24 @@ def fingerprint(authority_pem: str) -> str:
 
 
 def new_join_token(authority_pem: str) -> str:
-    """It names the authority, so that a new machine can tell the real cluster before it says the secret."""
+    """A standing join token.
+
+    It includes the authority's fingerprint, so that a new machine can check the cluster before it sends the
+    secret.
+    """
     return f"{_JOIN_PREFIX}.{fingerprint(authority_pem)}.{secrets.token_hex(24)}"
 
 
 def expiring_join_token(authority_pem: str, standing: str, expires_at: int) -> str:
-    """Derived from a standing token, so no controller has to store it, and it is withdrawn with that one."""
+    """A join token that expires.
+
+    It is derived from a standing token, so no controller has to store it, and it is withdrawn with that one.
+    """
     return f"{_JOIN_PREFIX}.{fingerprint(authority_pem)}.{expires_at}-{_seal(standing, expires_at)}"
 
 
 def expiry_of(token: str, standing_tokens: Iterable[str]) -> int | None:
-    """None unless it was derived from one of those."""
+    """When a join token expires, or None unless it was derived from one of the standing tokens."""
     if found := re.search(r"\.([0-9]{1,12})-([0-9a-f]+)$", token):
         expires_at = int(found[1])
         if any(hmac.compare_digest(found[2], _seal(standing, expires_at)) for standing in standing_tokens):

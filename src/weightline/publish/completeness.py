@@ -54,7 +54,10 @@ class Completeness:
                 yield min(parts.values()), f"is one of {total} parts, and part {missing + 1} is missing"
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
-        """Call it after `of_index`: an index knows better than the names which shards there are."""
+        """Finds missing shards by the files' names.
+
+        Call it after `of_index`, since an index knows better which shards there are.
+        """
         totalled: defaultdict[tuple[str, str, int], dict[int, str]] = defaultdict(dict)
         numbered: defaultdict[tuple[str, str], dict[int, str]] = defaultdict(dict)
         for path in self._sizes:

@@ -98,7 +98,10 @@ class Publisher:
 
 
 def _commit_patiently(commit: Callable[[], VersionView]) -> VersionView:
-    """A controller gives up on the origin within seconds, which must not waste a whole upload."""
+    """Repeats the commit for a while.
+
+    A controller gives up on the origin within seconds, which must not waste a whole upload.
+    """
     began = time.monotonic()
     while True:
         try:
@@ -123,7 +126,10 @@ def _tell_of_other_folders(saved: VersionView, folders: list[str]) -> None:
 
 
 def _run(work: Coroutine[Any, Any, T]) -> T:
-    """On a thread of its own, as the caller's may have a running loop. Ctrl-C lets the work clean up."""
+    """Runs `work` on a thread of its own, since the caller's may have a running loop.
+
+    Ctrl-C lets the work clean up.
+    """
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
     loop = runner.get_loop()
     task = loop.create_task(work)

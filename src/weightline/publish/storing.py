@@ -199,7 +199,10 @@ class Storing:
         return await self._reusable((await self._copies.find([sha256]))[sha256], link)
 
     async def _reusable(self, copies: list[StoredCopy], link: ObjectLink | None = None) -> StoredCopy | None:
-        """No publish counts on an object that another left in place, whose owner may delete it."""
+        """A stored copy that this publish can use.
+
+        An object that another publish left in place does not count, since its owner may delete it.
+        """
         if self._repair:
             return None
         usable = [copy for copy in copies if copy.kind is not Kind.LINKED]

@@ -109,7 +109,10 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
 def _empty_folders(
     source: Source, listed: list[SourceFile], files: list[SourceFile], selection: Selection
 ) -> list[str]:
-    """Also those with only hidden files in them, since a .gitkeep is how Git keeps an empty folder."""
+    """The empty folders to save.
+
+    Those with only hidden files count too, since a .gitkeep is how Git keeps an empty folder.
+    """
     hidden = filter(None, (selection.hidden_at(file.path) for file in listed))
     folders = {*source.folders, *(place.rpartition("/")[0] for place in hidden)}
     wanted = {folder for folder in folders if folder and selection.wants(folder)}
@@ -132,7 +135,10 @@ def _check_weights_taken(listed: list[SourceFile], files: list[SourceFile], sele
 
 
 def _check_unmet_patterns(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:
-    """A slip would publish a file, or lack one, for good. But one list of patterns may serve many models."""
+    """Looks for mistyped patterns, which would publish a file, or omit one, for good.
+
+    A pattern that matches nothing is not enough, since one list may serve many models.
+    """
     paths, taken = [file.path for file in listed], [file.path for file in files]
     missed = [path for path in sorted(set(paths).difference(taken)) if not selection.excludes(path)]
     for flag, unmet, candidates, fate in (

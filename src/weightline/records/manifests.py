@@ -42,7 +42,7 @@ class Manifest(Data):
         return sum(file.bytes for file in self.files)
 
     def distinct_files(self) -> dict[str, FileEntry]:
-        """By digest: two paths with the same content are stored and moved once."""
+        """The files by digest, since two paths with the same content are stored and moved once."""
         return {file.digest: file for file in self.files}
 
     def same_bytes(self, other: "Manifest") -> bool:

@@ -86,7 +86,10 @@ class Probe:
         return Failure(f"nothing listens on {where}", absent=True)
 
     def _still_listens(self) -> bool:
-        """While the server keeps the socket that it was seen with, nobody else can have the port."""
+        """Whether the server still has the socket that it was seen with.
+
+        If so, nobody else can have the port.
+        """
         with suppress(OSError):
             return self._own_socket is not None and os.readlink(self._own_socket[0]) == self._own_socket[1]
         return False

@@ -142,7 +142,11 @@ class Runtime(Config, kw_only=True):
 
     @property
     def loading(self) -> Loading:
-        """What reads a copy outside the keeper's namespace needs its final path, and so the write-back."""
+        """How its servers read a copy.
+
+        One that runs outside the keeper's namespace needs the copy's final path, and so must wait for the
+        write-back.
+        """
         if self.direct_io:
             return Loading.DIRECT
         return Loading.CACHED if self.daemon or self is BUILT_IN[PIN_ONLY] else Loading.EARLY
@@ -153,7 +157,7 @@ class Runtime(Config, kw_only=True):
 
     @property
     def digest(self) -> str:
-        """Changes with whatever would make a server run differently, but not with time limits."""
+        """A hash of whatever would make a server run differently. Time limits are left out."""
         definition = json.encode((self.command, self.params, self.env), order="sorted")
         return hashlib.sha256(definition).hexdigest()[:12]
 
@@ -206,7 +210,10 @@ BUILT_IN = {
 
 
 def fill(template: object, values: Mapping[str, object]) -> str:
-    """One pass, so a value is never searched for placeholders. Other braces, as in JSON or code, stay."""
+    """Fills in placeholders.
+
+    It makes one pass, so a value is never searched for placeholders. Other braces, as in JSON or code, stay.
+    """
     return _PLACEHOLDER.sub(lambda match: str(values.get(match[1], match[0])), str(template))
 
 
@@ -252,7 +259,7 @@ class RuntimesWatcher:
             await in_thread("runtimes", self._reload)
 
     def _reload(self) -> None:
-        """A bad file leaves the last good runtimes in force."""
+        """Reads the file again if it has changed. A bad file leaves the last good runtimes in force."""
         seen, self._seen = self._seen, self._look()
         if seen == self._seen:
             return

@@ -64,7 +64,7 @@ class ServerLogs:
         return self._live[start_id]
 
     async def retire(self, start_id: str) -> None:
-        """For a server whose keeper has exited."""
+        """Counts the log of a server whose keeper has exited among the ended ones."""
         stale = self.stale_files.copy()
 
         def tidy() -> _Remains:
@@ -82,7 +82,7 @@ class ServerLogs:
         return await in_thread("logs", os.path.exists, self.files(start_id) + _READY)
 
     async def marked_exit(self, start_id: str) -> Reason | None:
-        """None unless its keeper saw the last of its processes end."""
+        """The server's exit status, or None unless its keeper saw the last of its processes end."""
         return await in_thread("logs", lambda: self._marked_exit(start_id, self._paths_by_start()[start_id]))
 
     def _marked_exit(self, start_id: str, paths: list[str]) -> Reason | None:

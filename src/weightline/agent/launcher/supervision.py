@@ -62,7 +62,10 @@ class Supervisor:
 
     @property
     def trouble(self) -> Reason | None:
-        """An adopted server that was unhealthy stays so until a probe succeeds."""
+        """Why the server is not ready or healthy, if it is not.
+
+        An adopted server that was unhealthy stays so until a probe succeeds.
+        """
         return self._trouble
 
     def stop(self) -> None:
@@ -232,7 +235,7 @@ def _unhealthy(failure: Failure) -> Reason:
 
 
 def _stop_and_check(commands: CleanUp) -> str | None:
-    """None once nothing is left."""
+    """Runs a daemon's stop and check commands. Returns the problem, or None once nothing is left."""
     problem = _run(commands.stop, commands.environment, must_be_silent=False)
     return _run(commands.check, commands.environment, must_be_silent=True) if commands.check else problem
 

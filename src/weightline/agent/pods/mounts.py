@@ -22,7 +22,10 @@ class _Mount(NamedTuple):
 
 
 def mounted_versions(copies: Path) -> frozenset[str]:
-    """A mount of a part of a copy counts, such as a `subPath`. Raises OSError if it cannot tell."""
+    """The versions that any process has mounted.
+
+    A mount of a part of a copy counts, such as a `subPath`. Raises OSError if it cannot tell.
+    """
     try:
         device, prefix = _locate(copies)
     except FileNotFoundError:
@@ -33,7 +36,10 @@ def mounted_versions(copies: Path) -> frozenset[str]:
 
 
 def mount_id(path: Path) -> str:
-    """Of the mount that the path lies on. Unlike a device number, it tells a bind mount from its source."""
+    """The id of the mount that the path lies on.
+
+    Unlike a device number, it tells a bind mount from its source.
+    """
     descriptor = os.open(path, os.O_PATH)
     try:
         return str(re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_text())[0])
@@ -42,7 +48,10 @@ def mount_id(path: Path) -> str:
 
 
 def _locate(folder: Path) -> tuple[str, str]:
-    """Its device and its path within that file system, which are the same inside a container and outside."""
+    """A folder's device and its path within that file system.
+
+    Both are the same inside a container and outside.
+    """
     wanted = mount_id(folder)
     mount = next(m for m in _parse(Path("/proc/self/mountinfo").read_bytes()) if m.id == wanted)
     return mount.device, f"{PurePosixPath(mount.root) / folder.resolve().relative_to(mount.point)}/"

@@ -51,7 +51,10 @@ class Delays:
         return text if time.monotonic() < at + _SHORTAGE_LASTS_S else None
 
     def is_shortage(self, error: OSError) -> bool:
-        """If so, it is noted, and the caller should try again after RETRY_S."""
+        """Whether the error is a passing shortage.
+
+        If so it is noted, and the caller should try again after RETRY_S.
+        """
         if error.errno not in SHORTAGES:
             return False
         if not self.shortage:

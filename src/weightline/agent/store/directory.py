@@ -98,7 +98,10 @@ class Cap:
         return self.bytes < self._wanted_bytes
 
     def moved(self) -> bool:
-        """It only rises, and by steps that are worth telling the catalog of."""
+        """Measures the cap again, and says whether it changed.
+
+        It only rises, and only by steps that are worth a commit.
+        """
         if not self.may_move:
             return False
         try:
@@ -127,7 +130,7 @@ def _make_folders(root: Path) -> None:
 
 
 def known_controllers(root: Path) -> list[str]:
-    """As release 0.1.0 saved them. They are now kept with the credentials."""
+    """The controllers' addresses as release 0.1.0 saved them. They are now kept with the credentials."""
     try:
         return re.findall(r"(?m)^[\w.:\[\]-]+:\d{1,5}$", (root / CONTROLLERS_FILE).read_text("ascii"))
     except (OSError, ValueError):

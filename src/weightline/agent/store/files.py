@@ -15,7 +15,7 @@ _COPY_BYTES = 16 * 1024 * 1024
 
 
 def open_file(path: str, flags: int = os.O_RDONLY) -> BinaryIO:
-    """It does not wait for a pipe or a lease. The result closes its descriptor."""
+    """Opens a file without waiting for a pipe or a lease, and without following a link."""
     descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o644)
     try:
         return open(descriptor, "rb" if flags == os.O_RDONLY else "r+b", buffering=0)
@@ -44,7 +44,7 @@ def stamp_of(status: os.stat_result) -> Stamp:
 
 
 def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:
-    """Parents come first. Unlike os.walk, it passes over no error."""
+    """Yields every path below the root. Parents come first. Unlike os.walk, it passes over no error."""
     with os.scandir(f"{root}/{below}") as scan:
         entries = [entry for entry in scan if entry.name not in skip]
     for entry in entries:
@@ -65,7 +65,7 @@ def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
 
 
 def rename(existing: str, path: str) -> None:
-    """Unlike os.rename, it lets a folder replace a symbolic link."""
+    """Renames a path. Unlike os.rename, it lets a folder replace a symbolic link."""
     try:
         os.rename(existing, path)
     except NotADirectoryError:
@@ -125,7 +125,7 @@ def copy_bytes(source: BinaryIO, target: BinaryIO, size: int, go_on: Callable[[i
 
 
 def settle_mode(descriptor: int) -> None:
-    """A file's mode follows from its bytes: all may read it, and run it if it is a script or a program."""
+    """Sets a file's mode from its bytes: all may read it, and run it if it is a script or a program."""
     mode = 0o755 if os.pread(descriptor, 4, 0).startswith(_PROGRAM_MARKS) else 0o644
     if stat.S_IMODE(os.fstat(descriptor).st_mode) != mode:
         # Some file systems have no modes, and a read-only one can still serve its copies.

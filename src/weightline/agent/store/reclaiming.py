@@ -47,7 +47,10 @@ class Reclaimer:
             self._deleted.append(lease)
 
     def get_ahead(self) -> None:
-        """Call it after deleting, and before fetching."""
+        """Frees enough blocks for a fetch to begin, and the rest on a thread.
+
+        Call it after deleting, and before fetching.
+        """
         with self._lock:
             if self._free(self._link_bytes_per_s * HEAD_START_S) and not self._running:
                 self._running = try_to_start("reclaim", self._keep_ahead)

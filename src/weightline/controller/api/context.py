@@ -94,7 +94,7 @@ class Api:
         raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
 
     async def whole_version(self, name: str) -> Version:
-        """With its manifest, even if that has been moved out of the mirror."""
+        """A version with its manifest, even if that has been moved out of the mirror."""
         version = self.version(name)
         if version.archived is None:
             return version
@@ -117,7 +117,10 @@ class Api:
     async def find_starts(
         self, states: Collection[State], terms: Collection[Term], after: str, limit: int, reverse: bool
     ) -> list[str]:
-        """After a load, waits only for the part of the history that could be in the answer."""
+        """Finds starts in the index.
+
+        After a load, waits only for the part of the history that could be in the answer.
+        """
         while True:
             if self.live_indexed.is_set():
                 ids = self.starts.find(states, terms, after, limit, reverse)

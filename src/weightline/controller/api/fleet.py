@@ -137,7 +137,10 @@ async def _change(
 
 
 async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str | None) -> None:
-    """Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds."""
+    """Submits a command for a few machines at a time.
+
+    Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.
+    """
     await api.catch_up()
     for name in command.machines:
         api.machine(name)

@@ -193,7 +193,7 @@ class StartIndex:
         return list(islice(ids, limit))
 
     def _sorted(self, state: State, term: Term) -> "SortedList[str]":
-        """There must be such a start."""
+        """The sorted ids of the starts in that state with that term, of which there must be at least one."""
         lists = self._ids[state]
         if term not in lists:
             lists[term] = SortedList()

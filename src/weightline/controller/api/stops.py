@@ -63,7 +63,7 @@ async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[st
 
 
 async def _stop_in_slices(api: Api, ids: Sequence[str], begun: bool) -> dict[str, Start]:
-    """Needs no key: stopping by id can undo nothing, however late it is repeated."""
+    """Stops starts by id, a slice at a time. It needs no key, since a late repeat can undo nothing."""
     stopped: dict[str, Start] = {}
     for first in range(0, len(ids), STOP_SLICE):
         part = tuple(ids[first : first + STOP_SLICE])

@@ -194,7 +194,10 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
 
 
 async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verified]:
-    """It has one item if something is wrong there, and otherwise none."""
+    """Checks the versions at the origin.
+
+    The result has one item if something is wrong there, and otherwise none.
+    """
     try:
         findings, unread = await api.core.audit.verify(body.version, body.machines)
     except WeightlineError as error:

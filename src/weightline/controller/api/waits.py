@@ -91,7 +91,7 @@ async def search_starts(api: Api, query: SearchQuery) -> FoundStarts:
 async def _scan(
     api: Api, states: Collection[State], since: float = 0.0, before: str = ""
 ) -> AsyncIterator[list[tuple[str, StartSummary]]]:
-    """Newest first, in batches between which the controller does other work."""
+    """Yields starts newest first, in batches between which the controller does other work."""
     oldest = start_id(since) if since else ""
     while ids := await api.find_starts(states, (), before, SCAN_BATCH, True):
         yield [(id, api.starts.summary(id)) for id in ids if id >= oldest]
@@ -159,7 +159,7 @@ async def _newest(api: Api, query: SearchQuery) -> list[str]:
 
 
 async def _latest_failures(api: Api, query: SearchQuery) -> list[str]:
-    """In order of failure, not of request."""
+    """The starts that failed last, in order of failure and not of request."""
     before = (math.inf, "")
     if query.before:
         failed_at = api.starts.summary(query.before).failed_at if query.before in api.starts else None

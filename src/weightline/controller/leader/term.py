@@ -234,7 +234,10 @@ class Term:
 
 
 def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcome]:
-    """A start can change again within its batch, and nobody may be shown a state that is never committed."""
+    """Gives each outcome its starts as the batch leaves them.
+
+    A start can change again within its batch, and nobody may be shown a state that is never committed.
+    """
     if not any(outcome.starts for outcome in outcomes):
         return outcomes
     final = {change.name: change for change in changes if type(change) is Start}
@@ -246,9 +249,10 @@ def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcom
 
 
 def _keys_of(submit: Submit) -> list[str]:
-    """A refusal is kept under the call's key, the last, so that a late copy of the call is refused too.
+    """The keys under which a command's outcome is recorded.
 
-    It leaves a start's own key free: the same request can be made again once the cause is mended.
+    A refusal is kept only under the last, the call's key, so that a late copy of the call is refused too.
+    That leaves a start's own key free, so the same request can be made again once the cause is mended.
     """
     if isinstance(submit.command, CreateStarts):
         return [START_KEY_PREFIX + submit.command.key, submit.key]

@@ -220,7 +220,7 @@ class AgentSessions:
         return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT
 
     def _greet_waiting(self) -> None:
-        """A rationed number in each tick, so that a fleet arriving at once crowds out nothing else."""
+        """Greets a limited number of agents a tick, so that a crowd of them holds up nothing else."""
         while self._waiting and self._greetings_left and not self._health.starting:
             self._greetings_left -= 1
             self._spawn(self._greet(*self._waiting.popitem(last=False)))
@@ -253,7 +253,10 @@ class AgentSessions:
         return self._send_orders(session)
 
     async def _register(self, session: _Session, hello: Hello) -> Machine:
-        """A process that is only changing controllers is known already, and costs the leader nothing."""
+        """Registers an agent.
+
+        A process that is only changing controllers is known already, and costs the leader nothing.
+        """
         state, credential = self._catalog.state, session.channel.peer.credential
         if not self._health.fit:
             raise WeightlineError(

@@ -65,7 +65,7 @@ class Questions:
             waiting.set_result(answer)
 
     def _may_answer(self, machine: str) -> bool:
-        """It is heard, or between controllers. A forgotten machine has no report."""
+        """Whether the machine is heard, or is between controllers. A forgotten machine has no report."""
         presence = self._telemetry.presence(machine)
         return presence is Presence.HEARD or (
             presence is Presence.UNKNOWN and machine in self._telemetry.reports

@@ -26,7 +26,7 @@ class Sign(Enum):
 async def knock(
     config: ControllerConfig, members: Collection[MemberConfig], network: Network
 ) -> dict[str, Sign]:
-    """At each one's API, which can be in reach when the controllers' own port is not."""
+    """Calls each controller's API, which can be in reach when the controllers' own port is not."""
     trust = ssl.create_default_context(cafile=Credentials(config.credentials).authority)
 
     async def sign_of(member: MemberConfig) -> tuple[str, Sign]:

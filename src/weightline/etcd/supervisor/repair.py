@@ -75,6 +75,6 @@ def _write_of(operation: Any) -> staging.Write:
 
 
 def _snapshot_index(copy: Path) -> int:
-    """Of the snapshot before the newest, since the newest may not be noted in the log yet."""
+    """The index of the snapshot before the newest, since the newest may not be noted in the log yet."""
     indexes = sorted(int(path.stem.partition("-")[2], 16) for path in copy.glob("member/snap/*.snap"))
     return indexes[-2] if len(indexes) > 1 else 0

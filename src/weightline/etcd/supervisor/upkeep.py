@@ -34,7 +34,10 @@ class Limits:
 
     @property
     def etcd_quota_bytes(self) -> int:
-        """At its own quota etcd refuses every write. The reserve lets stops, clean-up and restarts work."""
+        """etcd's own quota, at which it refuses every write.
+
+        It lies above ours, so that stops, clean-up and restarts still work.
+        """
         return self.quota_bytes * 3 // 2
 
     def is_nearly_full(self, used_bytes: int) -> bool:
@@ -107,7 +110,10 @@ async def _defragment(etcd: Etcd) -> None:
 
 
 async def _lift_alarms(etcd: Etcd) -> None:
-    """All, since a member that has left cannot lift its own. One that is still full raises it again."""
+    """Lifts every member's alarm of no space, since one that has left cannot lift its own.
+
+    One that is still full raises it again.
+    """
     raised = await etcd.call(etcd.maintenance.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
     for alarm in raised.alarms:
         if alarm.alarm == rpc.NOSPACE:

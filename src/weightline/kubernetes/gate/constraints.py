@@ -57,7 +57,10 @@ class Constraints(Struct, frozen=True):
 
 
 def _matches(term: NodeSelectorTerm, node: NodeFacts) -> bool:
-    """An empty term matches nothing, and the only field that a term can name is the Node's name."""
+    """Whether a node meets a term of a node affinity.
+
+    An empty term matches nothing, and the only field that a term can name is the Node's name.
+    """
     verdicts = [_meets(each, node.labels.get(each.key)) for each in term.matchExpressions or ()]
     verdicts += [_meets(each, node.name) for each in term.matchFields or ()]
     return bool(verdicts) and all(verdicts)

@@ -122,7 +122,7 @@ class Steering:
         self._woken.set()
 
     def ask_again(self) -> None:
-        """After a change that may end refusals."""
+        """Asks again about every gated Pod, after a change that may end refusals."""
         for gated in self._gated.values():
             gated.ask_at = 0.0
         self._woken.set()
@@ -157,7 +157,7 @@ class Steering:
         return _Gated(pod, PodRequest(owner_of(pod), replace(spec, labels={group: ""})))
 
     async def _keep_asking(self, describe_nodes: Callable[[], Awaitable[None]]) -> None:
-        """One call at a time, so Pods that arrive meanwhile share the next."""
+        """Asks the controllers about Pods, one call at a time. Pods that arrive meanwhile share the next."""
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(POLL_S):
@@ -251,7 +251,7 @@ class Steering:
         gated.shown, gated.shown_at = verdict, time.monotonic()
 
     async def _lift(self, gated: _Gated, verdict: Verdict) -> None:
-        """An admission policy may refuse. The Pod then says so until a later try succeeds."""
+        """Lifts a Pod's gate. If an admission policy refuses, the Pod says so until a later try succeeds."""
         lift = verdicts.lift_patch(gated.pod, self._preferred(gated), self._settings().strict)
         try:
             await self._connection.patch_pod(owner_of(gated.pod), lift)
@@ -293,7 +293,7 @@ def _progress_is_due(gated: _Gated) -> bool:
 
 
 def _cannot_start(pod: Pod) -> bool:
-    """It has ended, or the Kubernetes scheduler found no node for it."""
+    """Whether the Pod has ended, or the Kubernetes scheduler found no node for it."""
     return pod.status is not None and (
         pod.status.phase in ("Succeeded", "Failed")
         or any(

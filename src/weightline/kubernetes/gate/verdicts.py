@@ -108,7 +108,10 @@ def lift_patch(pod: Pod, machines: Sequence[str], strict: bool) -> dict[str, Any
 
 
 def _narrowed(term: NodeSelectorTerm, machines: Sequence[str]) -> NodeSelectorTerm:
-    """By a label of our own, since Karpenter refuses the host name's."""
+    """Narrows a term to these machines.
+
+    It uses a label of our own, since Karpenter refuses the label of the host name.
+    """
     among = NodeSelectorRequirement(key=MACHINE_LABEL, operator="In", values=list(machines))
     return replace(term, matchExpressions=[*(term.matchExpressions or ()), among])
 

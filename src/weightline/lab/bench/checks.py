@@ -75,7 +75,11 @@ class Checks:
     def see_copies(
         self, known: Mapping[str, StartView], copies: Iterable[CopyView], ready: Collection[str]
     ) -> None:
-        """A server's end shows in its pins a moment before it shows in its start, so it takes two looks."""
+        """Checks that running starts have pins.
+
+        A server's end shows in its pins a moment before it shows in its start, so only a second sighting
+        counts.
+        """
         pins = {(pin, copy.machine, copy.version) for copy in copies for pin in copy.pins}
         unpinned = {
             start.id
@@ -96,7 +100,7 @@ class Checks:
     def see_waits(
         self, workload: Workload, replicas: Iterable[PlayedReplica], copyable_from_s: Mapping[str, float]
     ) -> None:
-        """A copy that arrives faster than its links allow means that the benchmark itself is broken."""
+        """Checks that no copy arrived faster than its links allow, which only a broken benchmark can show."""
         users = Counter(file for model in workload.models for file in model.distinct_files())
         own_bytes = {
             model.version: sum(size for file, size in _least_wire_bytes(model).items() if users[file] == 1)

@@ -223,7 +223,7 @@ class Player:
                 self._insist(partial(self._client.stop, due))
 
     def _insist(self, call: Callable[[], T]) -> T:
-        """Outlasts the workload's own faults, as an autoscaler would."""
+        """Repeats a call through the workload's own faults, as an autoscaler would."""
         deadline_s = self.now_s() + _RETRY_FOR_S
         while True:
             try:

@@ -97,7 +97,7 @@ class EtcdForwarder:
 async def _pump(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_open: Callable[[], bool]
 ) -> None:
-    """Closing is traffic too: the far side learns of it only when the way is open."""
+    """Copies one direction of a connection. A close is held during a cut, just as bytes are."""
     while True:
         try:
             data = await reader.read(_READ_BYTES)

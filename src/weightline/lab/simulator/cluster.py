@@ -58,10 +58,10 @@ class _WantsOnly:
         self._clock = clock
 
     def resend(self, machine: str) -> None:
-        """Simulated guidance is never lost."""
+        """Does nothing, since simulated guidance is never lost."""
 
     def review(self, name: str) -> None:
-        """There is no plan to keep up."""
+        """Does nothing, since simulated fetches have no plan to keep current."""
 
     def step(self) -> dict[str, Guidance]:
         return {
@@ -150,7 +150,10 @@ class SimulatedCluster:
         return self._scheduler.submit(command, self._clock.now)
 
     def next_step_at(self) -> float:
-        """If nothing else happens. The scheduler's deadlines run only while it takes steps."""
+        """When the scheduler needs its next step if nothing else happens.
+
+        Its deadlines run only while it takes steps.
+        """
         timed = self.unready or self.offline
         sweep_at = self._clock.now + SWEEP_S if timed else math.inf
         return (

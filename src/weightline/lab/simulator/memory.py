@@ -20,7 +20,10 @@ class Memory:
         self.drop_last: Collection[str] = ()
 
     def load(self, version: str, size: int, now: float) -> float:
-        """When it is all in memory. Readers of the same version share one pass over the disk."""
+        """Loads a version, and returns when it will all be in memory.
+
+        Readers of the same version share one pass over the disk.
+        """
         if version in self._cached:
             loaded_at = self._cached[version][1]
         else:
@@ -29,7 +32,7 @@ class Memory:
         return max(now, loaded_at)
 
     def read(self, version: str, size: int, now: float) -> float:
-        """When a server's read that begins now ends."""
+        """The time at which a server's read ends, if it begins now."""
         return max(self.load(version, size, now), now + size / self._cache_rate)
 
     def call_off(self, version: str, now: float) -> None:

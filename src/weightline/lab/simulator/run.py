@@ -34,7 +34,7 @@ class Result:
     fetched_by_time: list[tuple[float, float]]
 
     def rows(self) -> dict[str, str]:
-        """For people."""
+        """The results as labelled text."""
         writes, unused = f"{self.drive_writes_per_day:.3g}", f"{self.unused_copies:,}"
         return self.summary.rows() | {"drive writes a day": writes, "unused new copies": unused}
 

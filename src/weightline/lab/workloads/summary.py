@@ -49,7 +49,7 @@ class Summary(Struct, frozen=True):
     violations: int
 
     def rows(self) -> dict[str, str]:
-        """For people."""
+        """The results as labelled text."""
         return {
             "starts": f"{self.starts:,}",
             "refused": f"{self.refused:,}",
@@ -68,7 +68,7 @@ class Summary(Struct, frozen=True):
 
 
 def percentile(values: Sequence[float], share: float) -> float:
-    """By nearest rank, so always a value that occurred."""
+    """The percentile by nearest rank, which is always a value that occurred."""
     return sorted(values)[max(0, math.ceil(share * len(values)) - 1)] if values else 0.0
 
 

@@ -109,7 +109,10 @@ class Authority:
 
 
 def credential_of(name: str, key: ec.EllipticCurvePublicKey) -> str:
-    """Derived, not drawn, so that a repeated enrolment and a renewal are the same request."""
+    """The id of a node's credential.
+
+    It is a hash and not random, so that a repeated enrolment and a renewal are the same request.
+    """
     encoded = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
     return hashlib.sha256(encoded + name.encode()).hexdigest()[:32]
 

@@ -54,7 +54,7 @@ class Credentials:
         return _RenewingContext(ssl.PROTOCOL_TLS_CLIENT, self, mutual=True)
 
     def https_context(self) -> ssl.SSLContext:
-        """For people and programs, which show a token instead of a certificate."""
+        """The TLS context of an API, whose callers show a token instead of a certificate."""
         return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=False)
 
 

@@ -92,7 +92,7 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
 
 
 def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:
-    """As far as names and sizes show. The bytes are read before a pin."""
+    """Whether a copy is whole as far as names and sizes show. The bytes are read before a pin."""
     if {path: stamp.bytes for path, stamp in folder.items()} != {f.path: f.bytes for f in manifest.files}:
         return False
     digests: dict[int, str] = {}
@@ -124,7 +124,7 @@ def _list(
 
 
 def _strand(usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
-    """A live server reads this folder, so it stays as it is, whatever it holds."""
+    """Counts a folder that a live server reads, and leaves it as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
     own = _room(stamp for path, stamp in folder.items() if path not in files)
     usage.enter(copy, files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
@@ -135,6 +135,6 @@ def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:
 
 
 def _room(stamps: Iterable[Stamp]) -> Room:
-    """Of a folder with these files."""
+    """The room that a folder with these files takes."""
     sizes = {stamp.inode: in_blocks(stamp.bytes) for stamp in stamps}
     return Room(BLOCK_BYTES + sum(sizes.values()), 1 + len(sizes))

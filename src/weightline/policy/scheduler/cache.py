@@ -83,7 +83,7 @@ class SchedulerCache:
                     self.observe(record)
 
     def report_of(self, machine: Machine) -> Report | None:
-        """A report counts only if the machine's present agent process wrote it, under this catalog."""
+        """The machine's report, if its present agent wrote it under this generation of the catalog."""
         report = self.reports.get(machine.name)
         if report and report.incarnation == machine.incarnation and report.generation == self.generation:
             return report

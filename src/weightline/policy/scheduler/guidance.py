@@ -128,7 +128,10 @@ class Guide:
         return self._take_unsent()
 
     def _take_unsent(self) -> dict[str, Guidance]:
-        """A machine that still lacks a plan waits for it, or it would turn to the origin."""
+        """The guidance to send now.
+
+        That of a machine which still lacks a plan is held back, or it would turn to the origin.
+        """
         guidance = {}
         for name in list(self._unsent):
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}

@@ -31,7 +31,7 @@ class Health:
         cache.listen(Start, self._changed)
 
     def review(self, machine: Machine) -> None:
-        """After any news of the machine."""
+        """Reviews the health of a machine's starts. Call it after any news of the machine."""
         cache = self._cache
         report, silent = cache.report_of(machine), self._liveness.is_silent(machine.name)
         holdings = {(held.start_id, held.attempt): held for held in report.holdings} if report else {}
@@ -74,5 +74,5 @@ class Health:
 
 
 def _kind(reason: Reason | None) -> tuple[str, str | None] | None:
-    """A message may change with each report, which is not worth a commit."""
+    """A reason without its message, which may change with each report and is not worth a commit."""
     return (reason.code, reason.cause) if reason else None

@@ -50,7 +50,10 @@ class Liveness:
 
     @property
     def settled(self) -> bool:
-        """In a large fleet some agent is always restarting, which must not hold up every start."""
+        """Whether nearly all machines have reported.
+
+        In a large fleet some agent is always restarting, which must not hold up every start.
+        """
         return len(self._awaited) <= AWAITED_SHARE * len(self.usable)
 
     @property
@@ -102,7 +105,10 @@ class Liveness:
         return [known[name] for name in self._undecided if self.silent_for(name, self._dead_after_s)]
 
     def declare_dead(self, machine: Machine, why: str) -> None:
-        """Its placed starts are lost. Its queued ones were never allowed to run, so they can go elsewhere."""
+        """Gives up on a machine.
+
+        Its placed starts are lost. Its queued ones were never allowed to run, so they can go elsewhere.
+        """
         cache = self._cache
         lost = [
             start for start in cache.state.starts_on[machine.name].values() if start.state is not State.QUEUED

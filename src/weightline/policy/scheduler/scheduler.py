@@ -98,14 +98,14 @@ class Scheduler:
         self._save_demand_s = 0.0
 
     def observe(self, change: Change, now: float) -> None:
-        """A committed change, while another scheduler leads."""
+        """Takes in a committed change, while another scheduler leads."""
         self._cache.now = now
         self._cache.observe(change)
 
     def committed(
         self, generation: int, revision: int, now: float, catalog_format: int = CATALOG_FORMAT
     ) -> None:
-        """After every transaction, whoever wrote it."""
+        """Notes the catalog's position. Call it after every transaction, whoever wrote it."""
         cache = self._cache
         cache.now, cache.format = now, catalog_format
         restored = generation != cache.generation
@@ -131,11 +131,17 @@ class Scheduler:
         self._cache.reset_to(committed)
 
     def continue_drains_of(self, earlier: "Scheduler") -> None:
-        """After `follow`, when this replaces another scheduler in the same process."""
+        """Keeps the drains' timers of the scheduler that this one replaces in the same process.
+
+        Call it after `follow`.
+        """
         self._drains.continue_from(earlier._drains)
 
     def hear(self, news: Report | Inventory, now: float) -> None:
-        """Each machine's news must come in order; `Telemetry.hear` sees to that."""
+        """Takes in a report or an inventory.
+
+        Each machine's news must come in order; `Telemetry.hear` sees to that.
+        """
         self._cache.now = now
         if isinstance(news, Inventory):
             self._inventories[news.name] = news
@@ -340,7 +346,10 @@ def _is_only_progress(old: Report, new: Report) -> bool:
 
 
 def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
-    """An agent repeats its inventory to each controller that it moves to, which is no reason to commit it."""
+    """Whether an inventory is newer than the saved one.
+
+    An agent repeats its inventory to each controller that it moves to, which is no reason to commit it.
+    """
     if saved is None or inventory.incarnation != saved.incarnation:
         return saved is None or inventory.incarnation > saved.incarnation
     return inventory.sequence > saved.sequence and replace(inventory, sequence=saved.sequence) != saved

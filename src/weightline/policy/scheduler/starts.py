@@ -96,7 +96,7 @@ class Starts:
             self._cache.write(replace(start, machine=None, gpus=(), reason=reason))
 
     def stop(self, start: Start, drain_s: float = 0.0) -> Start:
-        """A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
+        """Stops a start. A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
         cache = self._cache
         if start.state is State.QUEUED:
             return cache.end(start, State.STOPPED, None)
@@ -111,7 +111,7 @@ class Starts:
         return stopping
 
     def new(self, spec: StartSpec, deployment: str | None = None, owner: Owner | None = None) -> Start:
-        """Not written until it has an attempt or is refused."""
+        """Makes a start, which is not written until it has an attempt or is refused."""
         self._created += 1
         cache = self._cache
         name = start_id(cache.now, cache.epoch, self._created)

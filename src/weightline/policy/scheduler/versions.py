@@ -44,7 +44,10 @@ def _is_named(path: str, reason: Reason) -> bool:
 
 
 def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
-    """An agent could not get a file from the origin. Its message names the file, in every release."""
+    """Notes that an agent could not get a file from the origin.
+
+    The reason's message names the file, in every release.
+    """
     version = cache.version(name)
     # With no file on record, all of them are under suspicion already.
     if version.origin_broken and (
@@ -60,7 +63,10 @@ def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
 
 
 def record_damage(cache: SchedulerCache, command: RecordDamage) -> None:
-    """What was reported after the examination began is kept, since that did not look into it."""
+    """Records what an examination of the origin found.
+
+    What was reported after the examination began is kept, since that did not look into it.
+    """
     version = cache.version(command.version)
     found = {each.sha256 for each in command.found}
     newer = [each for each in version.damage if each not in command.before and each.sha256 not in found]
@@ -95,7 +101,7 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
 
 
 def archive_purged(cache: SchedulerCache) -> None:
-    """For versions that still had copies when they were purged, or that an older release purged."""
+    """Archives the manifests of versions that were purged while they had copies, or by an older release."""
     files = 0
     for version in [each for each in cache.state.versions.values() if each.purged]:
         if (files := files + _archive(cache, version)) > MAX_FILES_ARCHIVED_AT_ONCE:

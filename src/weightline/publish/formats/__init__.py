@@ -10,7 +10,10 @@ __all__ = ["BrokenFile", "Contents", "Reader", "read_contents"]
 
 
 def read_contents(path: str, head: bytes, file: Reader) -> Contents:
-    """Goes by the first bytes, as loaders do. A file in no known format has nothing to be checked against."""
+    """Checks a file and reads what it holds.
+
+    The format is told from the first bytes, as loaders do. A file in no known format passes.
+    """
     if head.startswith(gguf.MAGIC):
         return gguf.read(file)
     if head.startswith(archives.ZIP_MAGIC):

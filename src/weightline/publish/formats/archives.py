@@ -32,7 +32,7 @@ def check_zip(file: Reader) -> None:
 
 
 def check_legacy_torch(file: Reader) -> None:
-    """Five pickles, and then each storage as a count of 8 bytes and its elements."""
+    """Checks PyTorch's old format: five pickles, then each storage as an 8-byte count and its elements."""
     storages: dict[object, int] = {}
     try:
         for _ in range(5):
@@ -47,7 +47,7 @@ def check_legacy_torch(file: Reader) -> None:
 
 
 def check_hdf5(file: Reader) -> None:
-    """The superblock's third address is that of the file's end."""
+    """Checks an HDF5 file's length against the third address in its superblock, which is that of its end."""
     head = file.take(16)
     if (version := head[8]) <= 3:
         address_bytes = head[13 if version < 2 else 9]

@@ -49,7 +49,7 @@ class Source(ABC):
 
     @abstractmethod
     async def files(self) -> list[SourceFile]:
-        """What is there now."""
+        """The files that the source has now."""
 
     @abstractmethod
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:

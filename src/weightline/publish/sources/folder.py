@@ -43,7 +43,7 @@ class Folder(Source):
         return await asyncio.to_thread(lambda: list(self._visit("", ())))
 
     def _visit(self, path: str, ancestors: tuple[tuple[int, int], ...]) -> Iterator[SourceFile]:
-        """Follows links: a Hugging Face snapshot is nothing else."""
+        """Lists one entry of the folder. It follows links, since a Hugging Face snapshot holds only links."""
         full = f"{self._root}/{path}"
         try:
             status = os.stat(full)
@@ -80,7 +80,10 @@ class Folder(Source):
         return await asyncio.to_thread(lambda: [self._read(file, 0, file.bytes) for file in files])
 
     async def fingerprint(self, file: SourceFile) -> str:
-        """Samples from deep inside: fine-tunes of one model have the same size and the same header."""
+        """A hash of samples from all through the file.
+
+        The head would not do, since fine-tunes of one model have the same size and the same header.
+        """
         ends = [file.bytes * (n + 1) // _SAMPLES for n in range(_SAMPLES)]
         samples = await asyncio.to_thread(lambda: [self._read(file, e - _SAMPLE_BYTES, e) for e in ends])
         return f"samples {file.bytes} {blake3(b''.join(samples)).hexdigest()}"
@@ -97,13 +100,19 @@ class Folder(Source):
 
 
 def _is_hub_cache(folder: Path) -> bool:
-    """A model's folder in it, or its blobs or snapshots. Not the root, which a server can use as it is."""
+    """Whether this is a model's folder in Hugging Face's cache, or its blobs or snapshots.
+
+    The cache's root does not count, since a server can use it as it is.
+    """
     model = folder.parent if folder.name in ("blobs", "snapshots") else folder
     return model.name.startswith("models--") and os.path.isdir(model / "snapshots")
 
 
 def _holds_only_bookkeeping(folder: str) -> bool:
-    """As after `hf download --local-dir`. It is not worth a warning, since no pattern could take it."""
+    """Whether this is the `.cache` that `hf download --local-dir` leaves.
+
+    It is not worth a warning, since no pattern could take it.
+    """
     try:
         return folder.endswith("/.cache") and os.listdir(folder) == ["huggingface"]
     except OSError:

@@ -48,7 +48,10 @@ class Hub(Web):
         self._files: list[SourceFile] | None = None
 
     async def files(self) -> list[SourceFile]:
-        """Not through the hub's own client, which waits for ever and retries only some requests."""
+        """Lists the commit's files.
+
+        The hub's own client is not used, since it waits for ever and retries only some requests.
+        """
         if self._files is None:
             api = f"{constants.ENDPOINT}/api/models/{quote(self._repo)}"
             model, _ = await self._ask(f"{api}/revision/{quote(self._revision, safe='')}", _Model)

@@ -171,7 +171,10 @@ class Objects(Source):
 
 
 def _split(url: str) -> tuple[str, str]:
-    """Not urlsplit: `#`, `?` and `%` are ordinary characters in a key."""
+    """Splits a bucket's URL.
+
+    urlsplit would not do, since `#`, `?` and `%` are ordinary characters in a key.
+    """
     scheme, _, rest = url.partition("://")
     bucket, _, prefix = rest.partition("/")
     if not bucket:
@@ -184,7 +187,7 @@ def _token(meta: "ObjectMeta") -> str:
 
 
 def _same(one: "ObjectMeta", other: "ObjectMeta") -> bool:
-    """Azure quotes an ETag in a header but not in a listing."""
+    """Whether two ETags are the same. Azure quotes one in a header but not in a listing."""
     return one["size"] == other["size"] and (one["e_tag"] or "").strip('"') == (other["e_tag"] or "").strip(
         '"'
     )

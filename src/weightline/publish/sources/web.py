@@ -261,5 +261,8 @@ async def _beginning(reply: aiohttp.ClientResponse, most_bytes: int) -> bytes:
 
 
 def _validator(reply: aiohttp.ClientResponse) -> str:
-    """Some servers call an ETag weak in one reply and not in another."""
+    """What identifies this content.
+
+    `W/` is dropped, since some servers call an ETag weak in one reply and not in another.
+    """
     return (reply.headers.get("etag") or reply.headers.get("last-modified", "")).removeprefix("W/")

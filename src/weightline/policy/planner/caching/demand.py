@@ -58,7 +58,10 @@ class Histories:
         self._latest[version.model] = history
 
     def inherit(self, release: VersionState) -> None:
-        """A release is expected to take over its model's traffic, unless the last few were never started."""
+        """Gives a new release its model's demand.
+
+        It is expected to take over that traffic, unless the last few releases were never started.
+        """
         if (old := self._latest.get(release.model)) and old.recurs:
             uptake = 0.25**self._unstarted_releases
             self.of.setdefault(release, History(old.at, hour=uptake * old.hour, day=uptake * old.day))
@@ -73,7 +76,7 @@ class Histories:
         return Demand(DEMAND_NAME, now, dict(totals), shares)
 
     def restore(self, saved: Demand, now: float) -> None:
-        """For a standby, which has seen only the starts since it came up."""
+        """Takes in the saved demand, since a standby has seen only the starts since it came up."""
         for name, share in saved.shares.items():
             version = self._index.version(name)
             day = share * saved.waves.get(version.model, 0.0)

@@ -31,7 +31,10 @@ class Values:
         """Versions with no more copies than an operator has asked for. Warming evicts none of them."""
 
     def of_next(self, version: VersionState, now: float, own_slots: int = 0) -> float:
-        """Of one more copy. It falls steeply with the starts that fit beside the other warm copies."""
+        """The value of one more copy.
+
+        It falls steeply with the starts that fit beside the other warm copies.
+        """
         history = self.histories.get(version)
         if history is None:
             return 0.0
@@ -97,7 +100,7 @@ class Values:
 
 
 def _first_to_free(order: list[VersionState], size: int) -> list[VersionState] | None:
-    """None if all of them would not free that much."""
+    """The first versions in this order that free `size` bytes, or None if all of them would not."""
     victims = []
     for version in order:
         if size > 0:

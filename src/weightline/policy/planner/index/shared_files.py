@@ -21,7 +21,7 @@ class SharedFiles:
         self._shared: dict[tuple[VersionState, VersionState], int] = {}
 
     def review(self, version: VersionState) -> None:
-        """After it has gained or lost its record, or a copy."""
+        """Updates the index after a version has gained or lost its record, or a copy."""
         if version.holders and version.record:
             if version not in self._indexed:
                 self._indexed[version] = self._sample(version)

@@ -214,7 +214,7 @@ def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = CHANGING) -> Mask:
 
 
 def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | None:
-    """From the first rule that leaves no machine."""
+    """The reason that the first rule to leave no machine gives."""
     machines = fleet.registered
     for rule in rules:
         machines &= rule.passing(fleet, need)

@@ -50,7 +50,10 @@ class Placer:
         return None
 
     def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
-        """Each further version that a machine lacks adds to the wait, and so does an empty `{cache_dir}`."""
+        """Chooses the machine that would be ready soonest.
+
+        Each further version that a machine lacks adds to the wait, and so does an empty `{cache_dir}`.
+        """
         index, spec = self._index, need.spec
         extras = [(version.holders, index.rates.fetch_s(version)) for version in need.versions[1:]]
         if "cache" not in spec.with_versions and (cached := index.caches.get((spec.runtime, spec.version))):

@@ -41,7 +41,7 @@ class SoonestReady:
         self._values = values
 
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
-        """Every candidate has enough free GPUs, and there is at least one."""
+        """Chooses among candidates that all have enough free GPUs. There must be at least one."""
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
         best, least = [], (math.inf, 0.0)
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):

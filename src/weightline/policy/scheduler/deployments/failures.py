@@ -109,7 +109,10 @@ class Failures:
         return self.reason is not None and self.reason.cause == CRASH_LOOP
 
     def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
-        """A server that ends across a restart of its agent was most likely ended with that agent."""
+        """Whether to blame the machine and not the release.
+
+        A server that ends across a restart of its agent was most likely ended with that agent.
+        """
         machine = self._cache.state.machines.get(start.machine or "")
         restarted = machine is None or machine.incarnation != start.incarnation
         return reason.code in _MACHINE_FAULTS or (start.placed_at is not None and restarted)

@@ -155,7 +155,10 @@ class Rollout:
         self._most_old = min(deployment.replicas, max(self._most_old, len(census.old) + len(census.absent)))
 
     def _serving_old_by_machine(self) -> list[list[Start]]:
-        """In the order in which to stop them. Emptying one machine after another frees disk room soonest."""
+        """The old replicas in the order in which to stop them.
+
+        Emptying one machine after another frees disk room soonest.
+        """
         census = self._census
         groups: defaultdict[str | None, list[Start]] = defaultdict(list)
         for start in census.serving_old:
@@ -289,7 +292,10 @@ class Rollout:
         return slots(self.target, machine, [*leaving, *more]) - slots(self.target, machine, leaving)
 
     def _shorten_drains(self) -> None:
-        """A start never goes back to `running`, so a count that comes back needs new starts on these GPUs."""
+        """Shortens the drains of a scale-down once the count has risen again.
+
+        A start never goes back to `running`, so a count that comes back needs new starts on these GPUs.
+        """
         drains, count = self._context.drains, self._deployment.replicas
         scaled_down = [
             start for start in self._census.leaving if self._scaled_down.get(start.name, count) < count
