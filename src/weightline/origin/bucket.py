@@ -85,6 +85,11 @@ class Bucket:
         """How long a node usually waits for the head of a reply."""
         return self._hedger.usual_s
 
+    @property
+    def repeated_bytes(self) -> int:
+        """What has been asked for again because no head had come."""
+        return self._hedger.repeated_bytes
+
     async def hedged(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
         """For a request that changes nothing. A node repeats it if it is late."""
         return await (request() if self._network is None else self._hedger.first(request, reply_bytes))
@@ -110,7 +115,14 @@ class Bucket:
                 yield memoryview(piece)
 
     async def stream(
-        self, key: str, offset: int, length: int, size: int, version: str | None = None, at_once: bool = False
+        self,
+        key: str,
+        offset: int,
+        length: int,
+        size: int,
+        version: str | None = None,
+        at_once: bool = False,
+        on_head: Callable[[], object] = lambda: None,
     ) -> AsyncIterator[Buffer]:
         """Exactly that range, and only of an object of `size` bytes.
 
@@ -128,6 +140,7 @@ class Bucket:
             raise
         if reply.meta["size"] != size:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
+        on_head()
         with self._errors():
             async for piece in _whole(reply) if at_once else reply.stream(_PIECE_BYTES):
                 await self._route()

@@ -14,6 +14,8 @@ T = TypeVar("T")
 
 EXTRA_SHARE = 0.04
 """Of the bytes asked for, so many may be asked for again. An origin that is slow for all gets little more."""
+FUTILE_COST = 4
+"""A repeat that loses costs this many times its bytes. The origin has then usually sent both answers."""
 LEAST_BYTES = 64 * 1024
 """What a smaller request counts as."""
 FIRST_CREDIT_BYTES = 8 * LEAST_BYTES
@@ -30,6 +32,7 @@ class Hedger:
     def __init__(self, margin: float, least_s: float, first_guess_s: float) -> None:
         """A request is late after `margin` times what nine in ten take, but never before `least_s`."""
         self.usual_s = first_guess_s
+        self.repeated_bytes = 0
         self._margin = margin
         self._least_s = least_s
         self._took_s: deque[float] = deque(maxlen=_SAMPLES)
@@ -47,9 +50,12 @@ class Hedger:
                 late_s = max(self._margin * self.usual_s, self._least_s)
                 await asyncio.wait([*attempts, self._alarm(late_s)], return_when=asyncio.FIRST_COMPLETED)
                 if ended := [attempt for attempt in attempts if attempt.done()]:
-                    return ended.pop().result()
+                    futile = len(attempts) - 1 - attempts.index(ended[0])
+                    self._credit_bytes -= futile * (FUTILE_COST - 1) * cost
+                    return ended[0].result()
                 if len(attempts) < MOST_ATTEMPTS and self._credit_bytes >= cost:
                     self._credit_bytes -= cost
+                    self.repeated_bytes += reply_bytes
                     attempts.append(asyncio.create_task(self._timed(request)))
         finally:
             for attempt in attempts:

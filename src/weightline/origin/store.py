@@ -1,7 +1,7 @@
 """The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
 import time
-from collections.abc import AsyncIterator, Collection, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -37,7 +37,12 @@ class Origin:
         self._look_up = SharedCalls(self._list_copies)
 
     async def read(
-        self, file: FileEntry, offset: int, length: int, at_once: bool = False
+        self,
+        file: FileEntry,
+        offset: int,
+        length: int,
+        at_once: bool = False,
+        on_head: Callable[[], object] = lambda: None,
     ) -> AsyncIterator[Buffer]:
         """Exactly that range. The caller checks it against the chunk list."""
         if length == 0:
@@ -47,7 +52,7 @@ class Origin:
             try:
                 place = await self.copies.place(copy)
                 async for piece in place.bucket.stream(
-                    place.key, offset, length, file.bytes, place.version, at_once
+                    place.key, offset, length, file.bytes, place.version, at_once, on_head
                 ):
                     offset += len(piece)
                     length -= len(piece)

@@ -2,8 +2,10 @@
 
 import asyncio
 import ctypes
+import math
 import os
 import threading
+import time
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -17,6 +19,7 @@ from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
+from weightline.transfer.origin_rate import ArrivalRate
 
 T = TypeVar("T")
 
@@ -24,13 +27,14 @@ MEMORY_BYTES = 1200 * 1024**2
 """0.4 s at 25 Gbit/s. A slower link never asks for as much."""
 MAX_READS = 320
 """Each has a connection, with buffers in the origin's client."""
+RISE = 1.4
 _M_ARENA_MAX = -8
 _LIBC = ctypes.CDLL(None)
 
 
 def client_threads() -> int:
     """Those that receive and decrypt. They are half of the cores that transfers may use."""
-    return max(len(os.sched_getaffinity(0)) // 8, 2)
+    return max(min((os.cpu_count() or 1) // 8, len(os.sched_getaffinity(0))), 2)
 
 
 def start_origin_client() -> None:
@@ -47,12 +51,16 @@ class OriginReader:
     The bytes are moved by obstore's threads, without the interpreter lock. Any thread may call the methods.
     """
 
-    def __init__(self, origin: Origin) -> None:
+    def __init__(self, origin: Origin, link_bytes_per_s: float | None = None) -> None:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """For whole ranges. The bucket itself repeats a request that is slow to be answered at all."""
         self._examiner = Examiner(origin.bucket, origin.copies, may_mark=False)
-        self._sources: set[object] = set()
+        self._link_bytes_per_s = link_bytes_per_s or math.inf
+        self._arrivals = ArrivalRate()
+        self._announced_bytes_per_s = 0.0
+        self._sources: set[threading.Event] = set()
+        """For each open source, the event that makes it look at its window again."""
         self._bytes = self._reads = 0
         self._lock = threading.Lock()
 
@@ -80,10 +88,10 @@ class OriginReader:
 
         return await asyncio.wrap_future(self.submit(examine()))
 
-    def join(self, source: object) -> None:
+    def join(self, source: threading.Event) -> None:
         self._sources.add(source)
 
-    def leave(self, source: object) -> None:
+    def leave(self, source: threading.Event) -> None:
         self._sources.discard(source)
         if not self._sources:
             self._loop.call_soon_threadsafe(self._loop.call_later, 1.0, self._return_memory)
@@ -96,6 +104,21 @@ class OriginReader:
     @property
     def share_bytes(self) -> float:
         return MEMORY_BYTES / self.source_count
+
+    @property
+    def arriving_bytes_per_s(self) -> float:
+        """For all sources together."""
+        return min(self._arrivals.bytes_per_s(time.monotonic()), self._link_bytes_per_s)
+
+    def note_arrival(self, count: int, began_at: float) -> None:
+        """From its own thread. A rise wakes the sources, so that they ask for more at once."""
+        self._arrivals.add(count, began_at, time.monotonic())
+        rate = self.arriving_bytes_per_s
+        if rate > RISE * self._announced_bytes_per_s:
+            self._announced_bytes_per_s = rate
+            for source in tuple(self._sources):
+                source.set()
+        self._announced_bytes_per_s = min(self._announced_bytes_per_s, rate)
 
     def book(self, count: int) -> int:
         """Returns what to release once the read's bytes are used: 0 if there is no room for it."""

@@ -1,11 +1,13 @@
 """Reading a stripe from the origin, whatever kind it is."""
 
 import asyncio
+import logging
 import math
+import threading
 import time
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import Future
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
@@ -19,12 +21,14 @@ from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
+log = logging.getLogger(__name__)
+
 RANGE_BYTES = 8 * 1024 * 1024
 """Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
 REQUESTS_PER_S = 100
 """Ranges grow to keep all stripes together near this. Each request takes many turns at the GIL."""
 FIRST_READS = 32
-"""For all stripes together, until each has had a range. Those are small, and come in costly pieces."""
+"""For all stripes together, until a range has arrived. Those are small, and come in costly pieces."""
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
 """It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
@@ -60,7 +64,6 @@ class OriginSource:
         self._reader = reader
         self._unsent: deque[Piece] = deque()
         self._window_bytes = 0.0
-        self._has_had_range = False
         self._reads: deque[_Read] = deque()
         self._unread = memoryview(b"")
         self._unread_booked = self._received_bytes = 0
@@ -73,14 +76,24 @@ class OriginSource:
         self._paced_bytes_per_s = math.inf
         self._next_request_at = 0.0
         self._line = asyncio.Lock()
-        self._aborted: Future[memoryview] = Future()
-        reader.join(self)
+        self._bytes_per_s = 0.0
+        self._waited_at = -math.inf
+        self._aborted = self._has_had_range = False
+        self._awaited: Future[memoryview] | None = None
+        self._news = threading.Event()
+        reader.join(self._news)
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        """It goes by its own measure of the rate, which follows a rise within one request."""
-        answers_s = AHEAD_ANSWERS * self._reader.origin.bucket.answer_s
-        self._ahead_bytes = self._peak_bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
-        return min(self._ahead_bytes, self._reader.share_bytes)
+        """It goes by what it has delivered, and while it waits for the origin also by what has arrived.
+
+        Delivery in order lags behind a rise. Arrivals do not, but say nothing of a disk that is slower.
+        """
+        reader, self._bytes_per_s = self._reader, self._peak_bytes_per_s
+        if time.monotonic() < self._waited_at + PEAK_S:
+            self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)
+        answers_s = AHEAD_ANSWERS * reader.origin.bucket.answer_s
+        self._ahead_bytes = self._bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
+        return min(self._ahead_bytes, reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
         self._paced_bytes_per_s = bytes_per_s or math.inf
@@ -94,13 +107,16 @@ class OriginSource:
             self._drop_unread()
         self._send_reads()
         if not self._unread:
-            if not self._reads[0].outcome.done():
-                wait((self._reads[0].outcome, self._aborted), KEEPALIVE_S, FIRST_COMPLETED)
+            self._news.clear()
+            if not (self._reads[0].outcome.done() or self._aborted):
+                self._awaited = self._reads[0].outcome
+                if not self._awaited.done():
+                    self._news.wait(KEEPALIVE_S)
+                self._waited_at = time.monotonic()
             if self._reads[0].outcome.done():
                 read = self._reads.popleft()
                 self._unread_booked = read.booked_bytes
                 self._unread = read.outcome.result()
-                self._has_had_range |= asked[0].chunk != CHUNK_LIST
                 self._measure(read)
         answers: list[Answer] = []
         # The caller's rate lags behind a rise, and short runs would hold that rise back.
@@ -116,21 +132,27 @@ class OriginSource:
         return Delivery(answers, self._reported_bytes - reported)
 
     def abort(self) -> None:
-        if not self._aborted.done():
-            self._aborted.set_result(memoryview(b""))
+        self._aborted = True
+        self._news.set()
 
     def close(self) -> None:
+        dropped = len(self._unread) + sum(read.booked_bytes for read in self._reads)
+        repeated = self._reader.bodies.repeated_bytes + self._reader.origin.bucket.repeated_bytes
+        counts = {"used": self._received_bytes, "dropped": dropped, "repeated_by_agent": repeated}
+        if self._received_bytes:
+            log.info("stopped reading a stripe from the origin", extra={"bytes": counts})
+        self._awaited = None
         self._drop_unread()
         while self._reads:
             read = self._reads.popleft()
             read.outcome.cancel()
             self._reader.release(read.booked_bytes)
-        self._reader.leave(self)
+        self._reader.leave(self._news)
 
     @property
     def _bytes_per_request(self) -> float:
         """It takes the other stripes to be as fast as this one."""
-        return self._peak_bytes_per_s * self._reader.source_count / REQUESTS_PER_S
+        return self._bytes_per_s * self._reader.source_count / REQUESTS_PER_S
 
     def _measure(self, read: _Read) -> None:
         """What was delivered while that read was out. Ranges that end together do not inflate this rate."""
@@ -146,7 +168,8 @@ class OriginSource:
 
     def _send_reads(self) -> None:
         while self._unsent:
-            if not self._has_had_range and len(self._reads) > max(FIRST_READS / self._reader.source_count, 1):
+            is_new = not (self._has_had_range or self._reader.arriving_bytes_per_s)
+            if is_new and len(self._reads) > max(FIRST_READS / self._reader.source_count, 1):
                 return
             run = self._next_range()
             booked = self._reader.book(sum(piece.size for piece in run))
@@ -157,7 +180,12 @@ class OriginSource:
             for _ in run:
                 self._unsent.popleft()
             outcome = self._reader.submit(self._read(run))
+            outcome.add_done_callback(self._wake_if_awaited)
             self._reads.append(_Read(outcome, booked, time.monotonic(), self._received_bytes))
+
+    def _wake_if_awaited(self, outcome: Future[memoryview]) -> None:
+        if outcome is self._awaited:
+            self._news.set()
 
     def _next_range(self) -> list[Piece]:
         """Neighbouring pieces are cut into equal ranges, since a short remainder costs a whole request."""
@@ -209,14 +237,18 @@ class OriginSource:
         return await self._reader.bodies.first(partial(self._request, file, offset, length), length)
 
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
-        buffers = []
+        buffers, heads = [], list[float]()
         # Only a range that may take long has to show that it is moving. Others come in one buffer.
         at_once = length <= self._ahead_bytes
         async with asyncio.timeout(LOST_S) as silence:
-            async for buffer in self._reader.origin.read(file, offset, length, at_once):
+            async for buffer in self._reader.origin.read(
+                file, offset, length, at_once, lambda: heads.append(time.monotonic())
+            ):
                 buffers.append(buffer)
                 self._arrived_bytes += len(buffer)
                 self._first_bytes_at = min(self._first_bytes_at, time.monotonic())
                 if not at_once:
                     silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
+        self._has_had_range = True
+        self._reader.note_arrival(length, heads[0])
         return buffers
