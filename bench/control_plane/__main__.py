@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 from bench.control_plane import calm, storms
@@ -21,11 +22,13 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "lists": calm.lists,
     "cold": calm.cold,
     "throughput": calm.throughput,
+    "peak": partial(calm.throughput, asked_per_s=10_000),
     "kill": storms.failover("kill", "restart"),
     "pause": storms.failover("pause", "resume"),
     "cut": storms.failover("cut", "heal"),
     "cut-in": storms.failover("cut-in", "heal"),
     "cut-out": storms.failover("cut-out", "heal"),
+    "slow": storms.slow_leader,
     "cold-cut-in": storms.cold_cut_in,
     "half-cut": storms.half_cut,
     "reconnect": storms.reconnect,

@@ -42,11 +42,11 @@ def steady(fleet: Fleet) -> Figures:
     return answers.summary() | usage
 
 
-def throughput(fleet: Fleet) -> Figures:
-    """Fills half the GPUs with requests of 25, faster than they can be placed, and times the first 90%."""
+def throughput(fleet: Fleet, asked_per_s: int = 5_000) -> Figures:
+    """Fills half the GPUs with requests of 25, and times the first 90%."""
     count = 4 * fleet.machines
     with watch_usage(fleet) as usage:
-        answers = send(fleet, 200, 25, count / 5000, hold_s=None)
+        answers = send(fleet, asked_per_s / 25, 25, count / asked_per_s, hold_s=None)
         fleet.wait_until(lambda status: status.starts.get("queued", 0) < count / 10)
     starts = fleet.client.lookup(answers.ids)
     placed = sorted(start.placed_at for start in starts if start.placed_at)[: len(starts) * 9 // 10]

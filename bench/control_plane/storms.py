@@ -5,7 +5,11 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import chain
+
+import psutil
 
 from bench.api_load import quantiles, run_hammer
 from bench.control_plane.calm import begin_cold_bursts
@@ -37,6 +41,37 @@ def failover(action: str, undo: str) -> Callable[[Fleet], Figures]:
         return answers.summary() | silence | {"missing": missing, "back_s": round(back_s, 1)}
 
     return case
+
+
+def slow_leader(fleet: Fleet) -> Figures:
+    """The leader and its etcd run for 50 ms after each 600 ms. Only answers after the first 5 s count."""
+    leader, over = fleet.client.cluster().leader, threading.Event()
+    fleet.etcd_statuses(make_leader=leader)
+    controller = fleet.controllers()[leader]
+    processes = [controller, *controller.children(recursive=True)]
+
+    def stutter() -> None:
+        while not over.wait(0.05):
+            for act, pause_s in ((psutil.Process.suspend, 0.6), (psutil.Process.resume, 0.0)):
+                for process in processes:
+                    with suppress(psutil.NoSuchProcess):
+                        act(process)
+                time.sleep(pause_s)
+
+    with ThreadPoolExecutor(1) as thread, watch_silence(fleet) as silence:
+        stuttering = thread.submit(stutter)
+        try:
+            first = send(fleet, STARTS_PER_S, 1, 5 - LEAD_S, hold_s=hold_s(fleet))
+            answers = send(fleet, STARTS_PER_S, 1, 10, hold_s=hold_s(fleet))
+        finally:
+            over.set()
+        stuttering.result()
+    after = {
+        "first_max_ms": first.summary()["max_ms"],
+        "same_leader": fleet.client.cluster().leader == leader,
+    }
+    time.sleep(4)
+    return answers.summary() | silence | after
 
 
 def cold_cut_in(fleet: Fleet) -> Figures:

@@ -31,10 +31,10 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
     for old, new in transitions:
         # A start with no source was adopted, or made by release 0.3.0.
         if (
-            isinstance(new, Start)
+            type(new) is Start
             and new.running_at
             and new.source in _WAIT_BY_SOURCE
-            and isinstance(old, Start)
+            and type(old) is Start
             and not old.running_at
         ):
             _WAIT_BY_SOURCE[new.source].observe(max(0.0, new.running_at - new.created_at))

@@ -259,10 +259,9 @@ class Audit:
     async def _scrub(self) -> None:
         """Reads one file, since wrong bytes of the right size show in no other way."""
         await asyncio.sleep(ROUND_PAUSE_S)
-        versions = self._catalog.state.versions
-        if old := [
-            name for name in self._cached() if self._now() - versions[name].published_at > SCRUB_AFTER_S
-        ]:
+        state, before = self._catalog.state, self._now() - SCRUB_AFTER_S
+        cached = self._unpurged(filter(state.holders.get, state.holders))
+        if old := [name for name in cached if state.versions[name].published_at < before]:
             name = random.choice(old)
             file = random.choice(self._files(name))
             with suppress(WeightlineError):
