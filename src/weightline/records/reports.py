@@ -82,6 +82,8 @@ class Report(Data, tag="report"):
     """Its disk has lately been so slow that starts should go elsewhere if they can."""
     lost_at_origin: tuple[str, ...] = ()
     """Copies that it was about to evict, and kept because the origin lacks their files."""
+    protected: tuple[str, ...] = ()
+    """The copies that it was last told never to evict, so that every controller knows the leader's choice."""
 
 
 class Presence(StrEnum):

@@ -1,7 +1,6 @@
 """One replica of a version, from request to end."""
 
 import re
-from itertools import pairwise
 
 from msgspec import json
 from msgspec.structs import replace
@@ -148,15 +147,16 @@ class Start(Data, tag="start"):
         """How long each step took. A step lasts until the next one that happened."""
         if self.state is State.REFUSED:
             return {}
-        steps = [
-            ("fetching" if self.fetched else "verifying", self.created_at),
+        taken, step, began = {}, "fetching" if self.fetched else "verifying", self.created_at
+        for following, at in (
             ("pinning", self.fetched_at),
             ("starting", self.placed_at),
             ("running", self.running_at),
             ("", self.ended_at or now),
-        ]
-        taken = [(name, at) for name, at in steps if at is not None]
-        return {name: round(max(0.0, ended - began), 3) for (name, began), (_, ended) in pairwise(taken)}
+        ):
+            if at is not None:
+                taken[step], step, began = max(0, round(1000 * (at - began))) / 1000, following, at
+        return taken
 
 
 class EndedStart(Data, tag="ended"):
