@@ -5,7 +5,7 @@ BIN := .venv/bin
 
 setup: .venv/installed
 
-.venv/installed: requirements.lock pyproject.toml hatch_build.py $(wildcard src/weightline/transfer/*.[ch])
+.venv/installed: requirements.lock pyproject.toml hatch_build.py $(wildcard src/weightline/transfer/*.[ch] src/weightline/transfer/*.zig)
 	test -x $(BIN)/uv || ($(PYTHON) -m venv .venv && $(BIN)/pip install --quiet uv)
 	$(BIN)/uv pip install --quiet --compile-bytecode --reinstall-package weightline --python $(BIN)/python -r requirements.lock -e .
 	touch $@

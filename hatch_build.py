@@ -1,6 +1,7 @@
-"""Compiles the C files with the compiler from the `ziglang` package, so installing needs no other."""
+"""Compiles the C and Zig files with the compiler from the `ziglang` package, so installing needs no other."""
 
 import os
+import platform
 import subprocess
 import sys
 import sysconfig
@@ -12,18 +13,26 @@ from typing import Any
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 COMPILE = "cc -target native-linux-gnu -mcpu=baseline -O3 -Wall -Wextra -shared -fPIC -s"
+COMPILE_CIPHER = "build-obj -target native-linux-gnu -OReleaseFast -fPIC -fstrip -mcpu"
+WITH_AES = {"x86_64": "baseline+aes+avx2", "aarch64": "baseline+aes"}
+"""`pump_can_seal` looks for these instructions before the cipher is used."""
 
 
 class CompileNative(BuildHookInterface):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
-        sources = sorted(Path(self.root, "src/weightline/transfer").glob("*.[ch]"))
+        folder = Path(self.root, "src/weightline/transfer")
+        sources = sorted(path for path in folder.iterdir() if path.suffix in (".c", ".h", ".zig"))
         checksum = zlib.crc32(b"".join(path.read_bytes() for path in sources))
         self._scratch = tempfile.TemporaryDirectory()
         built = Path(self._scratch.name, f"_weightline_native_{checksum:08x}.so")
         caches = dict.fromkeys(("ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"), self._scratch.name)
-        command = [sys.executable, "-m", "ziglang", *COMPILE.split(), "-o", built]
+        cipher, processor = built.with_name("cipher.o"), WITH_AES.get(platform.machine(), "baseline")
         units = [path for path in sources if path.suffix == ".c"]
-        subprocess.run([*command, *units], env=os.environ | caches, check=True)
+        for arguments in (
+            [*COMPILE_CIPHER.split(), processor, f"-femit-bin={cipher}", folder / "cipher.zig"],
+            [*COMPILE.split(), "-o", built, cipher, *units],
+        ):
+            subprocess.run([sys.executable, "-m", "ziglang", *arguments], env=os.environ | caches, check=True)
         build_data["force_include"][str(built)] = built.name
         # The library is loaded with ctypes, so it suits every Python release.
         build_data.update(pure_python=False, tag=f"py3-none-{sysconfig.get_platform().replace('-', '_')}")

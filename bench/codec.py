@@ -21,7 +21,6 @@ from weightline.lab.weights import convert, weights
 from weightline.lab.workloads.model import Values
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.native import Instructions
-from weightline.transfer.packing import Codec
 
 CHUNK_BYTES = 1 << 20
 MOST_BYTES = 512 << 20
@@ -53,18 +52,18 @@ def rate(work: Callable[[], object], size: int) -> str:
     return f"{median(rates):5.1f} ({min(rates):.1f}-{max(rates):.1f})"
 
 
-def measure(label: str, codec: Codec, chunks: list[memoryview]) -> None:
+def measure(label: str, codec: FloatCodec, chunks: list[memoryview]) -> None:
     room, size = memoryview(bytearray(CHUNK_BYTES)), CHUNK_BYTES * len(chunks)
-    frames = [memoryview(bytearray(room[: codec.pack([chunk], room)[0]])) for chunk in chunks]
+    frames = [memoryview(bytearray(room[: codec.pack(chunk, room)])) for chunk in chunks]
     for chunk, frame in zip(chunks, frames, strict=True):
         if frame:
-            codec.unpack([(frame, room)])
+            codec.unpack(frame, room)
             if room.tobytes() != chunk.tobytes():
                 raise SystemExit(f"{label} unpacked wrong bytes")
     share = sum(len(frame) or CHUNK_BYTES for frame in frames) / size
     packed = list(filter(None, frames))
-    packing = rate(lambda: [codec.pack([chunk], room)[0] for chunk in chunks], size)
-    unpacking = rate(lambda: [codec.unpack([(frame, room)]) for frame in packed], CHUNK_BYTES * len(packed))
+    packing = rate(lambda: [codec.pack(chunk, room) for chunk in chunks], size)
+    unpacking = rate(lambda: [codec.unpack(frame, room) for frame in packed], CHUNK_BYTES * len(packed))
     report(label, share, packing, unpacking)
 
 

@@ -16,6 +16,7 @@ since first touches would time the hypervisor. Each way takes its turn in every 
 
 import argparse
 import asyncio
+import io
 import mmap
 import multiprocessing
 import os
@@ -27,7 +28,7 @@ import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cache, partial
 from multiprocessing.connection import wait
 from pathlib import Path
@@ -51,7 +52,8 @@ from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.frames import MAX_TABLE_BYTES, RUN_BYTES, Kind
+from weightline.transfer.frames import Kind
+from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
 from weightline.transfer.stripes import cut, file_order
@@ -121,6 +123,13 @@ def write_files(folder: Path, file_bytes: int, block: Callable[[], bytes]) -> No
 
 def block_of(values: str) -> bytes:
     return os.urandom(MIB) if values == "random" else weights(values, MIB, random.getrandbits(64))
+
+
+class OpenFile(io.FileIO):
+    """Stands in for the store's handle."""
+
+    def reading(self) -> nullcontext[int]:
+        return nullcontext(self.fileno())
 
 
 class Run:
@@ -209,7 +218,7 @@ class AgentRun(Run):
         async def relay() -> None:
             transfers, manifest = await self._start("relay"), self.model.manifest
             targets = {file.digest: self.model.path("relay", file.path) for file in manifest.files}
-            handles = {digest: path.open("r+b", buffering=0) for digest, path in targets.items()}
+            handles = {digest: OpenFile(path, "r+") for digest, path in targets.items()}
             no_source = FetchPlan((Route(origin_after_s=LIMIT_S),), stripes=self.model.stripes)
             fetch = transfers.fetch(manifest, targets, no_source, True, handles)
             # It first hashes what the touched pages hold, in case that is of use.
@@ -238,10 +247,9 @@ class AgentRun(Run):
             stream.send([frame_of(Hello("r", FloatCodec.name))])
             for digest in file_order(manifest, stripe, count):
                 first, end = cut(manifest, count)[digest][stripe : stripe + 2]
-                stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True, RUN_BYTES))])
+                stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True, MAX_RUN_BYTES))])
                 while first < end:
-                    frame = stream.receive_one(RUN_BYTES + MAX_TABLE_BYTES)
-                    first += 1 if frame.kind == Kind.PIECE else len(frame.sizes)
+                    first += stream.receive_one(self.model.chunk_bytes).kind == Kind.PIECE
 
         self.begin()
         in_threads(drain, count)

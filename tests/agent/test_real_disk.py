@@ -20,10 +20,10 @@ from weightline.records.reasons import Code
 SIZE = 4_000_000
 CAP_BYTES = 20_000_000
 FULL_DISK_AND_NO_COLLECTOR = """
-import gc, os
-def pwrite(*_):
-    raise OSError(28, "No space left on device")
-os.pwrite = os.pwritev = pwrite
+import gc
+from weightline.transfer.chunks import Run
+full, store = open("/dev/full", "wb"), Run.store
+Run.store = lambda run, _, *arguments: store(run, full.fileno(), *arguments)
 gc.disable()
 """
 

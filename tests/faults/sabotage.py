@@ -47,7 +47,7 @@ SAFEGUARDS = {
     ),
     "chunk-check": Sabotage(
         "transfer/mover.py",
-        {"if not piece.file.has_hash(piece.chunk, digest):": "if False:"},
+        {"tally.waited_s += (": "run.chunks += run.is_wrong; run.is_wrong = 0; tally.waited_s += ("},
         ["lie", "change_origin"],
         {"wrong_bytes"},
     ),

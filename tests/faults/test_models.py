@@ -9,7 +9,8 @@ def test_some_shards_travel_packed_some_plain_and_some_both():
     shards = [make_shard(Random(seed), 2 * half) for seed in range(20)]
     packs = {
         tuple(
-            any(codec.pack([part], memoryview(bytearray(len(part))))) for part in (shard[:half], shard[half:])
+            bool(codec.pack(part, memoryview(bytearray(int(len(part) * 0.98)))))
+            for part in (shard[:half], shard[half:])
         )
         for shard in shards
     }

@@ -16,7 +16,7 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
-from weightline.transfer.packing import Codec
+from weightline.transfer.codec import FloatCodec
 from weightline.transfer.service import Fetch, Transfers
 
 
@@ -83,7 +83,7 @@ class Rig:
         self,
         authority: Authority | None = None,
         role: Role = Role.AGENT,
-        codec: Codec | None = None,
+        codec: FloatCodec | None = None,
         **settings: Any,
     ) -> Machine:
         name = f"m{self._count}"

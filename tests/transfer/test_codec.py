@@ -10,10 +10,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from weightline.lab.weights import weights
-from weightline.transfer import codec, packing
+from weightline.transfer import codec
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.frames import Kind
-from weightline.transfer.hashes import hash_each
 from weightline.transfer.native import Instructions
 
 CODECS = [FloatCodec(each) for each in Instructions]
@@ -22,11 +20,11 @@ MIB = 1 << 20
 
 def pack(plain: bytes, by: FloatCodec = CODECS[-1]) -> bytes:
     room = memoryview(bytearray(len(plain)))
-    return room[: by.pack([plain], room)[0]].tobytes()
+    return room[: by.pack(plain, room[: int(len(plain) * 0.98)])].tobytes()
 
 
 def unpack(packed: bytes, size: int, by: FloatCodec = CODECS[-1]) -> bytes:
-    by.unpack([(packed, into := memoryview(bytearray(size)))])
+    by.unpack(packed, into := memoryview(bytearray(size)))
     return into.tobytes()
 
 
@@ -45,22 +43,6 @@ def test_each_part_of_a_mixed_chunk_gains_what_it_can() -> None:
     plain += Random(2).randbytes(quarter)
     assert len(pack(plain)) / MIB == pytest.approx((1 + 0.673 + 0.837 + 1) / 4, abs=0.005)
     assert unpack(pack(plain), MIB) == plain
-
-
-def test_a_run_may_mix_packed_and_plain_chunks() -> None:
-    chunks = [weights("bf16", MIB, 1), Random(1).randbytes(MIB), weights("f32", MIB, 2), b"tail"]
-    frame = packing.Packer(CODECS[-1]).pack("file", chunks)
-    assert frame.kind == Kind.PIECES
-    assert [size < len(chunk) for size, chunk in zip(frame.sizes, chunks, strict=True)] == [True, False] * 2
-    assert [*map(bytes, packing.unpack(frame, [*map(len, chunks)], CODECS[-1]))] == chunks
-
-
-@pytest.mark.parametrize("instructions", Instructions)
-def test_a_runs_hashes_are_those_of_the_blake3_package(instructions) -> None:
-    rng = Random(6)
-    sizes = [0, *(size for bits in range(23) for size in ((1 << bits) - 1, 1 << bits, 3 << bits >> 1))]
-    chunks = [memoryview(rng.randbytes(size + 1))[1:] for size in sizes]
-    assert hash_each(chunks, instructions) == [blake3(bytes(chunk)).digest() for chunk in chunks]
 
 
 def test_random_and_four_bit_data_travel_plain() -> None:

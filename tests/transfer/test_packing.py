@@ -1,53 +1,39 @@
-"""Chunks that travel packed, with zlib for a codec."""
+"""Chunks that travel packed."""
 
-import zlib
+from pathlib import Path
 
 import pytest
 
 from tests.support.origin import noise
 from tests.support.transfer import Model, Rig, until, via
-from weightline.common.chunks import Buffer
+from weightline.lab.weights import weights
+from weightline.transfer.chunks import Run
+from weightline.transfer.codec import FloatCodec
+from weightline.transfer.files import StoredFile
+from weightline.transfer.frames import Frame, Kind
+from weightline.transfer.pump import Flow
+
+CHUNK = 65536
+SHARE = (1 + 0.68) / 2
 
 
-class Zlib:
-    name = "zlib"
-
-    def pack_one(self, plain: Buffer, into: memoryview) -> int:
-        packed = zlib.compress(plain, 1)
-        if len(packed) > len(into):
-            return 0
-        into[: len(packed)] = packed
-        return len(packed)
-
-    def pack(self, chunks: list[Buffer], into: memoryview) -> list[int]:
-        sizes = []
-        for chunk in chunks:
-            sizes.append(self.pack_one(chunk, into[: len(chunk) - 1]))
-            into = into[sizes[-1] or len(chunk) :]
-        return sizes
-
-    def unpack(self, jobs: list[tuple[Buffer, memoryview]]) -> None:
-        try:
-            for packed, into in jobs:
-                into[:] = zlib.decompress(packed)
-        except zlib.error as error:
-            raise ValueError(str(error)) from None
-
-
-class OtherCodec(Zlib):
+class OtherCodec(FloatCodec):
     name = "other"
+
+
+def half_packing() -> bytes:
+    """Every other chunk is BF16, and the rest does not pack at all."""
+    return b"".join(noise(CHUNK, n) + weights("bf16", CHUNK, n) for n in range(60))
 
 
 @pytest.fixture
 async def model(rig: Rig) -> Model:
-    """Half of it packs to nearly nothing, and the rest not at all."""
-    return await rig.publish(
-        {"w": b"".join(noise(65536, n) + bytes([n]) * 65536 for n in range(60)), "c": b"1"}
-    )
+    return await rig.publish({"w": half_packing(), "c": b"1"})
 
 
 @pytest.mark.parametrize(
-    ("sender", "receiver"), [(Zlib, Zlib), (Zlib, None), (None, Zlib), (Zlib, OtherCodec)]
+    ("sender", "receiver"),
+    [(FloatCodec, FloatCodec), (FloatCodec, None), (None, FloatCodec), (FloatCodec, OtherCodec)],
 )
 async def test_chunks_are_packed_only_between_like_codecs(
     rig: Rig, model: Model, sender: type, receiver: type
@@ -55,41 +41,52 @@ async def test_chunks_are_packed_only_between_like_codecs(
     holder, machine = [await rig.machine(codec=codec and codec()) for codec in (sender, receiver)]
     holder.hold(model)
     await machine.get(model, via(holder))
+    await until(lambda: holder.transfers.sent_bytes >= model.manifest.bytes)
     for traffic in (holder.transfers.context.outbound, machine.transfers.context.inbound):
         assert traffic.plain_bytes >= model.manifest.bytes
         assert traffic.wire_bytes / traffic.plain_bytes == pytest.approx(
-            0.5 if sender is receiver else 1, abs=0.05
+            SHARE if sender is receiver else 1, abs=0.02
         )
 
 
-async def test_progress_counts_plain_bytes_and_the_planner_hears_of_wire_bytes(
-    rig: Rig, model: Model
-) -> None:
-    holder, machine = (
-        await rig.machine(codec=Zlib()),
-        await rig.machine(codec=Zlib(), link_bytes_per_s=1_000_000),
-    )
+async def test_progress_counts_plain_bytes_and_the_planner_hears_of_wire_bytes(rig: Rig) -> None:
+    model = await rig.publish({"w": weights("bf16", 60 * CHUNK, 1)})
+    holder = await rig.machine(codec=FloatCodec())
+    machine = await rig.machine(codec=FloatCodec(), link_bytes_per_s=1_000_000)
     holder.hold(model)
     fetch = machine.fetch(model, via(holder))
 
     def progress_outruns_the_link() -> bool:
         work = fetch.work()
-        return 0 < 1.5 * sum(stripe.bytes_per_s for stripe in work.detail.stripes) < work.bytes_per_s
+        return 0 < 1.4 * sum(stripe.bytes_per_s for stripe in work.detail.stripes) < work.bytes_per_s
 
     await until(progress_outruns_the_link)
     await machine.finish(fetch, model)
 
 
-@pytest.mark.parametrize(
-    "packed", [b"rubbish", zlib.compress(b"short"), zlib.compress(bytes(65536))], ids=range(3)
-)
-async def test_a_source_that_packs_wrongly_costs_only_time(rig: Rig, model: Model, packed: bytes) -> None:
-    class Broken(Zlib):
-        def pack_one(self, plain: Buffer, into: memoryview) -> int:
-            into[: len(packed)] = packed[: len(into)]
-            return len(packed) if len(packed) <= len(into) else 0
+def packed(plain: bytes) -> bytes:
+    room = memoryview(bytearray(len(plain)))
+    return room[: FloatCodec().pack(plain, room)].tobytes()
 
-    bad, good, machine = [await rig.machine(codec=codec()) for codec in (Broken, Zlib, Zlib)]
+
+@pytest.mark.parametrize(
+    "body",
+    [b"", b"rubbish", packed(bytes(CHUNK // 2)), packed(bytes(CHUNK)), bytes(CHUNK + 1)],
+    ids=["empty", "rubbish", "short", "other", "long"],
+)
+async def test_a_source_that_packs_wrongly_costs_only_time(
+    rig: Rig, model: Model, body: bytes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bad, good, machine = [await rig.machine(codec=FloatCodec()) for _ in range(3)]
     bad.hold(model)
     good.hold(model)
+    send, lies = StoredFile.send, []
+
+    def send_and_lie(file: StoredFile, run: Run, flow: Flow) -> None:
+        send(file, run, flow)
+        if Path(file._paths[0]) == bad.path(model.digest("w")):
+            lies.append(flow.queue(Frame(Kind.PIECE, body)))
+
+    monkeypatch.setattr(StoredFile, "send", send_and_lie)
     await machine.get(model, via(bad, good))
+    assert lies and good.transfers.sent_bytes > model.manifest.bytes / 2

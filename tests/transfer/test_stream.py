@@ -105,10 +105,8 @@ def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
     rng, got = Random(1), []
     sizes = [0, 1, 9, 4096, 16384, 16385, 278_528, 3_000_000]
     frames = []
-    for kind in rng.choices(range(4), k=90):
-        table = tuple(rng.choices(sizes, k=rng.randint(1, 3) if kind == Kind.PIECES else 1))
-        body, starved_s = rng.randbytes(sum(table)), rng.randrange(9) / 4
-        frames.append(Frame(kind, body, starved_s, table if kind == Kind.PIECES else ()))
+    for kind in rng.choices(range(3), k=120):
+        frames.append(Frame(kind, rng.randbytes(rng.choice(sizes)), rng.randrange(9) / 4))
 
     def send(rng: Random) -> None:
         at = 0
@@ -119,7 +117,7 @@ def test_frames_survive_any_run_and_any_signal(site: Site, plain: bool) -> None:
     def receive(rng: Random) -> None:
         while len(got) < len(frames):
             if frame := server.receive(rng.choice([10, 20]) << 20, rng.choice([0, 0.001, 1])):
-                got.append(frame)
+                got.append(frame._replace(body=bytes(frame.body)))
 
     ends = [
         threading.Thread(target=send, args=(Random(2),)),
@@ -143,24 +141,6 @@ def test_a_frame_over_the_bound_is_refused(site: Site) -> None:
     assert len(server.receive_one(1000).body) == 1000
     with pytest.raises(ConnectionError, match="1000 bytes"):
         server.receive_one(999)
-
-
-@pytest.mark.parametrize("table", [b"", b"\0", b"\2\0\0\0\0", b"\1\0\0\0\2a", b"\1\0\0\0\0a", b"\xff" * 2000])
-def test_a_table_that_does_not_fit_its_frame_is_refused(site: Site, table: bytes) -> None:
-    client, server = site.pair(plain=True)
-    server._socket.sendall(HEADER.pack(Kind.PIECES, len(table), 0) + table)
-    with pytest.raises(ConnectionError, match="do not add up"):
-        read(client)
-
-
-def test_the_tag_covers_the_table(site: Site) -> None:
-    client, server = site.pair()
-    server.send([Frame(Kind.PIECES, b"abc", 0, (1, 2))])
-    frame = bytearray(tap(client, HEADER.size + 9 + 3 + TAG_BYTES))
-    frame[HEADER.size + 4], frame[HEADER.size + 8] = 2, 1
-    server._socket.sendall(frame)
-    with pytest.raises(ConnectionError, match="changed on its way"):
-        read(client)
 
 
 def test_a_frame_that_trickles_is_seen_to_advance(site: Site) -> None:
@@ -352,11 +332,11 @@ def test_a_receiver_limits_what_is_in_flight_until_its_link_proves_fast(site: Si
         assert window_at(1e9) > MAX_IN_FLIGHT_BYTES
 
 
-@pytest.mark.parametrize("plain", [False, True])
-def test_a_short_frame_does_not_hold_the_memory_of_a_long_one(site: Site, plain: bool) -> None:
-    """The ring keeps frames for other peers, and counts only their lengths."""
-    client, server = site.pair(plain)
-    with closing(client), closing(server):
-        client.send([Frame(Kind.PIECE, b"x" * 100)])
-        body = memoryview(server.receive_one(16 * 2**20).body)
-        assert body == b"x" * 100 and memoryview(body.obj).nbytes < 1000
+def test_a_processor_that_cannot_seal_stays_in_tls(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(native.library(), "pump_can_seal", lambda: 0)
+    site.client = Streams(site.credentials("client"), HOST_NETWORK)
+    client, server = site.pair()
+    write(server, b"secret weights")
+    record = client._socket.recv(100, socket.MSG_PEEK)
+    assert record.startswith(b"\x17\x03\x03") and b"secret" not in record
+    assert read(client) == b"secret weights"

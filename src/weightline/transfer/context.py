@@ -6,13 +6,12 @@ from weightline.common.config import AgentConfig
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
+from weightline.transfer.codec import FloatCodec
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.link import Direction, Inbound
 from weightline.transfer.origin_reader import OriginReader
-from weightline.transfer.packing import Codec
 from weightline.transfer.pool import FetchPool
 from weightline.transfer.probing import Prober
-from weightline.transfer.ring import Ring
 from weightline.transfer.served import ServedFiles
 from weightline.transfer.stream import Streams
 
@@ -24,7 +23,7 @@ class TransferContext:
 
     loop: asyncio.AbstractEventLoop
 
-    def __init__(self, config: AgentConfig, network: Network, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, network: Network, codec: FloatCodec | None = None) -> None:
         self.config = config
         self.codec = codec
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
@@ -36,6 +35,5 @@ class TransferContext:
         self.inbound = Inbound(config)
         self.outbound = Direction(config, inbound=False)
         self.served = ServedFiles()
-        self.ring = Ring()
         self.cores = CoreBudget(config.transfer_cores)
         self.revoked: frozenset[str] = frozenset()

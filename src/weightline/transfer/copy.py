@@ -3,13 +3,15 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import partial
 from pathlib import Path
 
 from weightline.common.chunks import Buffer
 from weightline.common.threads import WorkerPool
 from weightline.records.manifests import Manifest
+from weightline.transfer.chunks import Run
 from weightline.transfer.files import ArrivingFile
+from weightline.transfer.native import Room
+from weightline.transfer.pump import Flow
 from weightline.transfer.served import ServedFiles
 from weightline.transfer.stripes import Stripes
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
@@ -38,14 +40,8 @@ class ArrivingCopy:
         def explain_chunk(file: ArrivingFile, chunk: int) -> Keepalive:
             return explain(self.stripes.stripe_of(file, chunk))
 
-        def stripe_of(file: ArrivingFile, chunk: int) -> tuple[str, int]:
-            return self.version, self.stripes.stripe_of(file, chunk)
-
-        self.version = manifest.version
         entries = manifest.distinct_files()
         self.files = {d: ArrivingFile(entries[d], path, explain_chunk) for d, path in targets.items()}
-        for file in self.files.values():
-            file.stripe_of = partial(stripe_of, file)
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
@@ -71,7 +67,7 @@ class ArrivingCopy:
         self.checked_bytes = 0
 
         def check(chunks: Iterator[tuple[ArrivingFile, int]]) -> None:
-            scratch = memoryview(bytearray(max(file.entry.chunk_bytes for file in self.files.values())))
+            scratch = Room()
             for file, chunk in chunks:
                 if stop.is_set():
                     return
@@ -89,23 +85,22 @@ class ArrivingCopy:
         """Takes a chunk list that has passed its hash."""
         file.chunk_list = chunk_list
         self._served.announce(file.entry.digest, [CHUNK_LIST])
-        self._hold(file, file.good_leftovers(chunk_list))
+        self.hold(file, file.good_leftovers(chunk_list))
         file.leftovers = None
-        self.advanced_at = time.monotonic()
 
-    def write(self, file: ArrivingFile, first: int, chunks: Sequence[Buffer]) -> None:
-        """Stores neighbouring chunks that have passed their hashes."""
+    def store(self, file: ArrivingFile, run: Run, arrived: Sequence[Buffer], flow: Flow | None) -> None:
+        """Checks and writes a run. The caller then has its chunks held."""
         self.writes.add(thread := threading.get_ident())
         try:
-            file.write(first, chunks)
+            file.store(run, arrived, flow)
         finally:
             self.writes.discard(thread)
-        self._hold(file, range(first, first + len(chunks)))
-        self.advanced_at = time.monotonic()
 
-    def _hold(self, file: ArrivingFile, chunks: Sequence[int]) -> None:
+    def hold(self, file: ArrivingFile, chunks: Sequence[int]) -> None:
+        """Counts chunks that are in the file and have passed their hashes, and offers them to peers."""
         pending, step = self._write_back.pending, file.entry.chunk_bytes
         for chunk in chunks:
             if self.stripes.hold(file, chunk):
                 pending.append((file, chunk * step, file.piece_bytes(chunk)))
         self._served.announce(file.entry.digest, chunks)
+        self.advanced_at = time.monotonic()

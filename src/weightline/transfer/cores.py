@@ -5,16 +5,13 @@ import threading
 import time
 
 from weightline.common.rate_limiter import RateLimiter
-from weightline.transfer.native import library
 
 LEAST_CORES = 4
 SHARE_OF_MACHINE = 0.25
-STEP_BYTES = 8 * 1024 * 1024
-"""A thread reads its clock only after moving this much, since that takes a turn at the GIL."""
 
 
 class _Account(threading.local):
-    paid_ns = moved_bytes = 0
+    paid_ns = 0
 
 
 class CoreBudget:
@@ -28,13 +25,8 @@ class CoreBudget:
         self._nanoseconds = RateLimiter(self.cores * 1e9)
         self._thread = _Account()
 
-    def charge(self, moved_bytes: int) -> None:
-        """Pays for what this thread has used since it last did, and sleeps if the budget is overdrawn."""
-        account = self._thread
-        account.moved_bytes += moved_bytes
-        if account.moved_bytes < STEP_BYTES:
-            return
-        paid_ns, used_ns = account.paid_ns, library().pump_thread_ns()
-        account.paid_ns, account.moved_bytes = used_ns, 0
+    def charge(self, used_ns: int) -> None:
+        """Given this thread's processor time, pays what is new. It sleeps if the budget is overdrawn."""
+        paid_ns, self._thread.paid_ns = self._thread.paid_ns, used_ns
         if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
             time.sleep(delay)

@@ -3,18 +3,19 @@
 import ctypes
 import errno
 import os
-from collections.abc import Callable, Hashable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
-from weightline.common.chunks import HASH_BYTES, Buffer
+from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.records.manifests import FileEntry
+from weightline.transfer.chunks import Run
 from weightline.transfer.descriptors import SPARE
-from weightline.transfer.pump import read_file
-from weightline.transfer.ring import KeptFrame
+from weightline.transfer.native import Room
+from weightline.transfer.pump import Flow
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 _START_WRITING = 2
@@ -29,7 +30,11 @@ T = TypeVar("T")
 class Handle(Protocol):
     """A file open for reading and writing, which closes with its last reference."""
 
-    def fileno(self) -> int: ...
+    def fileno(self) -> int:
+        """The descriptor, for anything but reading."""
+
+    def reading(self) -> AbstractContextManager[int]:
+        """The descriptor, for reads in this thread. The store notes any that go to the disk."""
 
 
 class StoredFile:
@@ -41,22 +46,11 @@ class StoredFile:
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
         self.handle: Handle | None = None
         """While set, the path is never opened: that would break the store's lease on the file."""
-        self.in_ring: dict[int, KeptFrame] = {}
-        self.stripe_of: Callable[[int], Hashable] | None = None
-        """While it is arriving: the ring's name for the stripe that a chunk belongs to."""
         self._paths = paths
         self._load_chunk_list = load_chunk_list
 
     def holds(self, index: int) -> bool:
         return True
-
-    def kept(self, index: int, *, packed: bool) -> KeptFrame | None:
-        """The ring's frame with that chunk, unless it is packed and the peer cannot take that."""
-        kept = self.in_ring.get(index)
-        return kept if kept and (packed or not kept.is_packed) else None
-
-    def offers(self, index: int, *, packed: bool) -> bool:
-        return self.holds(index) or self.kept(index, packed=packed) is not None
 
     def explain(self, index: int) -> Keepalive:
         """What a piece that is not held is waiting for."""
@@ -67,27 +61,38 @@ class StoredFile:
             return self.chunk_count * HASH_BYTES
         return min(self.entry.chunk_bytes, self.entry.bytes - index * self.entry.chunk_bytes)
 
-    def read(self, index: int, into: memoryview) -> None:
-        """Fills `into`, which may span several chunks."""
-        if index == CHUNK_LIST:
-            chunk_list = SPARE.run(self._load_chunk_list)
-            count = len(chunk_list)
-            if count == len(into):
-                into[:] = chunk_list
-        elif handle := self.handle:
-            count = os.preadv(handle.fileno(), (into,), index * self.entry.chunk_bytes)
+    def chunk_list_bytes(self) -> bytes:
+        chunk_list = SPARE.run(self._load_chunk_list)
+        if len(chunk_list) != self.piece_bytes(CHUNK_LIST):
+            raise OSError(errno.EIO, "its chunk list has the wrong size", self._paths[-1])
+        return chunk_list
+
+    def send(self, run: Run, flow: Flow) -> None:
+        if handle := self.handle:
+            with handle.reading() as descriptor:
+                run.send(descriptor, flow)
         else:
-            count = SPARE.run(lambda: self._at_path(read_file, into, index * self.entry.chunk_bytes))
+            SPARE.run(lambda: self._at_path(run.send, flow))
+
+    def read(self, index: int, room: Room) -> Buffer:
+        """One piece's bytes."""
+        if index == CHUNK_LIST:
+            return self.chunk_list_bytes()
+        into = room.reserve(self.piece_bytes(index))
+        place = [into], index * self.entry.chunk_bytes
+        if handle := self.handle:
+            with handle.reading() as descriptor:
+                count = os.preadv(descriptor, *place)
+        else:
+            count = self._with_descriptor(os.O_RDONLY, os.preadv, *place)
         if count != len(into):
             raise OSError(errno.EIO, "it has the wrong size", self._paths[-1])
+        return into
 
     def matches(self, index: int, data: Buffer) -> bool:
-        return self.has_hash(index, blake3(data).digest())
-
-    def has_hash(self, index: int, digest: bytes) -> bool:
         if index == CHUNK_LIST:
-            return digest.hex() == self.entry.digest
-        return self._load_chunk_list().startswith(digest, index * HASH_BYTES)
+            return digest_of(data) == self.entry.digest
+        return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
 
     def _with_descriptor(self, flags: int, use: Callable[..., T], *arguments: Any) -> T:
         if handle := self.handle:
@@ -121,6 +126,8 @@ class ArrivingFile(StoredFile):
         self.leftovers: bytearray | None = None
         """Hashes of the bytes that were there already, until the chunk list says which are right."""
         self._explain = explain
+        self._writing = (ctypes.c_int64 * 8)()
+        """A `pthread_mutex_t`, for chunks.c."""
 
     def holds(self, index: int) -> bool:
         return self.chunk_list is not None if index == CHUNK_LIST else bool(self.held[index])
@@ -135,10 +142,9 @@ class ArrivingFile(StoredFile):
             self.leftovers = bytearray(self.piece_bytes(CHUNK_LIST))
         return written
 
-    def hash_leftover(self, index: int, scratch: memoryview) -> None:
-        data = scratch[: self.piece_bytes(index)]
+    def hash_leftover(self, index: int, scratch: Room) -> None:
         try:
-            self.read(index, data)
+            data = self.read(index, scratch)
         except OSError:
             return  # Writing the chunk afresh often cures a bad sector.
         if self.leftovers is not None:
@@ -149,8 +155,9 @@ class ArrivingFile(StoredFile):
         spans = range(0, len(found), HASH_BYTES)
         return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
 
-    def write(self, first: int, chunks: Sequence[Buffer]) -> None:
-        self._with_descriptor(os.O_WRONLY, _write, chunks, first * self.entry.chunk_bytes)
+    def store(self, run: Run, arrived: Sequence[Buffer], flow: Flow | None) -> None:
+        run.writing = ctypes.addressof(self._writing)
+        self._with_descriptor(os.O_WRONLY, run.store, self._load_chunk_list(), arrived, flow)
 
     def write_back(self, offset: int, length: int, *, wait: bool) -> None:
         """Sends that range from the page cache to the disk. It stays cached."""
@@ -176,12 +183,6 @@ def _size_and_survey(descriptor: int, entry: FileEntry) -> list[int]:
         written += range(start // step, end)
         offset = end * step
     return written
-
-
-def _write(descriptor: int, chunks: Sequence[Buffer], offset: int) -> None:
-    written = os.pwritev(descriptor, chunks, offset)
-    if written < sum(map(len, chunks)):  # Going on shows the reason, such as a full disk.
-        _write(descriptor, [b"".join(chunks)[written:]], offset + written)
 
 
 def _write_back(descriptor: int, offset: int, length: int, flags: int) -> None:

@@ -1,5 +1,5 @@
-// BLAKE3 of whole chunks, so that a run of them can be hashed in one turn at the GIL. The `blake3` package takes
-// a turn for each, and has no C interface. hashes.py gives every other size to that package.
+// BLAKE3 of whole chunks, so that chunks.c can check one and write it without a turn at the GIL. The `blake3`
+// package has no C interface. chunks.c gives every other size to that package.
 //
 // A chunk whose size is a power of two is a perfect binary tree with leaves of 1 KiB. Each level is hashed
 // sixteen nodes at a time, one in each lane of a vector.
@@ -94,14 +94,14 @@ __attribute__((target("avx512f,avx512vl"))) static void hash_avx512(const uint8_
 #endif
 
 // Returns 1 if it has filled `hash`, or 0 if this size or processor is for the package.
-int64_t hash_whole_chunk(int64_t instructions, const uint8_t *chunk, int64_t size, uint8_t *hash, int64_t hash_bytes) {
+int64_t hash_whole_chunk(int64_t instructions, const uint8_t *chunk, int64_t size, uint8_t *hash) {
 #ifdef __x86_64__
-    if (instructions == CODEC_PORTABLE || hash_bytes != HASH_BYTES) return 0;
+    if (instructions == CODEC_PORTABLE) return 0;
     if (size < 2 * LANES * LEAF_BYTES || size > MAX_CHUNK_BYTES || size & (size - 1)) return 0;
     (instructions == CODEC_AVX512 ? hash_avx512 : hash_avx2)(chunk, size, hash);
     return 1;
 #else
-    (void)instructions, (void)chunk, (void)size, (void)hash, (void)hash_bytes;
+    (void)instructions, (void)chunk, (void)size, (void)hash;
     return 0;
 #endif
 }

@@ -4,17 +4,14 @@ import math
 
 from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
-from weightline.transfer.frames import ALL_RUNS_BYTES, RUN_BYTES
 
 LEAST_LINK_BYTES_PER_S = 1_250_000
 """Assumed of a link until it has shown more."""
 SAMPLE_S = 0.5
 PEAK_MEMORY_S = 600.0
 RUNS_PER_S = 100
-"""For all of an agent's stripes together. A run holds the GIL for most of a millisecond, whatever its size.
-
-No chunk of a run is forwarded before all have come, so runs are no longer than this rate needs.
-"""
+"""For all of an agent's stripes together. A run costs as much of the interpreter whatever its length."""
+MAX_RUN_BYTES = 16 * 1024 * 1024
 
 
 class Direction:
@@ -56,7 +53,7 @@ class Inbound(Direction):
     def run_bytes(self, bytes_per_s: float) -> int:
         """How much a stripe of that rate should take at a time."""
         readers = max(len(self.readers), 1)
-        return min(int(bytes_per_s * readers / RUNS_PER_S), RUN_BYTES, ALL_RUNS_BYTES // readers)
+        return min(int(bytes_per_s * readers / RUNS_PER_S), MAX_RUN_BYTES)
 
     def share_bytes_per_s(self, now: float) -> float:
         """An even share of the configured rate, or else of the best that was seen lately. Call it often."""

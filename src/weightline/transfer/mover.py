@@ -1,16 +1,15 @@
-"""Moving one run of chunks from a source to peers and the disk: check, forward, write. It decides nothing."""
+"""Storing what a stripe's source delivers, and counting it. It decides nothing."""
 
 import threading
 import time
 from collections.abc import Sequence
 
 from weightline.common.chunks import Buffer
+from weightline.transfer.chunks import Run
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
-from weightline.transfer.frames import Frame
-from weightline.transfer.hashes import hash_each
-from weightline.transfer.packing import Packer
-from weightline.transfer.ring import KeptFrame
+from weightline.transfer.native import Room, fastest
+from weightline.transfer.pump import Flow
 from weightline.transfer.source import Delivery, follows
 from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
@@ -21,73 +20,67 @@ SHORT_SLEEP_S = 0.1
 
 
 class Mover:
-    """Stores what one stripe's source delivered. Raises OSError for this machine's disk."""
+    """Stores the deliveries of one connection. Raises OSError for this machine's disk.
+
+    Nothing is written, and so nothing is forwarded, before it has passed its hash.
+    """
 
     def __init__(
-        self, context: TransferContext, copy: ArrivingCopy, stripe: int, stop: threading.Event
+        self, context: TransferContext, copy: ArrivingCopy, rack: str | None, stop: threading.Event
     ) -> None:
+        """The origin is in no rack."""
         self._context = context
         self._copy = copy
-        self._stripe = copy.version, stripe
+        self._rack = rack
         self._stop = stop
-        self._packer = context.codec and Packer(context.codec)
+        self._scratch = Room()
 
-    def store(
-        self, delivery: Delivery, asked: Sequence[Piece], rack: str | None, waited_s: float
-    ) -> Received:
-        """Nothing is forwarded or written before it has passed its hash."""
-        kept: list[bool] = []
-        runs: list[tuple[Piece, list[Buffer]]] = []
-        wire_bytes, disk_s, due, last, forwarded, wrong = 0, 0.0, 0.0, None, False, False
-        hashes = hash_each([answer.data or b"" for answer in delivery.answers])
-        for piece, answer, digest in zip(asked, delivery.answers, hashes, strict=False):
-            if (data := answer.data) is None:
-                kept.append(False)
-                continue
-            due = self._context.inbound.reserve(answer.wire_bytes, piece.size, rack)
-            if not piece.file.has_hash(piece.chunk, digest):
-                wrong = True
-                break
-            forwarded |= self._context.served.is_awaited(piece.file.entry.digest, piece.chunk)
-            if piece.chunk == CHUNK_LIST:
-                self._copy.learn(piece.file, bytes(data))
-            elif last and follows(piece, last):
-                runs[-1][1].append(data)
+    def store(self, delivery: Delivery, asked: Sequence[Piece], run_bytes: int, tally: Received) -> None:
+        """Adds the outcome to `tally`. It also stores a peer's next chunks, up to `run_bytes`."""
+        tally.arrived_bytes += delivery.arrived_bytes
+        tally.starved_s += delivery.starved_s
+        tally.keepalive = delivery.keepalive
+        answers, start = delivery.answers, 0
+        while start < len(answers) and not tally.wrong:
+            first, end = asked[start], start + 1
+            if (data := answers[start].data) is None:
+                tally.kept.append(False)
+            elif first.chunk == CHUNK_LIST:
+                self._learn(first, data, tally)
             else:
-                runs.append((piece, [data]))
-            kept.append(True)
-            wire_bytes, last = wire_bytes + answer.wire_bytes, piece
-        self._sleep_until(due)
-        for first, chunks in runs:
-            # A frame may go on as it came only if all of it has been verified.
-            is_whole = len(chunks) == len(delivery.answers)
-            self._forward(first, chunks, delivery.frame if is_whole else None)
-            began_at = time.monotonic()
-            self._copy.write(first.file, first.chunk, chunks)
-            disk_s += time.monotonic() - began_at
-        return Received(
-            kept=kept,
-            wrong=wrong,
-            wire_bytes=wire_bytes,
-            arrived_bytes=delivery.arrived_bytes,
-            waited_s=waited_s,
-            starved_s=delivery.starved_s,
-            disk_s=disk_s,
-            forwarded=forwarded,
-            keepalive=delivery.keepalive,
-        )
+                most = run_bytes // first.size if delivery.following else len(answers)
+                while end < min(most, len(asked)) and follows(asked[end], asked[end - 1]):
+                    end += 1
+                arrived = [answer.data or b"" for answer in answers[start:end]]
+                self._store_run(first, end - start, arrived, delivery.following, tally)
+            start = end
 
-    def _forward(self, first: Piece, chunks: list[Buffer], frame: Frame | None) -> None:
-        """Plain bytes from the origin are packed here, once for all the peers that follow this stripe."""
-        ring, digest = self._context.ring, first.file.entry.digest
-        if not ring.is_followed(self._stripe):
-            return
-        if frame is None and self._packer:
-            frame = self._packer.pack(digest, chunks)
-        if frame:
-            is_packed = len(frame.body) < sum(map(len, chunks))
-            ring.keep(self._stripe, kept := KeptFrame(first.chunk, frame, is_packed, first.file.in_ring))
-            self._context.served.announce(digest, kept.chunks)
+    def _learn(self, piece: Piece, chunk_list: Buffer, tally: Received) -> None:
+        self._context.inbound.reserve(len(chunk_list), piece.size, self._rack)
+        tally.wrong = not piece.file.matches(CHUNK_LIST, chunk_list)
+        if not tally.wrong:
+            self._copy.learn(piece.file, bytes(chunk_list))
+            tally.kept.append(True)
+            tally.wire_bytes += piece.size
+
+    def _store_run(
+        self, first: Piece, count: int, arrived: Sequence[Buffer], flow: Flow | None, tally: Received
+    ) -> None:
+        file, began_at, total_bytes = first.file, time.monotonic(), flow.total_bytes if flow else 0
+        run = Run(file.entry, first.chunk, count, fastest(), self._scratch)
+        self._copy.store(file, run, arrived, flow)
+        tally.waited_s += (waited_s := run.waited_ns / 1e9)
+        tally.disk_s += time.monotonic() - began_at - waited_s
+        tally.arrived_bytes += flow.total_bytes - total_bytes if flow else 0
+        tally.starved_s += run.starved_s
+        tally.kept += [True] * run.chunks
+        tally.wire_bytes += run.wire_bytes
+        tally.wrong = bool(run.is_wrong)
+        if run.chunks:
+            self._sleep_until(self._context.inbound.reserve(run.wire_bytes, run.plain_bytes, self._rack))
+            tally.forwarded |= self._context.served.is_awaited(file.entry.digest, first.chunk)
+            self._copy.hold(file, range(first.chunk, first.chunk + run.chunks))
+            self._context.cores.charge(run.thread_ns)
 
     def _sleep_until(self, due: float) -> None:
         if (delay := due - time.monotonic()) > SHORT_SLEEP_S:

@@ -1,9 +1,9 @@
-"""The library that `hatch_build.py` compiles from this folder's C files at installation."""
+"""The library that `hatch_build.py` compiles from this folder's C and Zig files at installation."""
 
 import ctypes
+import mmap
 import zlib
-from collections.abc import Sequence
-from ctypes import c_char_p, c_int, c_int64, c_void_p
+from ctypes import c_char_p, c_float, c_int, c_int64, c_void_p
 from enum import IntEnum
 from functools import cache
 from importlib.util import find_spec
@@ -12,13 +12,17 @@ from pathlib import Path
 from weightline.common.chunks import Buffer
 from weightline.records.reasons import Code, WeightlineError
 
+_SOURCES = (".c", ".h", ".zig")
 _ARGUMENTS = {
-    "pump_receive": [c_int, c_void_p, c_int64, c_int64, c_int, c_int],
-    "pump_send": [c_int, c_void_p, c_int64, c_void_p, c_int64, c_int],
-    "pump_read": [c_char_p, c_void_p, c_int64, c_int64],
-    "pump_thread_ns": [],
+    "pump_receive": [c_void_p, c_int64],
+    "pump_send": [c_void_p, c_int64],
+    "pump_queue": [c_void_p, c_int64, c_int64, c_float],
+    "pump_can_seal": [],
+    "chunks_store": [c_void_p, c_char_p, c_void_p, c_void_p, c_int64, c_void_p],
+    "chunks_send": [c_void_p, c_char_p, c_void_p],
     "codec_fastest": [],
-    "batch_run": [c_void_p, c_int64, c_void_p, c_int64, c_int],
+    "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
+    "codec_unpack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
 }
 _BufferView = c_void_p * 11
 """Python's `Py_buffer`, which begins with the address."""
@@ -26,9 +30,10 @@ _get_buffer = ctypes.PYFUNCTYPE(c_int, ctypes.py_object, c_void_p, c_int)(
     ("PyObject_GetBuffer", ctypes.pythonapi)
 )
 _release_buffer = ctypes.PYFUNCTYPE(None, c_void_p)(("PyBuffer_Release", ctypes.pythonapi))
-
-Job = tuple[Buffer, memoryview]
-"""What a native step reads, and where it writes."""
+_view_from_memory = ctypes.PYFUNCTYPE(ctypes.py_object, c_void_p, ctypes.c_ssize_t, c_int)(
+    ("PyMemoryView_FromMemory", ctypes.pythonapi)
+)
+_WRITABLE = 0x200
 
 
 class Instructions(IntEnum):
@@ -40,15 +45,18 @@ class Instructions(IntEnum):
 
 
 @cache
-def library() -> ctypes.CDLL:
-    """Its name holds a checksum of its sources, so a checkout never runs a stale build."""
+def library(keep_gil: bool = False) -> ctypes.CDLL:
+    """Its name holds a checksum of its sources, so a checkout never runs a stale build.
+
+    Keep the GIL for calls that take less time than handing it over would.
+    """
     folder = Path(__file__).parent
-    sources = b"".join(path.read_bytes() for path in sorted(folder.glob("*.[ch]")))
+    sources = b"".join(path.read_bytes() for path in sorted(folder.iterdir()) if path.suffix in _SOURCES)
     built = find_spec(f"_weightline_native_{zlib.crc32(sources):08x}")
     if built is None:
-        message = f"the C files in {folder} have changed; run `make setup`, or `pip install .` again"
+        message = f"the native sources in {folder} have changed; run `make setup`, or `pip install .` again"
         raise WeightlineError(Code.BAD_CONFIG, message)
-    loaded = ctypes.CDLL(built.origin)
+    loaded = (ctypes.PyDLL if keep_gil else ctypes.CDLL)(built.origin)
     for name, arguments in _ARGUMENTS.items():
         getattr(loaded, name).argtypes = arguments
         getattr(loaded, name).restype = c_int64
@@ -69,9 +77,26 @@ def fastest() -> Instructions:
     return Instructions(library().codec_fastest())
 
 
-def run_each(step: str, instructions: Instructions, jobs: Sequence[Job], *, abut: bool = False) -> list[int]:
-    """The results of that C function on each job. batch.c gives its signature, and what `abut` does."""
-    fields = [field for job in jobs for buffer in job for field in (pointer(buffer), len(buffer))]
-    table = (c_int64 * len(fields))(*fields)
-    library().batch_run(getattr(library(), step), instructions, table, len(jobs), abut)
-    return list(table[3::4])
+def view_of(address: int, size: int) -> memoryview:
+    """Memory that C has lent for the time of a callback."""
+    view: memoryview = _view_from_memory(address, size, _WRITABLE)
+    return view
+
+
+class Room:
+    """A buffer that one thread uses over and over, so that it stays in that core's cache.
+
+    It grows as needed, and goes back to the system with its last view.
+    """
+
+    def __init__(self) -> None:
+        self.view = memoryview(b"")
+        self.address = 0
+
+    def reserve(self, size: int, keep: int = 0) -> memoryview:
+        """Its first `size` bytes. If it has to grow, only the first `keep` are kept."""
+        if size > len(self.view):
+            grown = memoryview(mmap.mmap(-1, size + -size % mmap.PAGESIZE, mmap.MAP_PRIVATE))
+            grown[:keep] = self.view[:keep]
+            self.view, self.address = grown, pointer(grown)
+        return self.view[:size]

@@ -1,12 +1,10 @@
 """Reading a stripe from another agent."""
 
 from collections.abc import Callable, Sequence
-from itertools import islice
 
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import MAX_TABLE_BYTES, Frame, Kind, ProtocolError
-from weightline.transfer.packing import unpack
+from weightline.transfer.frames import Kind, ProtocolError
 from weightline.transfer.source import Answer, Delivery, runs
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import (
@@ -37,17 +35,14 @@ class PeerSource:
         cancelled: Callable[[], bool],
     ) -> None:
         self._stripe = stripe
-        self._codec = context.codec
         self._inbound = context.inbound
         self._run_bytes = 0
-        self._most_bytes = MAX_MESSAGE_BYTES
-        """The longest run that the peer has been allowed."""
         self._stream = context.streams.connect(peer, timeout_s, cancelled)
         try:
             if self._stream.peer.credential in context.revoked:
                 raise PermissionError("its credential is revoked")
             self._stream.send(
-                [frame_of(Hello(context.config.rack, self._codec.name if self._codec else None))]
+                [frame_of(Hello(context.config.rack, context.codec.name if context.codec else None))]
             )
         except OSError:
             self.close()
@@ -68,19 +63,16 @@ class PeerSource:
             file, first = run[0].file.entry, run[0]
             # This peer was chosen for one stripe. For others it may be waiting on us, so they must not block.
             blocking = first.stripe == self._stripe
-            joined_bytes = (
-                run_bytes - run_bytes % file.chunk_bytes if run_bytes >= 2 * file.chunk_bytes else 0
-            )
-            self._most_bytes = max(self._most_bytes, joined_bytes)
+            longest = run_bytes if run_bytes >= 2 * file.chunk_bytes else 0
             frames.append(
-                frame_of(ChunkRequest(file.digest, first.chunk, len(run), awaited, blocking, joined_bytes))
+                frame_of(ChunkRequest(file.digest, first.chunk, len(run), awaited, blocking, longest))
             )
         self._stream.send(frames)
 
     def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
-        """One frame, whose length was bounded when its chunks were asked for."""
+        """One frame. The mover takes the chunks that follow it from the connection."""
         before = self._stream.received_bytes
-        frame = self._stream.receive(max(asked[0].size, self._most_bytes) + MAX_TABLE_BYTES, KEEPALIVE_S)
+        frame = self._stream.receive(max(asked[0].size, MAX_MESSAGE_BYTES), KEEPALIVE_S)
         arrived_bytes = self._stream.received_bytes - before
         if frame is None:
             return Delivery((), arrived_bytes)
@@ -90,17 +82,10 @@ class PeerSource:
             return Delivery((), arrived_bytes, frame.starved_s, message)
         if frame.kind == Kind.NOT_AVAILABLE and asked[0].stripe != self._stripe:
             return Delivery([Answer(None, 0)], arrived_bytes, frame.starved_s)
-        if frame.kind == Kind.PIECE and len(frame.body) == asked[0].size:
-            frame = Frame(Kind.PIECES, frame.body, frame.starved_s, (len(frame.body),))
-        elif frame.kind != Kind.PIECES:
+        if frame.kind != Kind.PIECE or (size := len(frame.body)) > asked[0].size:
             raise ProtocolError(f"unexpected frame of kind {frame.kind} and {len(frame.body)} bytes")
-        plain_sizes = [piece.size for piece in islice(asked, len(frame.sizes))]
-        if len(plain_sizes) < len(frame.sizes) or sum(plain_sizes) > max(asked[0].size, self._most_bytes):
-            raise ProtocolError("it sent more than was asked for")
-        answers = [*map(Answer, unpack(frame, plain_sizes, self._codec), frame.sizes)]
-        # An agent of 0.3.0 has not tried to pack them.
         return Delivery(
-            answers, arrived_bytes, frame.starved_s, None, frame if self._stream.is_current else None
+            [Answer(frame.body, size)], arrived_bytes, frame.starved_s, None, self._stream.inflow()
         )
 
     def complain(self, piece: Piece) -> None:

@@ -1,30 +1,50 @@
-// Moves a frame between a socket or a file and memory in one call, so that Python gives up the GIL once.
-// Of the protocol it knows only where a header keeps the body's length. native.py declares the same interface.
-//
-// The socket must not block. Failures are returned as negative error numbers.
+// The functions that pump.h describes.
 
 #define _GNU_SOURCE
+#include "pump.h"
+
+#include <arpa/inet.h>
 #include <errno.h>
-#include <fcntl.h>
 #include <poll.h>
-#include <stdint.h>
+#include <stdbool.h>
+#include <string.h>
+#include <sys/auxv.h>
 #include <sys/socket.h>
-#include <time.h>
-#include <unistd.h>
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
+#include "codec.h"
 
 enum {
-    HEADER_BYTES = 9,
     BATCH_BYTES = 512 * 1024,  // A reader sleeps until this much has come, since waking it is costly,
     BATCH_MS = 20,             // but no longer than this.
 };
 
+void cipher_seal(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
+bool cipher_open(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
+
+// Whether this processor has the instructions that hatch_build.py compiles cipher.zig for.
+int64_t pump_can_seal(void) {
+#if defined(__x86_64__)
+    unsigned a, b, c, d;
+    return codec_fastest() >= CODEC_AVX2 && __get_cpuid(1, &a, &b, &c, &d) && c & bit_AES;
+#elif defined(__aarch64__)
+    return !!(getauxval(AT_HWCAP) & HWCAP_AES);
+#else
+    return 0;
+#endif
+}
+
 static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 
-static int64_t now_ms(void) {
+int64_t pump_clock_ns(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
 }
+
+static int64_t now_ms(void) { return pump_clock_ns(CLOCK_MONOTONIC) / 1000000; }
 
 static int wait_for(int socket, short event, int64_t deadline_ms) {
     struct pollfd polled = {.fd = socket, .events = event};
@@ -39,67 +59,88 @@ static int wait_for_bytes(int socket, int count, int64_t deadline_ms) {
     return wait_for(socket, POLLIN, deadline_ms);
 }
 
-static int64_t frame_bytes(const uint8_t *header, int tag_bytes) {
-    return HEADER_BYTES + tag_bytes + ((int64_t)header[1] << 24 | header[2] << 16 | header[3] << 8 | header[4]);
+static uint32_t read_word(const uint8_t *at) {
+    uint32_t word;
+    memcpy(&word, at, sizeof word);
+    return ntohl(word);
 }
 
-// `into` holds the first `filled` bytes of a frame. Reads the rest, and returns how many bytes it then holds.
-// It returns early, with the frame unfinished, after `wait_ms` or if the frame exceeds `capacity`.
-int64_t pump_receive(int socket, uint8_t *into, int64_t filled, int64_t capacity, int tag_bytes, int wait_ms) {
+static void write_word(uint8_t *at, uint32_t word) {
+    word = htonl(word);
+    memcpy(at, &word, sizeof word);
+}
+
+typedef union {
+    float seconds;
+    uint32_t word;
+} Time;
+
+int64_t pump_body_bytes(const Flow *flow) { return read_word(flow->bytes + 1); }
+
+float pump_starved_s(const Flow *flow) { return (Time){.word = read_word(flow->bytes + 5)}.seconds; }
+
+// Where the header ends, or once that is here, the frame.
+static int64_t frame_end(const Flow *flow) {
+    return HEADER_BYTES + (flow->done < HEADER_BYTES ? 0 : pump_body_bytes(flow) + flow->tag_bytes);
+}
+
+static int64_t receive_bytes(Flow *flow, int64_t wait_ms) {
     int64_t deadline_ms = now_ms() + wait_ms, end;
-    while (filled < (end = filled < HEADER_BYTES ? HEADER_BYTES : frame_bytes(into, tag_bytes))) {
-        if (end > capacity) return filled;
-        ssize_t got = recv(socket, into + filled, end - filled, 0);
+    while (flow->done < (end = frame_end(flow)) && end <= flow->capacity) {
+        ssize_t got = recv(flow->socket, flow->bytes + flow->done, end - flow->done, 0);
         if (got > 0) {
-            filled += got;
+            flow->done += got;
             continue;
         }
         if (got == 0) return -ECONNRESET;
         if (errno != EAGAIN) return -errno;
-        if (now_ms() >= deadline_ms) return filled;
-        int batch = least(end - filled, BATCH_BYTES);
-        if (filled && !wait_for_bytes(socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
-        int error = wait_for_bytes(socket, 1, deadline_ms);
+        if (now_ms() >= deadline_ms) return 0;
+        int batch = least(end - flow->done, BATCH_BYTES);
+        if (flow->done && !wait_for_bytes(flow->socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
+        int error = wait_for_bytes(flow->socket, 1, deadline_ms);
         if (error && error != -ETIMEDOUT) return error;
     }
-    return filled;
+    return 0;
 }
 
-static int send_all(int socket, const uint8_t *from, int64_t count, int flags, int timeout_ms) {
-    while (count) {
-        ssize_t sent = send(socket, from, count, flags | MSG_NOSIGNAL);
+int64_t pump_receive(Flow *flow, int64_t wait_ms) {
+    if (flow->error || flow->end) return flow->error;
+    int64_t before = flow->done;
+    flow->error = flow->move ? flow->move(wait_ms) : receive_bytes(flow, wait_ms);
+    flow->total_bytes += flow->done - before;
+    if (flow->error || flow->done < frame_end(flow)) return flow->error;
+    if (flow->tag_bytes && !cipher_open(flow->key, flow->frames++, flow->bytes, HEADER_BYTES, pump_body_bytes(flow)))
+        return flow->error = -EBADMSG;
+    flow->end = flow->done;
+    return 0;
+}
+
+int64_t pump_queue(Flow *flow, int64_t kind, int64_t body_bytes, float starved_s) {
+    uint8_t *frame = flow->bytes + flow->end;
+    frame[0] = kind;
+    write_word(frame + 1, body_bytes);
+    write_word(frame + 5, (Time){.seconds = starved_s}.word);
+    if (flow->tag_bytes) cipher_seal(flow->key, flow->frames++, frame, HEADER_BYTES, body_bytes);
+    return flow->end += HEADER_BYTES + body_bytes + flow->tag_bytes;
+}
+
+static int64_t send_bytes(Flow *flow, int64_t timeout_ms) {
+    while (flow->done < flow->end) {
+        ssize_t sent = send(flow->socket, flow->bytes + flow->done, flow->end - flow->done, MSG_NOSIGNAL);
         if (sent < 0) {
-            int error = errno == EAGAIN ? wait_for(socket, POLLOUT, now_ms() + timeout_ms) : -errno;
+            int error = errno == EAGAIN ? wait_for(flow->socket, POLLOUT, now_ms() + timeout_ms) : -errno;
             if (error) return error;
         } else {
-            from += sent;
-            count -= sent;
+            flow->done += sent;
         }
     }
     return 0;
 }
 
-// Sends `head` and then `body`. Gives up if the other end takes nothing for `timeout_ms`.
-int64_t pump_send(int socket, const uint8_t *head, int64_t head_bytes, const uint8_t *body, int64_t body_bytes,
-                  int timeout_ms) {
-    int error = send_all(socket, head, head_bytes, body_bytes ? MSG_MORE : 0, timeout_ms);
-    return error ? error : send_all(socket, body, body_bytes, 0, timeout_ms);
-}
-
-// Opens a file, reads from it and closes it. Returns how many bytes were read.
-int64_t pump_read(const char *path, uint8_t *into, int64_t count, int64_t offset) {
-    int file = open(path, O_RDONLY | O_CLOEXEC);
-    if (file < 0) return -errno;
-    int64_t got = pread(file, into, count, offset);
-    if (got < 0) got = -errno;
-    close(file);
-    return got;
-}
-
-// This thread's processor time. Reading it makes the kernel notice that a time slice is over, so a thread that
-// read it through Python would often be put off its core while it held the GIL.
-int64_t pump_thread_ns(void) {
-    struct timespec used;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return used.tv_sec * 1000000000 + used.tv_nsec;
+int64_t pump_send(Flow *flow, int64_t timeout_ms) {
+    if (flow->error) return flow->error;
+    int64_t error = flow->move ? flow->move(timeout_ms) : send_bytes(flow, timeout_ms);
+    if (!error) flow->done = flow->end = 0;
+    if (error != -ETIMEDOUT) flow->error = error;
+    return error;
 }

@@ -1,46 +1,86 @@
-"""Frames straight over a socket, moved by pump.c."""
+"""One direction of a connection, whose frames pump.c moves, seals and opens."""
 
+import ctypes
 import errno
 import math
 import os
 import socket
+from collections.abc import Callable
+from functools import partial
 
-from weightline.common.chunks import Buffer
-from weightline.transfer.native import library, pointer
+from weightline.transfer.frames import HEADER, KEY_BYTES, TAG_BYTES, Frame, ProtocolError
+from weightline.transfer.native import Room, library
 
-
-class Pump:
-    """The transport between current agents. The socket must not block, and the caller owns it."""
-
-    def __init__(self, connection: socket.socket, tag_bytes: int) -> None:
-        self._native = library()
-        self._socket = connection
-        self._tag_bytes = tag_bytes
-
-    def receive(self, into: memoryview, filled: int, wait_s: float) -> int:
-        buffer = pointer(into), filled, len(into)
-        wait_ms = math.ceil(wait_s * 1000)
-        return _checked(self._native.pump_receive(self._socket.fileno(), *buffer, self._tag_bytes, wait_ms))
-
-    def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None:
-        buffers = pointer(head), len(head), pointer(body), len(body)
-        _checked(self._native.pump_send(self._socket.fileno(), *buffers, math.ceil(timeout_s * 1000)))
+_INTEGERS = "socket move tag_bytes bytes capacity end done total_bytes frames error"
+_Move = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_int64)
+_LEAD_BYTES = 64 - HEADER.size
+"""Left unused, so that a frame's body begins on a cache line."""
 
 
-def read_file(path: str, into: memoryview, offset: int) -> int:
-    """Like `os.preadv`, but it also opens and closes the file."""
-    while (count := library().pump_read(os.fsencode(path), pointer(into), len(into), offset)) == -errno.EINTR:
-        pass
-    if count < 0:
-        raise OSError(-count, os.strerror(-count), path)
-    return int(count)
+class Flow(ctypes.Structure):
+    """pump.h describes the fields. Every failure is an OSError."""
 
+    _fields_ = [*((name, ctypes.c_int64) for name in _INTEGERS.split()), ("key", ctypes.c_ubyte * KEY_BYTES)]
+    tag_bytes: int
+    capacity: int
+    end: int
+    done: int
+    total_bytes: int
 
-def _checked(result: int) -> int:
-    if result == -errno.ETIMEDOUT:
-        raise TimeoutError("timed out")
-    if result == -errno.ECONNRESET:
-        raise ConnectionResetError("the connection was closed")
-    if result < 0:
-        raise OSError(-result, os.strerror(-result))
-    return result
+    def __init__(self, connection: socket.socket) -> None:
+        super().__init__(connection.fileno())
+        self.address = ctypes.addressof(self)
+        self.buffer = memoryview(b"")
+        self._room = Room()
+        self._move: object = None
+        self._failure: OSError | None = None
+
+    def seal_with(self, key: bytes) -> None:
+        self.key[:], self.tag_bytes = key, TAG_BYTES
+
+    def move_with(self, move: Callable[["Flow", float], None]) -> None:
+        """Instead of the socket. `move` does the work of `receive_bytes` or `send_bytes` in pump.c."""
+        self._move = callback = _Move(partial(self._call, move))
+        self.move = ctypes.cast(callback, ctypes.c_void_p).value
+
+    def make_room(self, body_bytes: int) -> None:
+        """For one more frame, after any that are queued."""
+        if (size := self.end + HEADER.size + body_bytes + self.tag_bytes) > self.capacity:
+            keep = _LEAD_BYTES + self.capacity if self.end or self.done else 0
+            self._room.reserve(_LEAD_BYTES + size, keep)
+            self.buffer = self._room.view[_LEAD_BYTES:]
+            self.bytes, self.capacity = self._room.address + _LEAD_BYTES, len(self.buffer)
+
+    def receive(self, wait_s: float) -> None:
+        self._check(library().pump_receive(self.address, math.ceil(wait_s * 1000)))
+
+    def queue(self, frame: Frame) -> None:
+        self.make_room(size := len(frame.body))
+        self.buffer[self.end + HEADER.size :][:size] = frame.body
+        library(keep_gil=True).pump_queue(self.address, frame.kind, size, frame.starved_s)
+
+    def send(self, timeout_s: float) -> None:
+        self._check(library().pump_send(self.address, math.ceil(timeout_s * 1000)))
+
+    def close(self) -> None:
+        self.socket, self.move, self._move, self.error = -1, 0, None, -errno.ECONNABORTED
+
+    def _call(self, move: Callable[["Flow", float], None], wait_ms: int) -> int:
+        try:
+            move(self, wait_ms / 1000)
+        except TimeoutError:
+            return -errno.ETIMEDOUT
+        except OSError as error:
+            self._failure = error
+            return -errno.EPROTO
+        return 0
+
+    def _check(self, result: int) -> None:
+        if result == -errno.ETIMEDOUT:
+            raise TimeoutError("timed out")
+        if result == -errno.ECONNRESET:
+            raise ConnectionResetError("the connection was closed")
+        if result == -errno.EBADMSG:
+            raise ProtocolError("a frame was changed on its way")
+        if result < 0:
+            raise self._failure or OSError(-result, os.strerror(-result))

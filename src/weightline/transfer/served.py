@@ -33,18 +33,18 @@ class ServedFiles:
             return whole
         arriving = self._arriving.get(digest, ())
         for file in arriving[1:]:
-            if CHUNK_LIST <= index < file.chunk_count and file.offers(index, packed=True):
+            if CHUNK_LIST <= index < file.chunk_count and file.holds(index):
                 return file
         return arriving[0] if arriving else None
 
-    def wait_for(self, digest: str, index: int, timeout_s: float, *, packed: bool) -> None:
+    def wait_for(self, digest: str, index: int, timeout_s: float) -> None:
         """Returns once the piece may be on offer, or at the timeout."""
         key = (digest, index)
         waiter = threading.Lock()
         waiter.acquire()
         with self._lock:
             file = self.find(digest, index)
-            if file and index < file.chunk_count and file.offers(index, packed=packed):
+            if file and index < file.chunk_count and file.holds(index):
                 return
             waiters = self._waiting.setdefault(key, [])
             waiters.append(waiter)

@@ -9,11 +9,11 @@ from weightline.common.config import AgentConfig
 from weightline.net.network import Network
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
+from weightline.transfer.codec import FloatCodec
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import SPARE
 from weightline.transfer.fetch import Fetch
 from weightline.transfer.files import Handle, StoredFile
-from weightline.transfer.packing import Codec
 from weightline.transfer.upload import Uploads
 
 __all__ = ["Fetch", "Transfers"]
@@ -22,7 +22,7 @@ __all__ = ["Fetch", "Transfers"]
 class Transfers:
     """Serves this machine's files to peers and fetches the ones that it lacks. Use it from the event loop."""
 
-    def __init__(self, config: AgentConfig, network: Network, codec: Codec | None = None) -> None:
+    def __init__(self, config: AgentConfig, network: Network, codec: FloatCodec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
         """An offered file was found wrong, and is no longer offered."""
         self.context = TransferContext(config, network, codec)

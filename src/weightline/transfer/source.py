@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 from weightline.common.chunks import Buffer
-from weightline.transfer.frames import Frame
+from weightline.transfer.pump import Flow
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
@@ -13,7 +13,7 @@ class Answer(NamedTuple):
     """To the request for one piece."""
 
     data: Buffer | None
-    """Its plain bytes, not yet checked, or None if the source does not have them."""
+    """Its bytes, not yet checked, or None if the source does not have them. If too few, they are packed."""
     wire_bytes: int
 
 
@@ -26,8 +26,8 @@ class Delivery(NamedTuple):
     """Everything that crossed the link, including parts of pieces that are still to be answered."""
     starved_s: float = 0.0
     keepalive: Keepalive | None = None
-    frame: Frame | None = None
-    """The answers as a peer sent them, if they can be forwarded in that form. It stays valid."""
+    following: Flow | None = None
+    """The connection, if its next chunks may be taken straight from it."""
 
 
 class Source(Protocol):

@@ -6,27 +6,17 @@ import struct
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Protocol
 
 from OpenSSL.SSL import Context
 
-from weightline.common.chunks import Buffer
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.plans import Peer
-from weightline.transfer import buffers, native, pump, tls
+from weightline.transfer import native, tls
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.dialing import dial
-from weightline.transfer.frames import (
-    HEADER,
-    TAG_BYTES,
-    Frame,
-    FrameCipher,
-    Kind,
-    ProtocolError,
-    head_of,
-    read_table,
-)
+from weightline.transfer.frames import HEADER, Frame, ProtocolError
+from weightline.transfer.pump import Flow
 
 QUEUE_S = 0.08
 """How much of its share a stripe may have in flight, as a time.
@@ -40,7 +30,6 @@ MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
-_NOTHING = memoryview(b"")
 _TLS_RECORD = 0x17
 """The first byte of an encrypted TLS alert. No frame is of that kind."""
 
@@ -49,36 +38,22 @@ class UnreachableError(ConnectionError):
     """A peer's address leads nowhere, or to somebody else."""
 
 
-class Transport(Protocol):
-    """Moves the bytes of frames. pump.c describes both calls."""
-
-    def receive(self, into: memoryview, filled: int, wait_s: float) -> int: ...
-
-    def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None: ...
-
-
 class Stream:
     """One connection. Every failure is an OSError."""
 
     peer: Identity
-    is_current = False
-    """The other end is newer than 0.3.0."""
-    _transport: Transport
 
     def __init__(self, connection: socket.socket, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
-        self.received_bytes = 0
-        """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
         self._socket = connection
         self._aborted = self._limited = False
-        self._sealer: FrameCipher | None = None
-        self._opener: FrameCipher | None = None
-        self._tag_bytes = self._filled = 0
-        self._incoming = _NOTHING
-        """The frame that is arriving, of which `_filled` bytes are here."""
-        self._outgoing: list[tuple[bytes, Buffer]] = []
-        self._buffer_pool: object = buffers.shared_pool()
+        self._inflow, self._outflow = Flow(connection), Flow(connection)
+
+    @property
+    def received_bytes(self) -> int:
+        """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
+        return self._inflow.total_bytes
 
     def authenticate(self, context: Context, *, client: bool) -> None:
         self._check_open()
@@ -89,42 +64,39 @@ class Stream:
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
         if session.protocol == tls.SEALED:
-            self._sealer, self._opener = session.ciphers()
-            self._tag_bytes = TAG_BYTES
-        self.is_current = bool(session.protocol)
-        self._transport = pump.Pump(self._socket, self._tag_bytes) if session.protocol else session
+            for flow, key in zip((self._outflow, self._inflow), session.keys(), strict=True):
+                flow.seal_with(key)
+        elif not session.protocol:
+            self._inflow.move_with(session.receive)
+            self._outflow.move_with(session.send)
 
     def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
-        """The next frame, or None after `wait_s`."""
+        """The next frame, or None after `wait_s`. Its body is valid until more is received."""
         self._check_open()
-        overhead = HEADER.size + self._tag_bytes
-        if len(self._incoming) < max_body_bytes + overhead:
-            begun, self._incoming = self._incoming[: self._filled], buffers.take(max_body_bytes + overhead)
-            self._incoming[: len(begun)] = begun
-        filled = self._transport.receive(self._incoming, self._filled, wait_s)
-        self.received_bytes += filled - self._filled
-        self._filled = filled
-        if filled < HEADER.size:
+        flow = self._inflow
+        if not flow.end:
+            flow.make_room(max_body_bytes)
+            flow.receive(wait_s)
+        if flow.done < HEADER.size:
             return None
-        kind, size, starved_s = HEADER.unpack_from(self._incoming)
+        kind, size, starved_s = HEADER.unpack_from(flow.buffer)
         if kind == _TLS_RECORD:
             raise PermissionError("it refused this machine's certificate")
         if size > max_body_bytes:
             raise ProtocolError(f"unexpected frame of kind {kind} and {size} bytes")
-        if filled < size + overhead:
+        if not flow.end:
             return None
-        whole = self._incoming[:filled]
-        if not self._opener and filled < len(self._incoming) // 4:
-            # The ring may keep the body for long, and with it the whole buffer.
-            whole = buffers.take(filled)
-            whole[:] = self._incoming[:filled]
-        self._incoming, self._filled = _NOTHING, 0
-        sizes, table_bytes = read_table(whole[HEADER.size :][:size]) if kind == Kind.PIECES else ((), 0)
-        head, body = whole[: HEADER.size + table_bytes], whole[HEADER.size + table_bytes :]
-        if self._opener:
-            sealed, body = body, buffers.take(size - table_bytes)
-            self._opener.open(head, sealed, body)
-        return Frame(kind, body, starved_s, sizes)
+        flow.end = flow.done = 0
+        return Frame(kind, flow.buffer[HEADER.size :][:size], starved_s)
+
+    def inflow(self) -> Flow:
+        """For a run that goes on receiving after the last frame."""
+        return self._inflow
+
+    def outflow(self) -> Flow:
+        """For a run of chunks, which `flush` must follow."""
+        self.flush()
+        return self._outflow
 
     def receive_one(self, max_body_bytes: int) -> Frame:
         """Raises TimeoutError unless a whole frame comes within the timeout."""
@@ -135,32 +107,15 @@ class Stream:
         raise TimeoutError("timed out")
 
     def send(self, frames: Sequence[Frame]) -> None:
-        self.queue(frames)
+        for frame in frames:
+            self._outflow.queue(frame)
         self.flush()
 
-    def queue(self, frames: Sequence[Frame]) -> None:
-        """Seals them, so the caller can let go of their memory before it waits for a slow peer."""
-        parts = [(head_of(frame), frame.body) for frame in frames]
-        if self._sealer is None:
-            self._outgoing += parts
-            return
-        sealed, at = buffers.take(sum(len(head) + len(body) + TAG_BYTES for head, body in parts)), 0
-        for head, body in parts:
-            start = at + len(head)
-            sealed[at:start] = head
-            at = start + len(body) + TAG_BYTES
-            self._sealer.seal(head, body, sealed[start:at])
-        self._outgoing.append((b"", sealed))
-
-    def flush(self) -> int:
-        """Sends what is queued, and returns about how many bytes that was."""
+    def flush(self) -> None:
+        """Sends what is queued."""
         self._check_open()
-        count = 0
-        while self._outgoing:
-            head, body = self._outgoing.pop(0)
-            self._transport.send(head, body, self.timeout_s)
-            count += len(body)
-        return count
+        if self._outflow.end:
+            self._outflow.send(self.timeout_s)
 
     def avoid_bbr(self) -> None:
         """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
@@ -190,7 +145,8 @@ class Stream:
 
     def close(self) -> None:
         self._aborted = True
-        self._incoming, self._outgoing, self._buffer_pool = _NOTHING, [], None
+        self._inflow.close()
+        self._outflow.close()
         self._socket.close()
 
     def _round_trip_s(self) -> float:

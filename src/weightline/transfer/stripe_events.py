@@ -1,7 +1,7 @@
 """What a `StripeMachine` is told, and what it answers."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Reason
@@ -41,7 +41,7 @@ class Opened:
 class Received:
     """The outcome of a `Read`."""
 
-    kept: Sequence[bool] = ()
+    kept: list[bool] = field(default_factory=list)
     """For the oldest pieces asked for: whether each is now stored, or was not available."""
     wrong: bool = False
     """The piece after those failed its hash."""

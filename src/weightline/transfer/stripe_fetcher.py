@@ -24,6 +24,8 @@ from weightline.transfer.stripe_machine import StripeMachine
 log = logging.getLogger(__name__)
 
 OBSERVE_S = 0.1
+RUN_S = 0.05
+"""A run ends after this long, in case the source has slowed down."""
 TURN_S = (2.0, 64.0)
 """How long to keep a thread that others wait for. It doubles while turns bring nothing."""
 
@@ -49,11 +51,11 @@ class StripeFetcher:
         self._stripe = stripe
         self._stop = stop
         self._observe = observe
-        self._mover = Mover(context, copy, stripe, stop)
         self._planned = route.peers[:1]
         self._news: deque[events.Event] = deque()
         self._wake = threading.Event()
         self._source: Source | None = None
+        self._mover: Mover | None = None
         self._interrupted = False
         self._observe_at = 0.0
         self._run_bytes = 0
@@ -147,6 +149,8 @@ class StripeFetcher:
                 self._source = OriginSource(self._context.origin_reader)
         except OSError as error:
             return self._failure(error)
+        rack = action.source.rack if isinstance(action.source, Peer) else None
+        self._mover = Mover(self._context, self._copy, rack, self._stop)
         self._context.inbound.readers.add(self)
         return events.Opened()
 
@@ -157,29 +161,35 @@ class StripeFetcher:
         return PeerSource(self._context, peer, self._stripe, timeout_s, cancelled)
 
     def _read(self, action: events.Read) -> events.Event:
-        source, reading = self._source, self.machine.reading
-        assert source is not None
-        if self._interrupted:
-            return events.Interrupted()
-        try:
-            if action.new:
-                source.ask(action.new, action.window_bytes, self.awaited)
-            began_at = time.monotonic()
-            delivery = source.receive(action.asked, self._run_bytes)
-        except WeightlineError as error:
-            return events.OriginFailed(error.reason)
-        except OSError as error:
-            if not isinstance(reading, Peer) and not is_shortage(error):
-                raise
-            return self._failure(error)
-        self._context.cores.charge(delivery.arrived_bytes)
-        rack = reading.rack if isinstance(reading, Peer) else None
-        try:
-            return self._mover.store(delivery, action.asked, rack, time.monotonic() - began_at)
-        except OSError as error:
-            if not is_shortage(error):
-                raise
-            return self._failure(error)
+        """Takes several deliveries on a fast link, since a step of the machine costs more than one does."""
+        source, mover, tally = self._source, self._mover, events.Received()
+        assert source and mover
+        new, asked, ends_at = action.new, [*action.asked], time.monotonic() + RUN_S
+        while not self._interrupted:
+            try:
+                if new:
+                    source.ask(new, action.window_bytes, self.awaited)
+                began_at = time.monotonic()
+                delivery = source.receive(asked, self._run_bytes)
+            except WeightlineError as error:
+                return events.OriginFailed(error.reason)
+            except OSError as error:
+                if not isinstance(self.machine.reading, Peer) and not is_shortage(error):
+                    raise
+                return self._failure(error)
+            tally.waited_s += (now := time.monotonic()) - began_at
+            settled = len(tally.kept)
+            try:
+                mover.store(delivery, asked, self._run_bytes, tally)
+            except OSError as error:
+                if not is_shortage(error):
+                    raise
+                return self._failure(error)
+            new, asked = (), asked[len(tally.kept) - settled :]
+            goes_on = delivery.answers and asked and not tally.wrong
+            if not goes_on or tally.wire_bytes + asked[0].size > self._run_bytes or now > ends_at:
+                return tally
+        return events.Interrupted()
 
     def _failure(self, error: OSError) -> events.Event:
         if is_shortage(error):
@@ -188,6 +198,6 @@ class StripeFetcher:
 
     def _close(self) -> None:
         if source := self._source:
-            self._source = None
+            self._source = self._mover = None
             self._context.inbound.readers.discard(self)
             source.close()

@@ -1,7 +1,8 @@
 """The mutual TLS 1.3 handshake between agents, which also settles how frames travel afterwards.
 
 Current agents then leave TLS and seal whole frames with keys exported from it, since TLS costs a call for
-every 16 KiB record. An agent of 0.3.0 names no protocol in the handshake, and gets its frames in TLS records.
+every 16 KiB record. An agent that is older, or whose processor cannot seal, names no such protocol in the
+handshake, and gets its frames in TLS records.
 """
 
 import errno
@@ -16,12 +17,13 @@ from typing import TypeVar
 from cryptography.x509 import NameOID
 from OpenSSL import SSL
 
-from weightline.common.chunks import Buffer
 from weightline.net.pki.identity import Credentials, Identity, Role
-from weightline.transfer.frames import HEADER, KEY_BYTES, FrameCipher
+from weightline.transfer.frames import HEADER, KEY_BYTES
+from weightline.transfer.native import library
+from weightline.transfer.pump import Flow
 
-SEALED = b"weightline-sealed/1"
-PLAIN = b"weightline-plain/1"
+SEALED = b"weightline-sealed/2"
+PLAIN = b"weightline-plain/2"
 """Protocol names for ALPN. The handshake covers the choice, so nobody between the agents can change it."""
 CIPHER = b"TLS_AES_128_GCM_SHA256"
 RECORD_BYTES = 16 * 1024
@@ -34,7 +36,7 @@ T = TypeVar("T")
 
 def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
     """A node's credentials as they are on disk now, for both ends of a connection. Raises OSError."""
-    protocols = [SEALED] if encrypt else [PLAIN, SEALED]
+    protocols = [PLAIN] * (not encrypt) + [SEALED] * library().pump_can_seal()
     with _as_os_errors():
         context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
@@ -49,7 +51,8 @@ def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
         # The other end has the authority's certificate already, and parsing it again is costly.
         context.set_mode(_SSL_MODE_NO_AUTO_CHAIN)
-        context.set_alpn_protos(protocols)
+        if protocols:
+            context.set_alpn_protos(protocols)
         context.set_alpn_select_callback(
             lambda _, offered: next(
                 (each for each in protocols if each in offered), SSL.NO_OVERLAPPING_PROTOCOLS
@@ -61,7 +64,7 @@ def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
 class Session:
     """TLS on a socket that does not block, and that the caller owns. Raises OSError.
 
-    Its `receive` and `send` are the transport for an agent of 0.3.0.
+    Its `receive` and `send` move the frames of a connection that stays in TLS.
     """
 
     def __init__(self, context: SSL.Context, connection: socket.socket, *, client: bool) -> None:
@@ -87,27 +90,26 @@ class Session:
     def protocol(self) -> bytes:
         return self._tls.get_alpn_proto_negotiated()
 
-    def ciphers(self) -> tuple[FrameCipher, FrameCipher]:
-        """For what this end sends, and for what it receives. Call it once."""
+    def keys(self) -> tuple[bytes, bytes]:
+        """For what this end sends, and for what it receives."""
         keys = self._tls.export_keying_material(_EXPORTER_LABEL, 2 * KEY_BYTES)
-        clients, servers = FrameCipher(keys[:KEY_BYTES]), FrameCipher(keys[KEY_BYTES:])
+        clients, servers = keys[:KEY_BYTES], keys[KEY_BYTES:]
         return (clients, servers) if self._client else (servers, clients)
 
-    def receive(self, into: memoryview, filled: int, wait_s: float) -> int:
-        deadline = time.monotonic() + wait_s
+    def receive(self, flow: Flow, wait_s: float) -> None:
+        deadline, into = time.monotonic() + wait_s, flow.buffer
         while True:
-            end = HEADER.size + (HEADER.unpack_from(into)[1] if filled >= HEADER.size else 0)
-            if filled == end or end > len(into):
-                return filled
+            end = HEADER.size + (HEADER.unpack_from(into)[1] if flow.done >= HEADER.size else 0)
+            if flow.done == end or end > flow.capacity:
+                return
             try:
-                filled += self._retry(self._tls.recv_into, deadline, into[filled:end][:RECORD_BYTES])
+                flow.done += self._retry(self._tls.recv_into, deadline, into[flow.done : end][:RECORD_BYTES])
             except TimeoutError:
-                return filled
+                return
 
-    def send(self, head: Buffer, body: Buffer, timeout_s: float) -> None:
-        rest = memoryview(b"".join((head, body)))
-        while rest:
-            rest = rest[self._retry(self._tls.send, time.monotonic() + timeout_s, rest) :]
+    def send(self, flow: Flow, timeout_s: float) -> None:
+        while rest := flow.buffer[flow.done : flow.end]:
+            flow.done += self._retry(self._tls.send, time.monotonic() + timeout_s, rest)
 
     def _retry(self, call: Callable[..., T], deadline: float, *arguments: object) -> T:
         while True:

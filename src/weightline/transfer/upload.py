@@ -8,20 +8,20 @@ import time
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
-from itertools import takewhile
-
-from msgspec.structs import replace
+from typing import TypeVar
 
 from weightline.common import threads
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.transfer import buffers
+from weightline.transfer.chunks import Run
+from weightline.transfer.codec import Sampler
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import StoredFile
-from weightline.transfer.frames import ALL_RUNS_BYTES, MAX_PIECES, RUN_BYTES, Frame, Kind, ProtocolError
-from weightline.transfer.packing import Packer
+from weightline.transfer.frames import Frame, Kind, ProtocolError
+from weightline.transfer.link import MAX_RUN_BYTES
+from weightline.transfer.native import Room, fastest
 from weightline.transfer.stream import Stream
 from weightline.transfer.wire import (
     CHUNK_LIST,
@@ -32,7 +32,6 @@ from weightline.transfer.wire import (
     Hello,
     HelloReply,
     Keepalive,
-    Message,
     frame_of,
     message_in,
 )
@@ -40,7 +39,7 @@ from weightline.transfer.wire import (
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 96
-"""Each costs a thread and one frame of memory. A plan gives a machine one for each stripe of a version."""
+"""Each costs a thread and one or two chunks of memory. A plan gives a machine one for each stripe."""
 HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
@@ -49,6 +48,8 @@ _ABSENT = Keepalive(absent=True)
 _YIELDING = Keepalive(
     reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for")
 )
+
+T = TypeVar("T")
 
 
 class Uploads:
@@ -63,11 +64,6 @@ class Uploads:
         self._slots = threading.BoundedSemaphore(MAX_CONNECTIONS)
         self._streams: set[Stream] = set()
         self._accepting: asyncio.Task[None] | None = None
-
-    @property
-    def run_bytes(self) -> int:
-        """The longest run that one connection may send."""
-        return min(RUN_BYTES, ALL_RUNS_BYTES // max(len(self._streams), 1))
 
     def listen(self, address: str) -> None:
         try:
@@ -122,119 +118,96 @@ class Uploads:
 
 
 class Upload:
-    """One connection's conversation. It sends frames from the ring where it can, and otherwise from files."""
+    """One connection's conversation. Chunks come from the page cache, also those that have just arrived."""
 
     def __init__(self, uploads: Uploads, stream: Stream) -> None:
         self._uploads = uploads
         self._context = uploads.context
         self._stream = stream
         self._rack = ""
-        self._packer: Packer | None = None
-        self._next: Message | None = None
-        """A message that was read ahead."""
+        self._scratch = Room()
+        self._sampler: Sampler | None = None
+        """Set if the peer can unpack."""
         self._keepalive_at = self._refused_at = 0.0
         self._starved_s = 0.0
         self._is_tuned = False
 
     def run(self) -> None:
-        try:
-            while True:
-                message, self._next = self._next, None
-                match message or message_in(self._stream.receive_one(MAX_MESSAGE_BYTES)):
-                    case ChunkRequest() as request:
-                        self._serve(request)
-                    case Hello() as hello:
-                        self._greet(hello)
-                    case Complaint(digest, index):
-                        return self._check(digest, index)
-                    case other:
-                        raise ProtocolError(f"unexpected {other!r}")
-        finally:
-            self._context.ring.follow(self, None)
+        while True:
+            match message_in(self._stream.receive_one(MAX_MESSAGE_BYTES)):
+                case ChunkRequest() as request:
+                    self._serve(request)
+                case Hello() as hello:
+                    self._greet(hello)
+                case Complaint(digest, index):
+                    return self._check(digest, index)
+                case other:
+                    raise ProtocolError(f"unexpected {other!r}")
 
     def _greet(self, hello: Hello) -> None:
         self._rack, codec = hello.rack, self._context.codec
-        self._packer = Packer(codec) if codec and codec.name == hello.packed else None
+        self._sampler = Sampler() if codec and codec.name == hello.unpacks else None
         if hello.plain:
             self._stream.send([frame_of(HelloReply(plain=False))])
         self._stream.timeout_s = IDLE_S
 
     def _serve(self, request: ChunkRequest) -> None:
         # On a slow link that is not the agent's own cap, BBR may be keeping the queues short.
-        if not self._is_tuned and (request.run_bytes or self._context.outbound.is_capped):
+        if not self._is_tuned and (request.longest_run or self._context.outbound.is_capped):
             self._is_tuned = True
             self._stream.avoid_bbr()
-        index = request.first
-        while index < request.first + request.count:
+        index, end = request.first, request.first + request.count
+        while index < end:
             self._keepalive_at = time.monotonic() + KEEPALIVE_S
-            if file := self._wait_for(request, index):
-                run_chunks = min(
-                    min(request.run_bytes, self._uploads.run_bytes) // file.entry.chunk_bytes, MAX_PIECES
-                )
-                if index + run_chunks > request.first + request.count:
-                    request = self._extended(request)
-                end = min(index + max(run_chunks, 1), request.first + request.count, file.chunk_count)
-                index += self._queue_run(file, index, end if index != CHUNK_LIST else 0, request.awaited)
-            else:
-                self._stream.queue([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
+            if not (file := self._wait_for(request, index)):
+                self._stream.send([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
                 index += 1
-            self._context.cores.charge(self._stream.flush())
+                continue
+            if request.awaited:
+                self._uploads.awaited_at = time.monotonic()
+            if index == CHUNK_LIST:
+                chunk_list = self._reading(file, file.chunk_list_bytes)
+                self._pay(len(chunk_list), len(chunk_list))
+                self._stream.send([Frame(Kind.PIECE, chunk_list, self._take_starved_s())])
+                index += 1
+                continue
+            most = min(request.longest_run, MAX_RUN_BYTES) // file.entry.chunk_bytes
+            most, count = min(most, end - index, file.chunk_count - index), 1
+            while count < most and file.holds(index + count):
+                count += 1
+            index += self._send_run(file, index, count)
 
-    def _extended(self, request: ChunkRequest) -> ChunkRequest:
-        """Joins the next request to it, if that has come and continues it.
+    def _send_run(self, file: StoredFile, first: int, count: int) -> int:
+        """Returns how many chunks went, which is fewer if the peer is slow to take them."""
+        sampler = (
+            self._sampler if self._sampler and self._sampler.is_worth_trying(file.entry.digest) else None
+        )
+        run = Run(file.entry, first, count, fastest(), self._scratch if sampler else None)
+        # A cap is paid before the bytes pass. What packing leaves is a guess, corrected afterwards.
+        paid_bytes = round((run.end - run.offset) * (sampler.share if sampler else 1))
+        self._pay(paid_bytes, 0)
+        run.starved_s = self._take_starved_s()
+        self._reading(file, partial(file.send, run, self._stream.outflow()))
+        self._context.outbound.reserve(run.wire_bytes - paid_bytes, run.plain_bytes, self._rack)
+        if sampler:
+            sampler.tried(run.chunks, run.wire_bytes / run.plain_bytes)
+        self._stream.flush()
+        self._context.cores.charge(run.thread_ns)
+        return run.chunks
 
-        Runs would otherwise be cut at the ends of requests, and get shorter at every hop.
-        """
-        if self._next is None and (frame := self._stream.receive(MAX_MESSAGE_BYTES, 0)):
-            self._next = following = message_in(frame)
-            if isinstance(following, ChunkRequest) and request.first != CHUNK_LIST:
-                same = following.digest == request.digest and following.blocking == request.blocking
-                if same and following.first == request.first + request.count:
-                    self._next = None
-                    return replace(following, first=request.first, count=request.count + following.count)
-        return request
-
-    def _queue_run(self, file: StoredFile, first: int, end: int, awaited: bool) -> int:
-        """Queues that piece and as many of those before `end` as are at hand, and returns their number."""
-        if awaited:
-            self._uploads.awaited_at = time.monotonic()
-        if kept := file.kept(first, packed=self._packer is not None):
-            frame = kept.part(first, end)
-            if end >= kept.chunks.stop:
-                self._context.ring.taken(kept, self)
-        elif file.holds(first):
-            frame = self._frame_from_file(file, first, end)
-        else:
-            return 0  # It has left the ring and is about to be written.
-        count = len(frame.sizes)
-        plain_bytes = sum(map(file.piece_bytes, range(first, first + count)))
-        due = self._context.outbound.reserve(len(frame.body), plain_bytes, self._rack)
+    def _pay(self, wire_bytes: int, plain_bytes: int) -> None:
+        due = self._context.outbound.reserve(wire_bytes, plain_bytes, self._rack)
         while (now := time.monotonic()) < due:
             time.sleep(max(min(due, self._keepalive_at) - now, 0))
             if due > self._keepalive_at:
                 self._keep_alive(Keepalive())
-        kind = Kind.PIECE if count == 1 and len(frame.body) == plain_bytes else Kind.PIECES
-        self._stream.queue([Frame(kind, frame.body, self._take_starved_s(), frame.sizes)])
-        return count
-
-    def _frame_from_file(self, file: StoredFile, first: int, end: int) -> Frame:
-        sizes = [*map(file.piece_bytes, takewhile(file.holds, range(first, end)))]
-        plain, step = self._read(file, first, sum(sizes)), file.entry.chunk_bytes
-        if self._packer and first != CHUNK_LIST:
-            chunks = [plain[at : at + step] for at in range(0, len(plain), step)]
-            if packed := self._packer.pack(file.entry.digest, chunks):
-                return packed
-        return Frame(Kind.PIECES, plain, 0.0, sizes)
 
     def _wait_for(self, request: ChunkRequest, index: int) -> StoredFile | None:
-        packed = self._packer is not None
         while True:
             now = time.monotonic()
             file = self._find(request.digest, index)
             yielding = not request.awaited and now < self._uploads.awaited_at + KEEPALIVE_S
-            if file and file.stripe_of and request.blocking:
-                self._context.ring.follow(self, file.stripe_of(index))
-            if file and file.offers(index, packed=packed) and not yielding:
+            if file and file.holds(index) and not yielding:
                 return file
             if not request.blocking and (now >= self._keepalive_at or now < self._refused_at + PIPELINED_S):
                 self._refused_at = now
@@ -244,7 +217,7 @@ class Upload:
             if yielding:
                 time.sleep(KEEPALIVE_S)
             else:
-                self._context.served.wait_for(request.digest, index, self._keepalive_at - now, packed=packed)
+                self._context.served.wait_for(request.digest, index, self._keepalive_at - now)
             self._starved_s += time.monotonic() - now
 
     def _find(self, digest: str, index: int) -> StoredFile | None:
@@ -261,13 +234,11 @@ class Upload:
         starved_s, self._starved_s = self._starved_s, 0.0
         return starved_s
 
-    def _read(self, file: StoredFile, first: int, size: int) -> memoryview:
-        """A shortage of descriptors is waited out, for as long as the peer stays."""
-        into = buffers.take(size)
+    def _reading(self, file: StoredFile, read: Callable[[], T]) -> T:
+        """A shortage of descriptors is waited out, while the peer stays. Other failures are damage."""
         while True:
             try:
-                file.read(first, into)
-                return into
+                return read()
             except OSError as error:
                 if not is_shortage(error):
                     self._uploads.on_damage(file)
@@ -280,6 +251,6 @@ class Upload:
         if not file or not file.holds(index):
             return
         for piece in (CHUNK_LIST, index):
-            if not file.matches(piece, self._read(file, piece, file.piece_bytes(piece))):
+            if not file.matches(piece, self._reading(file, partial(file.read, piece, self._scratch))):
                 self._uploads.on_damage(file)
                 return

@@ -19,7 +19,7 @@ MAX_MESSAGE_BYTES = 64 * 1024
 
 class Hello(Data, tag="hello"):
     rack: str
-    packed: str | None = None
+    unpacks: str | None = None
     """The name of the codec that the receiver can unpack."""
     plain: bool = False
     """An agent of 0.3.0 offers to leave TLS, and waits for a HelloReply."""
@@ -37,8 +37,8 @@ class ChunkRequest(Data, tag="want"):
     """Some start waits for these bytes."""
     blocking: bool = field(name="patient")
     """If not, a piece that does not come within KEEPALIVE_S is answered with NOT_AVAILABLE."""
-    run_bytes: int = 0
-    """Neighbouring chunks may be joined in one frame, up to this many plain bytes."""
+    longest_run: int = 0
+    """How many bytes may be sent between two looks at caps and priorities. On a slow link it is 0."""
 
 
 class Complaint(Data, tag="complaint"):

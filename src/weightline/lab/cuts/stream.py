@@ -12,7 +12,10 @@ from weightline.transfer.stream import Stream
 
 
 class SwitchedStream(Stream):
-    """It must override every method of `Stream` that moves bytes, or those would leak through a cut."""
+    """It must override every method of `Stream` that moves bytes, or those would leak through a cut.
+
+    A run of chunks that has begun is finished, as bytes that are already on a cable would arrive.
+    """
 
     def __init__(self, switch: PartitionSwitch, connection: socket.socket, timeout_s: float) -> None:
         super().__init__(connection, timeout_s)
@@ -33,9 +36,9 @@ class SwitchedStream(Stream):
         frame, self._undelivered = (frame, None) if self._switch.can_receive else (None, frame)
         return frame
 
-    def flush(self) -> int:
+    def flush(self) -> None:
         self._wait_until(lambda: self._switch.can_send)
-        return super().flush()
+        super().flush()
 
     def _wait_until(self, is_open: Callable[[], bool]) -> None:
         waited_s = 0.0

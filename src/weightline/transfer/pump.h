@@ -1,0 +1,40 @@
+// Moves frames between a connection and memory. frames.py has their format, and pump.py the same interface.
+//
+// The socket must not block. Failures are returned as negative error numbers.
+
+#include <stdint.h>
+#include <time.h>
+
+enum { HEADER_BYTES = 9, TAG_BYTES = 32, KEY_BYTES = 16, KIND_PIECE = 1 };
+
+// One direction of a connection, and the buffer that it fills or empties.
+typedef struct Flow {
+    int64_t socket;
+    int64_t (*move)(int64_t wait_ms);  // If set, it moves the bytes instead of the socket calls here.
+    int64_t tag_bytes;                 // 0 if frames are not sealed.
+    uint8_t *bytes;
+    int64_t capacity;
+    int64_t end;          // Where the queued frames end. When receiving, it is 0 until a frame is whole and open.
+    int64_t done;         // How much of the buffer has been sent or received.
+    int64_t total_bytes;  // Received since the connection was made.
+    int64_t frames;       // How many have been sealed or opened, which is the next one's nonce.
+    int64_t error;        // Every later call returns it too.
+    uint8_t key[KEY_BYTES];
+} Flow;
+
+// Reads the rest of a frame and opens it. Leaves it unfinished after `wait_ms`, or if it does not fit.
+// The caller sets `end` and `done` to 0 once it has used the frame.
+int64_t pump_receive(Flow *flow, int64_t wait_ms);
+
+// What the header of that frame says.
+int64_t pump_body_bytes(const Flow *flow);
+float pump_starved_s(const Flow *flow);
+
+// Adds a frame whose body the caller has put HEADER_BYTES after `end`, and seals it.
+int64_t pump_queue(Flow *flow, int64_t kind, int64_t body_bytes, float starved_s);
+
+// Sends what is queued, and empties the buffer. Returns -ETIMEDOUT if the other end takes nothing for `timeout_ms`,
+// after which it may be called again.
+int64_t pump_send(Flow *flow, int64_t timeout_ms);
+
+int64_t pump_clock_ns(clockid_t clock);
