@@ -56,6 +56,7 @@ def test_reads_units_and_paths_and_saves_what_it_read(tmp_path):
         ({"origin": '{ uri = "s3://b" }'}, "`origin.uri` is not a known key; did you mean `url`?"),
         ({"metrics_address": '"0.0.0.0:7411"'}, "plain HTTP is for loopback only"),
         ({"rack": "r0"}, "is not valid TOML"),
+        ({"rack": '\u00a0"r0"'}, "(at line 5, column 8); replace the no-break space"),
     ],
 )
 def test_errors_name_the_file_the_key_and_the_fix(tmp_path, changes, said):

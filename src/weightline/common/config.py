@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct, field, inspect
 
 from weightline.common.files import write_secret
+from weightline.common.syntax import slip_in_toml
 from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
@@ -88,6 +89,7 @@ class ControllerConfig(Config, kw_only=True):
     warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
     gate_file: FilePath | None = None
+    """Only a local cluster sets and reads this (lab/node.py)."""
     local: bool = False
     """Made by `weightline up`."""
 
@@ -141,6 +143,7 @@ class AgentConfig(Config, kw_only=True):
     rack_bytes_per_s: Size | None = None
     metrics_address: Address | None = None
     gate_file: FilePath | None = None
+    """Only a local cluster sets and reads this (lab/node.py)."""
     disk_fill: Annotated[float, Meta(gt=0, le=1)] | None = None
     """The store shrinks to keep its file system within this share of its size, others' files included."""
     pods_socket: FilePath | None = None
@@ -168,6 +171,7 @@ class OriginConfig(Config, kw_only=True):
     far: bool = False
     """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None
+    """Only a local cluster sets and reads this (lab/node.py)."""
     credentials: FilePath | None = None
     """With it the origin serves HTTPS."""
 
@@ -208,14 +212,16 @@ def refuse_plain_http(key: str, url: str) -> None:
 
 def load(path: Path | str, kind: type[T]) -> T:
     path = Path(path)
+    text = ""
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        table = tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise WeightlineError(Code.BAD_CONFIG, f"{path} is not UTF-8 text; save it as UTF-8") from None
     except ValueError as error:
-        raise WeightlineError(Code.BAD_CONFIG, f"{path} is not valid TOML: {error}") from None
+        message = f"{path} is not valid TOML: {error}{slip_in_toml(text, error)}"
+        raise WeightlineError(Code.BAD_CONFIG, message) from None
     try:
         return convert(table, kind, path.absolute().parent)
     except WeightlineError as error:

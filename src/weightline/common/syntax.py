@@ -1,6 +1,15 @@
 """Names the common slips behind a syntax error in a JSON or TOML file."""
 
+import re
 import unicodedata
+
+
+def slip_in_toml(text: str, error: ValueError) -> str:
+    """As `slip_at`. Before Python 3.14, tomllib gives the position only in its message."""
+    if not (found := re.search(r"at line (\d+), column (\d+)", str(error))):
+        return ""
+    earlier_lines = text.split("\n")[: int(found[1]) - 1]
+    return slip_at(text, sum(len(line) + 1 for line in earlier_lines) + int(found[2]) - 1)
 
 
 def slip_at(text: str, position: int) -> str:

@@ -70,9 +70,6 @@ class Liveness:
             return False
         return self._cache.working_s - since >= seconds * (SUSPICION_PATIENCE if self.suspects_itself else 1)
 
-    def silent_machines(self) -> list[str]:
-        return list(self._undecided)
-
     def set_presence(self, machine: str, presence: Presence) -> None:
         if presence is Presence.SILENT:
             self._silent_since.setdefault(machine, self._cache.working_s)
