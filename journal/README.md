@@ -100,4 +100,5 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fault-testing](fault-testing.md) | The fault suite, and what it found | |
 | [fault-testing-pods](fault-testing-pods.md) | Pods under faults, and a review of the Kubernetes code | |
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
-| [cutting-links](cutting-links.md) | Partitions and crashes without root | |
+| [stand-ins](stand-ins.md) | Passing the world in, the fakes that remain, and the size of an install | |
+| [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
