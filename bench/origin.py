@@ -10,6 +10,7 @@ The origin is this checkout's stand-in, and is far unless --near is given. With 
 
 import argparse
 import asyncio
+import gc
 import json
 import multiprocessing
 import os
@@ -43,6 +44,7 @@ from weightline.origin.layout import data_key
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
 from weightline.records.units import parse_bytes
+from weightline.transfer.hashes import hash_each
 from weightline.transfer.origin_reader import OriginReader, start_origin_client
 from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.requests import MAX_WINDOW_PIECES, MIN_WINDOW_CHUNKS, REFILL_AT
@@ -62,6 +64,20 @@ def write_model(folder: Path, size: int) -> str:
     with ThreadPool(FILES) as threads:
         threads.map(write, range(FILES))
     return str(folder)
+
+
+def settle_pages(folder: Path) -> None:
+    """Reads the origin's files twice. The kernel moves a page between its lists at the first reads, which
+    costs the stand-in three times what sending does, and would fall on whichever client came first."""
+
+    def read(path: Path) -> None:
+        with open(path, "rb") as file, open(os.devnull, "wb") as nowhere:
+            while os.sendfile(nowhere.fileno(), file.fileno(), None, 2**30):
+                pass
+
+    with ThreadPool(FILES) as threads:
+        for _ in range(2):
+            threads.map(read, folder.glob("objects/*"), 1)
 
 
 def time_start(options: argparse.Namespace, folder: Path, exits: ExitStack) -> dict[str, float]:
@@ -84,6 +100,7 @@ def time_start(options: argparse.Namespace, folder: Path, exits: ExitStack) -> d
     origin = exits.enter_context(
         origin_process(StandInOrigin("", settings, ClusterFile.load(described).token))
     )
+    settle_pages(Path(settings.dir))
     agents = [each for each in psutil.process_iter() if is_agent_in(each, folder)]
     tracker = exits.enter_context(client.tracker())
     touch_free_memory(options.size * options.replicas)
@@ -126,7 +143,7 @@ def cpu_of(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
+def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int, passes: int) -> None:
     """Drives a source as a stripe's fetcher does, but writes nothing."""
     bounds, unasked, chunk_lists = cut(manifest, STRIPES), deque(), {}
     for digest in file_order(manifest, stripe, STRIPES):
@@ -138,6 +155,7 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
         for chunk in range(*bounds[digest][stripe : stripe + 2]):
             size = min(entry.chunk_bytes, entry.bytes - chunk * entry.chunk_bytes)
             unasked.append(Piece(0, stripe, file, chunk, size))
+    unasked *= passes
     source, asked, chunk_bytes = OriginSource(reader), deque(), unasked[0].size
     while unasked or asked:
         window = source.window_bytes(0.0)
@@ -146,26 +164,28 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int) -> None:
             new = [unasked.popleft() for _ in range(min(pieces - len(asked), len(unasked)))]
             source.ask(new, window, True)
             asked += new
-        for answer in source.receive(asked, 2**22).answers:
+        for digest in hash_each([answer.data for answer in source.receive(asked, 2**22).answers]):
             piece = asked.popleft()
             at = piece.chunk * HASH_BYTES
-            assert (
-                blake3(answer.data).digest()
-                == chunk_lists[piece.file.entry.digest].result()[at : at + HASH_BYTES]
-            )
+            assert digest == chunk_lists[piece.file.entry.digest].result()[at : at + HASH_BYTES]
     source.close()
 
 
-def read_by_us(access: OriginAccess, manifest: Manifest, stripes: range, wait_for_others) -> None:
+def read_by_us(
+    access: OriginAccess, manifest: Manifest, stripes: range, passes: int, wait_for_others
+) -> None:
     start_origin_client()
     reader = OriginReader(Origin(access, HOST_NETWORK))
     asyncio.run(reader.start())
+    gc.freeze()
     with ThreadPool(len(stripes)) as threads:
         wait_for_others()
-        threads.map(lambda stripe: read_stripe(reader, manifest, stripe), stripes)
+        threads.map(lambda stripe: read_stripe(reader, manifest, stripe, passes), stripes)
 
 
-def read_by_crt(access: OriginAccess, manifest: Manifest, stripes: range, wait_for_others) -> None:
+def read_by_crt(
+    access: OriginAccess, manifest: Manifest, stripes: range, passes: int, wait_for_others
+) -> None:
     """Whole objects, in the parts that it chooses for a link of 100 Gbit/s. It is given their keys."""
     from awscrt import http, io, s3
 
@@ -191,14 +211,14 @@ def read_by_crt(access: OriginAccess, manifest: Manifest, stripes: range, wait_f
             ),
             recv_filepath=os.devnull,
         )
-        for file in files
+        for file in files * passes
     ]
     for request in requests:
         request.finished_future.result()
 
 
 def run_reader(
-    client: str, access: OriginAccess, manifest: Manifest, stripes: range, barrier, results
+    client: str, access: OriginAccess, manifest: Manifest, stripes: range, passes: int, barrier, results
 ) -> None:
     began = []
 
@@ -207,14 +227,14 @@ def run_reader(
         began.extend((time.monotonic(), time.process_time()))
 
     try:
-        {"ours": read_by_us, "crt": read_by_crt}[client](access, manifest, stripes, wait_for_others)
+        {"ours": read_by_us, "crt": read_by_crt}[client](access, manifest, stripes, passes, wait_for_others)
         results.put((time.monotonic() - began[0], time.process_time() - began[1]))
     except BaseException as error:
         results.put(repr(error))
         raise
 
 
-def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> dict[str, float]:
+def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> None:
     source, origins = write_model(folder / "model", options.size), []
     if options.s3:
         server = exits.enter_context(s3_server(folder))
@@ -224,6 +244,7 @@ def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> d
         origin = configure_origin(folder / "origin")
         with origin_process(origin):
             manifest = asyncio.run(save(origin.writer(), "cold:1", source))
+        settle_pages(Path(origin.config.dir))
         settings, ca_file = {"far": not options.near, "listen": "127.0.0.1:0"}, None
         if options.tls:
             issued = Authority.create(folder / "ca").issue(folder / "id", Role.CONTROLLER, "o", ["127.0.0.1"])
@@ -236,25 +257,36 @@ def time_reads(options: argparse.Namespace, folder: Path, exits: ExitStack) -> d
             origins.append(exits.enter_context(origin_process(another)))
         accesses = [msgspec.structs.replace(origin.access, ca_file=ca_file) for origin in origins]
     shutil.rmtree(source)
-    spawn, figures = multiprocessing.get_context("spawn"), {}
-    for client in options.client:
+    spawn, size = multiprocessing.get_context("spawn"), options.size * options.passes
+    for client in options.client * options.repeats:
         barrier, results = spawn.Barrier(options.readers), spawn.Queue()
         sent = sum(origin.counter("sent") for origin in origins)
         serving = [psutil.Process(origin.process.pid) for origin in origins]
-        touch_free_memory(min(options.size, 2**32))
+        touch_free_memory(options.readers * 2**30)
         origin_cpu_s = -cpu_of(serving)
         for number in range(options.readers):
             access = accesses[number % len(accesses)]
-            arguments = client, access, manifest, range(number, STRIPES, options.readers), barrier, results
+            arguments = (
+                client,
+                access,
+                manifest,
+                range(number, STRIPES, options.readers),
+                options.passes,
+                barrier,
+                results,
+            )
             spawn.Process(target=run_reader, args=arguments, daemon=True).start()
         took_s, cpu_s = zip(*(results.get() for _ in range(options.readers)), strict=True)
-        figures[f"{client}_gb_per_s"] = options.size / max(took_s) / 1e9
-        figures[f"{client}_cpu_s_per_gb"] = sum(cpu_s) / options.size * 1e9
+        figures = {"gb_per_s": size / max(took_s) / 1e9, "cpu_s_per_gb": sum(cpu_s) / size * 1e9}
         if origins:
             sent = sum(origin.counter("sent") for origin in origins) - sent
-            figures[f"{client}_copies"] = sent / options.size
-            figures[f"{client}_origin_cpu_s_per_gb"] = (origin_cpu_s + cpu_of(serving)) / options.size * 1e9
-    return figures
+            figures["copies"] = sent / size
+            figures["origin_cpu_s_per_gb"] = (origin_cpu_s + cpu_of(serving)) / size * 1e9
+        show(figures, client=client)
+
+
+def show(figures: dict[str, float], **labels: str) -> None:
+    print(json.dumps(labels | {name: round(value, 3) for name, value in figures.items()}), flush=True)
 
 
 def main() -> None:
@@ -271,12 +303,16 @@ def main() -> None:
     add("--readers", type=int, default=8, choices=[1, 2, 4, 8], help="for read")
     add("--origins", type=int, default=1, help="for read: stand-ins on one folder, shared out among readers")
     add("--client", nargs="+", default=["ours"], choices=["ours", "crt"], help="for read")
+    add("--passes", type=int, default=1, help="for read: how often the files are read, to imitate more")
+    add("--repeats", type=int, default=1, help="for read: runs of each client, in alternation")
     add("--tls", action="store_true", help="for read")
     add("--s3", action="store_true", help="for read")
     options = parser.parse_args()
     with scratch_folder(options.dir) as folder, ExitStack() as exits:
-        figures = (time_start if options.case == "start" else time_reads)(options, folder, exits)
-    print(json.dumps({name: round(value, 3) for name, value in figures.items()}))
+        if options.case == "start":
+            show(time_start(options, folder, exits))
+        else:
+            time_reads(options, folder, exits)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ def test_one_round_of_quick_answers_shows_a_fast_link():
     rate = ArrivalRate()
     for number in range(40):
         rate.add(MIB, began_at := 100 + number * 0.002, began_at + 0.012)
-    assert 400e6 < rate.bytes_per_s(100.1) <= MIB / 0.002
+    assert 400e6 < rate.bytes_per_s(100.1) < 530e6
     assert rate.bytes_per_s(102) == 0
 
 

@@ -28,7 +28,8 @@ MEMORY_BYTES = 1200 * 1024**2
 MAX_READS = 320
 """Each has a connection, with buffers in the origin's client."""
 RISE = 1.4
-_M_ARENA_MAX = -8
+"""Waiting sources are woken each time the rate of arrivals has grown by this factor."""
+_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
 _LIBC = ctypes.CDLL(None)
 
 
@@ -42,6 +43,11 @@ def start_origin_client() -> None:
     os.environ.setdefault("TOKIO_WORKER_THREADS", str(client_threads()))
     # With an arena each, the threads would each keep their freed buffers.
     _LIBC.mallopt(_M_ARENA_MAX, 1)
+    # The client allocates a buffer for each range. Left alone, glibc would hand many of them back to the
+    # kernel and fault them in again, so they stay on the heap until `_return_memory` or the agent trims it.
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 * 1024**2)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, MEMORY_BYTES)
+    _LIBC.mallopt(_M_TOP_PAD, 16 * 1024**2)
     MemoryStore().put("first", b"")
 
 
