@@ -44,7 +44,6 @@ from weightline.origin.layout import data_key
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
 from weightline.records.units import parse_bytes
-from weightline.transfer.hashes import hash_each
 from weightline.transfer.origin_reader import OriginReader, start_origin_client
 from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.requests import MAX_WINDOW_PIECES, MIN_WINDOW_CHUNKS, REFILL_AT
@@ -164,10 +163,10 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int, passes: i
             new = [unasked.popleft() for _ in range(min(pieces - len(asked), len(unasked)))]
             source.ask(new, window, True)
             asked += new
-        for digest in hash_each([answer.data for answer in source.receive(asked, 2**22).answers]):
+        for answer in source.receive(asked, 2**22).answers:
             piece = asked.popleft()
             at = piece.chunk * HASH_BYTES
-            assert digest == chunk_lists[piece.file.entry.digest].result()[at : at + HASH_BYTES]
+            assert chunk_lists[piece.file.entry.digest].result().startswith(blake3(answer.data).digest(), at)
     source.close()
 
 

@@ -29,7 +29,7 @@ class TransferContext:
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)
         self.origin = Origin(config.origin, network)
-        self.origin_reader = OriginReader(self.origin)
+        self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s)
         self.pool = FetchPool()
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
         self.inbound = Inbound(config)
