@@ -108,7 +108,7 @@ def _is_bucket(origin: str) -> bool:
 
 
 def _check_options(origin: str, options: dict[str, str]) -> None:
-    """They are written into every node's folder, so a slip is cheapest to mend now."""
+    """Checks the bucket's options now, before they are written into every node's folder."""
     from obstore.exceptions import GenericError, UnknownConfigurationKeyError
     from obstore.store import from_url
 
@@ -125,7 +125,7 @@ def _check_options(origin: str, options: dict[str, str]) -> None:
                 "--origin-option is for a bucket; write --origin s3://BUCKET, or leave it out",
             )
         try:
-            # It asks nobody. What else it finds lacking may be in the nodes' environment.
+            # This makes no request. Other settings that it finds missing may be in the nodes' environment.
             with suppress(GenericError):
                 known: Any = {} if option == "allow_http" else {option: options[option]}
                 from_url(origin, config=known)

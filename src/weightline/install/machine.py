@@ -99,7 +99,7 @@ def renew(home: Path) -> None:
 
 
 def check_owner(home: Path) -> None:
-    """A certificate that root wrote could not be read by an agent that runs as another user."""
+    """Refuses to run as the wrong user, since an agent could not read a certificate that root wrote."""
     owner = Credentials(config.load(home / CONFIG_NAME, AgentConfig).credentials).certificate.stat().st_uid
     if owner != os.geteuid():
         raise WeightlineError(
@@ -121,7 +121,10 @@ def _ask_to_renew(agent: AgentConfig) -> Admission:
 
 
 def _check_store(home: Path, saved: AgentConfig, store: Path) -> None:
-    """An agent finds its servers by their store. On another one it would hand out their GPUs again."""
+    """Refuses another store while servers run.
+
+    An agent finds its servers by their store, so on another one it would hand out their GPUs again.
+    """
     last = _last_store(home) or Path(saved.dir).resolve()
     if last != store and has_servers(last):
         raise WeightlineError(
@@ -132,7 +135,7 @@ def _check_store(home: Path, saved: AgentConfig, store: Path) -> None:
 
 
 def _last_store(home: Path) -> Path | None:
-    """Kept apart from the configuration, which may be edited by hand."""
+    """The store that was last used. It is recorded apart from the configuration, which people edit."""
     path = home / _LAST_STORE
     return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
 

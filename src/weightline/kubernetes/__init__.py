@@ -11,5 +11,5 @@ from weightline.records.reasons import Code, WeightlineError
 if find_spec("lightkube") is None:
     raise WeightlineError(Code.BAD_CONFIG, "install Weightline with `pip install '.[kubernetes]'` for this")
 
-# It would log every request.
+# Otherwise the HTTP library logs every request.
 logging.getLogger("httpx2").setLevel(logging.WARNING)

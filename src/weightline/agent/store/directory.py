@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 _WORTHWHILE_GROWTH = 1.05
 FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
-"""Empty: a name cannot be torn or rot."""
+"""This file's name states the disk's format. It is empty, since a name cannot be torn or rot."""
 _FORMAT_1_FILE = "format-1"
 _FORMAT_1_BLOBS = "blobs"
 CONTROLLERS_FILE = "controllers"

@@ -135,7 +135,7 @@ class Disk:
         return Failed(job, reason, available)
 
     def _take(self, step: Step) -> None:
-        """Each step can be repeated. Those that take longer for more bytes are not timed."""
+        """Performs one step, which is safe to repeat. Steps that take longer for more bytes are not timed."""
         match step:
             case Write():
                 Path(self.path(step.path)).write_bytes(step.content)
@@ -160,7 +160,7 @@ class Disk:
                         sync(self.path(path))
 
     def _read_manifest(self, path: str) -> Manifest | None:
-        """One that cannot be read is as good as rotten, and costs only its own copy."""
+        """Reads a manifest, or gives None if it is unreadable or damaged, which costs only its own copy."""
         try:
             return layout.decode_manifest(Path(self.path(path)).read_bytes())
         except OSError as error:

@@ -19,7 +19,7 @@ MEASUREMENTS_KEPT = 3
 So the cap follows several measurements, and not the last alone.
 """
 STEP = 0.01
-"""As a share of the file system. Each change of the cap is a write to the catalog."""
+"""The least change of the cap, as a share of the file system. Each change is a write to the catalog."""
 LEAST_BYTES = 16 * 1024 * 1024
 
 

@@ -27,7 +27,10 @@ from weightline.records.versions import PurgedManifest, Version
 
 READ_BATCH = 500
 SCAN_BATCH = 8_000
-"""etcd counts the whole remaining range for each page, so small pages make a scan quadratic."""
+"""Records read at once.
+
+etcd counts the whole remaining range for each page, so small pages make a scan quadratic.
+"""
 RETRY_S = 0.2
 RECENT_S = [2**doublings for doublings in range(20)]
 ENOUGH_RECENT = 500

@@ -24,7 +24,7 @@ UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
 _EVERY_START: Term = ("", None)
 _BEYOND_ALL_IDS = "\U0010ffff"
 _MOST_UNINDEXED = 3_000
-"""A read first indexes these, which takes about 10 ms."""
+"""The most changes that may wait to be indexed. A read first indexes them, which takes about 10 ms."""
 
 
 class Names:

@@ -65,6 +65,8 @@ def _exposition(text: bytes) -> web.Response:
 
 @dataclass
 class _ClusterGauges:
+    """Gives Prometheus the state of the cluster, read afresh at each scrape."""
+
     api: Api
     status: StatusView
     deployments: list[DeploymentView]

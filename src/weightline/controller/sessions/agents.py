@@ -44,9 +44,9 @@ SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
 CROWD = 50
-"""With this many Hellos in a second, handshakes that can wait do so."""
+"""From this many Hellos a second on, agents are told to put off their standby connections."""
 INVITATION_S = 3.0
-"""An agent that has not moved by then cannot reach the other controller."""
+"""How long an agent has to move. One that has not by then cannot reach the other controller."""
 
 _CROWDED = frame(Heartbeat(crowded=True))
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)

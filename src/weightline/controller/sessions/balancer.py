@@ -11,7 +11,7 @@ from weightline.policy.telemetry import Telemetry
 CALM_S = 3.0
 """No agent is moved until the leader and the controllers in service have been the same for this long."""
 MOVES_A_TICK = 20
-"""Each costs up to two handshakes."""
+"""How many agents are asked to move in one tick. Each move costs up to two handshakes."""
 
 
 class Balancer:

@@ -27,6 +27,8 @@ def routes(core: Core) -> list[web.RouteDef]:
 
 
 class _EnrolmentHandler:
+    """The HTTP calls with which a machine gets or renews its certificate."""
+
     def __init__(self, core: Core, authority: Authority) -> None:
         self._core = core
         self._authority = authority

@@ -14,7 +14,7 @@ from weightline.records.reports import Presence
 
 CHECK_S = 0.5
 MAX_ASKINGS = 2
-"""An agent that changes controller drops the question."""
+"""How often a question is asked. An agent that changes controller drops it, so once is not enough."""
 LOGS_TIMEOUT_S = 5.0
 VERIFY_TIMEOUT_S = 4 * 3600.0
 

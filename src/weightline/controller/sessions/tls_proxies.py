@@ -46,6 +46,8 @@ async def serve(
 
 
 class _TlsProxy:
+    """The controller's end of one proxy process, and the connections that it carries."""
+
     def __init__(
         self,
         node: str,
@@ -88,7 +90,7 @@ class _TlsProxy:
                     self.protocols[number] = self._make()
                     self.protocols[number].connection_made(_Transport(self, number, content))
             except Exception:
-                # One caller's nonsense must not cut off the others on this line.
+                # One caller's bad message must not end the other connections of this proxy.
                 log.exception("closing a connection whose message could not be handled")
                 self.hang_up(number)
 

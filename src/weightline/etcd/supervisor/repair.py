@@ -19,7 +19,7 @@ from weightline.etcd.supervisor import wal
 from weightline.etcd.supervisor.upkeep import make_room
 
 _TRANSACTION_FIELD = 6
-"""Of etcd's InternalRaftRequest."""
+"""The number of the field of etcd's InternalRaftRequest that holds a transaction."""
 
 
 def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:

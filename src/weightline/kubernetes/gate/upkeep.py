@@ -29,7 +29,7 @@ FORGET_AFTER_S = 5.0
 """How long a machine must be both silent and without its Node."""
 FORGOTTEN_A_PASS = 50
 GROUPS_A_CALL = 16
-"""Each may list every machine."""
+"""How many groups of Pods one call describes. It is small because each may list every machine."""
 SAME_MACHINE_AFTER_S = 10.0
 """A machine that still answers this long after its Node was replaced has only registered again."""
 

@@ -65,6 +65,8 @@ def bench_existing_cluster(
 
 
 class _Run:
+    """One play of a workload on a live cluster, with its faults and its checks."""
+
     def __init__(
         self,
         workload: Workload,

@@ -49,6 +49,8 @@ def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Re
 
 
 class _Player:
+    """One play of a workload on a simulated cluster."""
+
     def __init__(self, workload: Workload, settings: PlannerSettings, seed: int) -> None:
         self._workload = workload
         self._policy = policy_of(settings)

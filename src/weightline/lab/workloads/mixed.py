@@ -92,6 +92,8 @@ class _Family:
 
 @dataclass
 class _Generator:
+    """Draws the models and the events of one mixed workload."""
+
     traffic: MixedTraffic
     fleet: Fleet
     rng: Random
