@@ -2,8 +2,7 @@
 
     python -m bench.warm_start [--size 2GB] [--cap 500MB/s] [--runs 3] [--untouched]
 
-"Trusting" starts within a minute of the last read, so the agent only compares change times: it is what a
-design with a scrub and no re-read would cost. The memory tier is off, and `agent_memory` times it.
+The memory tier is off, and `agent_memory` times it.
 --cap needs root and the cgroup v1 blkio controller.
 The page cache is emptied into memory that was just used; with --untouched, into memory that has lain free.
 """
@@ -108,15 +107,12 @@ def drop_pages(folder: Path) -> None:
 
 
 def compare(client: Client, folder: Path, runtime: str, prepare: Callable[[Path], None], runs: int) -> str:
-    seconds: dict[str, list[float]] = {"by hand": [], "re-reading": [], "trusting": []}
+    seconds: dict[str, list[float]] = {"by hand": [], "re-reading": []}
     for _ in range(runs):
         prepare(folder)
         seconds["by hand"].append(timed_by_hand(folder, runtime))
-        for path in folder.iterdir():
-            path.chmod(path.stat().st_mode)  # A new change time has the same effect as a minute's wait.
-        for way in ("re-reading", "trusting"):
-            prepare(folder)
-            seconds[way].append(timed_start(client, "big:1", runtime))
+        prepare(folder)
+        seconds["re-reading"].append(timed_start(client, "big:1", runtime))
     medians = {way: statistics.median(times) for way, times in seconds.items()}
     return "; ".join(
         f"{way} {medians[way]:.2f} s ({min(s):.2f}-{max(s):.2f}, {medians[way] / medians['by hand']:.2f}x)"

@@ -55,15 +55,42 @@ Wherever a step fails, the file is hashed in full, as before.
 
 ## Copies that were just fetched
 
-A fetch hashes its buffers, and not the page cache. We weighed three ways to close that step:
+A fetch hashes its buffers, and not the page cache. At first its servers relied on the rule of 60 s, and one core hashed the cache a few seconds later.
+To end that rule we weighed these ways to close the step:
 
 | Way | Why not, or why |
 |---|---|
+| Hash the cache before the pin | Sound, but about 0.25 s of CPU a GB between the last byte and the pin |
 | Map each range just after it is written | The kernel may write it back, drop it and read it again in between. That is unlikely, which is no proof |
-| Map the empty file before it is written | Sound, but every page is zeroed first, on the path where CPU a byte decides the cold start |
-| Hash the cache once more, later | Chosen. It takes one core, begins 3 s after the flush, gives way to starts, and keeps its progress. The fetch needs no change |
+| Map the empty file before it is written | Sound, but every page is zeroed first. The mapping would also keep the file open for writing, which rules out the read lease |
+| Count the whole agent's disk reads | Any eviction, scrub or upload of another version would end the proof |
+| Count the disk reads made for this file, and map it at the end | Chosen. Mapping takes 1.6 ms a GB in pages of 2 MiB, and 75 ms in smaller ones |
 
-So a fetch's first servers still rely on the rule of 60 s, and each fetched byte costs a second hash.
+The code is `Residency.adopt` and `leases.py`.
+
+1. The fetch holds a write lease from before its first byte, so no other program can write a page or read one in.
+2. Every chunk was hashed and then written, or hashed from the cache, under that lease.
+3. A page that was dropped comes back only by a read of the disk, which the kernel counts against the thread that asked. Each read for a peer compares its thread's count, and so does the
+   mapper as it maps the pages. Reads that are still under way are compared through `/proc`.
+4. So if no count has moved and the lease has held, every mapped page is one that the fetch left. The lease then becomes a read lease, and the proof above goes on from t2.
+
+The kernel grants a read lease only if no descriptor is open for writing, and cannot move a lease. So before the mapping, the agent reopens the file read-only and takes a new write lease, and passes that
+descriptor to the mapper. The instant between the two leases is covered by the file's stamp, and by the kernel's refusal of the second if anybody has the file open. A program that opens the file,
+reads a dropped page or writes without moving a stamp, and closes it, all within that instant, would not be seen.
+
+Where a step fails, or the kernel keeps no counts, the file is hashed before the pin.
+
+## Files that have no proof
+
+These are small files, copies larger than `memory_bytes`, those for direct reads, and all on a file system without leases. A hash used to count for 60 s, for any start. Now each pin reads them.
+The question was what the launch should do, which normally follows the pin by one commit.
+
+| At the launch | Verdict |
+|---|---|
+| Always read them again | A start would read 140 GB twice in a row, and the second pass leaves the same gap as the first: its first block is as old as the pass is long |
+| Read them only then, and not for the pin | Damage would fail the start, where now it is repaired and the start goes on |
+| Compare stamps only | A launch can be minutes late while the catalog is down |
+| Compare stamps, and read again if the launch is over a second late | Chosen. Up to 8 MiB are always read again |
 
 ## Smaller decisions
 
@@ -71,7 +98,7 @@ So a fetch's first servers still rely on the rule of 60 s, and each fetched byte
   interpreter is doing. It starts with the first resident file, so an agent with none has no child.
 - **An idle agent does not scan.** Every 3 s it reads the mapper's resident size, which the kernel keeps as a counter, and looks for holes only if that has moved.
   This only informs the scheduler. A file that has lost a tenth of its pages is given up, and nothing is loaded ahead for 45 s, so that we do not fight a server for memory.
-- **A resident file gets no grace.** It is looked at before every pin and launch. Under heavy pressure a start can therefore hash the same block twice.
+- **A resident file is looked at before every pin and launch.** Under heavy pressure a start can therefore hash the same block twice.
 - **`fault pause` spares the mapper.** A frozen holder of a lease keeps a writer waiting for 45 s. On a real frozen machine there is no such writer.
 
 ## Figures

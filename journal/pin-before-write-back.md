@@ -5,31 +5,32 @@
 On real machines the pin came 41 s after the last byte, because the copy had to reach the disk first. Where a link is faster than the disk, that
 wait is most of a cold start, although every byte is verified and in the page cache.
 
-## What can go wrong, and what answers it
+## Locking the pages was not safe
+
+A write that fails leaves its page clean, so the kernel may drop it and then read whatever the disk has. Our first design, in `17cb042`, had the keeper lock every page, sync the files itself, and kill
+the server if that failed. It needed a chain of open files, since the kernel tells each of a failure only once.
+
+But when ext4 cannot allocate the blocks for a write, as on a corrupt file system, it marks the pages as not up to date, locked or not (`mpage_release_unused_pages`), and a read then gives zeros.
+We found this in the kernel's source and have not reproduced it. The server could read those zeros until it was killed.
+
+| Option | Verdict |
+|---|---|
+| Allocate the blocks first | It removes the usual cause, but the same code runs when the file system has shut down, and other file systems have their own ways |
+| Hold back `running` until no failure is known | A server that maps its files reads them later |
+| Always wait for the write-back | Safe, and four times slower where the disk has a quarter of the link's rate |
+| Fetch into a tmpfs, and write the disk from there | Every fetch would pay for a second copy, before we know that the disk is slow |
+| Give the server a private copy in a tmpfs | Chosen. It costs one copy and one hash in memory, only when the disk is behind |
+
+The private copy is hashed where the server will read it, so nothing depends on what the file system does or reports. That removed the lock, the chain, the keeper's sync and the kill.
 
 | Danger | Answer |
 |---|---|
 | Power is lost before the sync | The folder is still in `staging/`, so nothing is listed, and the server died with the machine |
-| A write fails. The kernel marks the page clean, may drop it, and then reads whatever the disk has | The keeper locks every page before it starts the server, and unlocks them only after its own sync has succeeded |
-| A page failed and was dropped before the lock | After locking, the keeper asks whether any write of the file has failed, and if so starts nothing. The kernel records a failure before the page can be dropped |
-| The kernel tells each open file of a failure once, and a file that is opened after another has been told is never told | A chain of open files covers the whole time: see below |
-| The agent dies | The keeper locks, syncs and kills by itself. It does so in the server's parent, whose death ends the server |
-| The next agent cannot know whether the last one was told of a failure | It takes up the flush, and hashes the disk's bytes before it lists the copy |
+| A page was lost before it was copied | The hash fails, and the server is not started |
+| The flush fails while the server lives | The server keeps its private copy. The other is withdrawn like a damaged one, stays untouched until it is unpinned, and lends no file |
+| The agent dies | The keeper needs none. The next agent takes up the flush, and hashes the disk's bytes before it lists the copy, since it cannot know whether the last was told of a failure |
 | The folder is renamed under the server | The server has a bind mount, which follows. The keeper tries the staged path and then the final one. No check runs during the rename |
-| The flush fails while the server lives | The copy is withdrawn like a damaged one, stays untouched until it is unpinned, and lends no file to other copies |
-| The lock is refused | The keeper syncs first and starts the server afterwards |
-
-**The chain.** The fetch stops its write-back and raises any failure that it was told of. The flush then opens each file once more, as a witness, before it
-waits for any write, so a failure that nobody has been told of reaches the witness. For a launch, the agent opens the files again, checks the witnesses *after* that,
-and lets a new keeper inherit the new descriptors. A failure before that check fails the launch, and one after it reaches the keeper.
-
-Our first design had the keeper open the files itself. The flush could then have been told of a failure just before, and the keeper's sync would have succeeded. Only the
-agent's kill would have protected the server, and the agent may die. Sharing one descriptor between keepers fails too, since only one of them would be told.
-The price is a keeper's start-up, about 20 ms, as the prepared one cannot inherit anything.
-
-**What the lock does not cover.** When ext4 cannot allocate the blocks for a delayed write, as on a corrupt file system, it marks the pages as not up to date, locked or not
-(`mpage_release_unused_pages`), and a read then gives zeros. We found this in the kernel's source and have not reproduced it. The failure is recorded, so the server is killed. The keeper
-used to learn of it only when its sync reached that file. It now asks every file before each step of 8 MiB.
+| The memory cannot be reclaimed | It must fit in `memory_bytes` and in what is available. Each file is a mount of its own, so the keeper takes them away at the commit while the server's open folders stay valid. A file that the server keeps mapped stays in memory |
 
 ## When it is used
 
@@ -70,5 +71,5 @@ That took 1.02 s in four threads and 0.27 s in one, so small files no longer cou
 
 ## Tests
 
-`tests/agent/test_real_memory.py` runs real agents on a loop device whose writes fail or whose power is lost, and shows that after a failed write the bytes
-stay right with the lock and do not without it. `test_memory.py` loses power at every step of the flush on the fake disk.
+`tests/agent/test_real_memory.py` runs real agents on a loop device whose writes fail or whose power is lost. It zeroes a staged page under a server, and follows the server's view through the commit.
+`test_memory.py` loses power at every step of the flush on the fake disk.

@@ -7,7 +7,7 @@ All figures are from a shared 32-core VM with a load average of 50 to 190. Diffe
 
 ## Re-read, or trust change times and scrub
 
-`python -m bench.warm_start --cap RATE`: 2 GB in four shards on ext4, reads capped by the kernel, median of three, from the
+`python -m bench.warm_start --cap RATE` at `17cb042`: 2 GB in four shards on ext4, reads capped by the kernel, median of three, from the
 request to `running`. "Trusting" is a start within 60 s of the last read, when the agent only compares stamps: exactly what the
 other design would do every time. The checksum server reads its shards in parallel; the serial one reads one after another.
 
@@ -129,7 +129,7 @@ fault that we claim to survive. The options were:
 One change to that test's checker stayed. It counted a file as known bad from the moment that another, unfinished read had
 passed over the rot, which the state machine cannot know; it now counts from the end of that read (3 seeds in 1,000).
 
-What remains is a change that moves no time stamp, within 60 s of a read or under a running server. [The memory tier](memory-tier.md) later closed the 60 s for resident files. At first we kept them:
+What remains is a change that moves no time stamp, within 60 s of a read or under a running server. [The memory tier](memory-tier.md) later ended the rule of 60 s. At first we kept them:
 
 - Rot on the disk reaches a server only if the checked pages also leave the cache in that minute. Re-reading for every start would read those same cached pages.
 - No design closes the gap between the last check and the server's own read, which for 140 GB is itself tens of seconds.

@@ -10,7 +10,6 @@ from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from tests.support.fake_disk import FakeDisk
 from weightline.policy.agent import actions, events
-from weightline.policy.agent.verifier import FRESH_S
 from weightline.policy.footprint import Room
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
@@ -19,31 +18,58 @@ MODEL = manifest_of("m:1", a=300 * MB, b=300 * MB)
 OTHER = manifest_of("m:2", a=300 * MB, c=500 * MB)
 
 
-def test_a_copy_is_read_again_only_once_it_is_stale_and_concurrent_starts_share_the_read():
+def test_a_copy_with_no_proof_is_read_once_for_each_start_and_concurrent_starts_share_the_read():
     scene = Scene()
     scene.cache(MODEL, MODEL)
-    assert (scene.agent.hashed, scene.report.fresh) == ([], ("m:1",))
-    scene.wait(FRESH_S)
+    assert scene.agent.hashed == ["a", "b"] * 2
     starts = [scene.queue(MODEL) for _ in range(3)]
-    assert (scene.report.fresh, scene.report.work[0].phase) == ((), Phase.VERIFYING)
+    assert (scene.report.resident, scene.report.work[0].phase) == ((), Phase.VERIFYING)
     scene.settle()
-    assert scene.agent.hashed == ["a", "b"] and {scene.phase(start) for start in starts} == {Phase.PINNED}
+    assert scene.agent.hashed == ["a", "b"] * 3 and {scene.phase(start) for start in starts} == {Phase.PINNED}
 
 
-def test_the_agents_own_linking_causes_no_read():
-    scene = Scene()
-    scene.cache(MODEL, OTHER, OTHER)
+def test_neither_a_fetch_nor_the_agents_own_linking_causes_a_read():
+    scene = Scene(2000 * MB, memory_bytes=2000 * MB)
+    scene.cache(MODEL, OTHER, OTHER, MODEL)
     assert scene.agent.hashed == []
 
 
-def test_a_copy_that_starts_are_expected_on_is_kept_fresh():
-    scene = Scene()
+def test_a_copy_that_starts_are_expected_on_is_read_once_ahead_of_them():
+    scene = Scene(memory_bytes=1000 * MB)
     scene.cache(MODEL)
+    scene.crash()
     scene.want(reread=("m:1",))
     for _ in range(30):
-        scene.wait(10)
-        assert scene.report.fresh == ("m:1",)
         scene.settle()
+        scene.wait(10)
+        assert (scene.report.resident, scene.agent.hashed) == (("m:1",), ["a", "b"])
+
+
+@pytest.mark.parametrize("runtime", [None, "direct"])
+@pytest.mark.parametrize("memory_bytes", [0, 100 * MB, 1000 * MB])
+@pytest.mark.parametrize("earlier_starts", [1, 2])
+def test_rot_is_found_at_the_very_moment_after_a_fetch_or_a_read(runtime, memory_bytes, earlier_starts):
+    scene = Scene(memory_bytes=memory_bytes)
+    for _ in range(earlier_starts):
+        start = scene.queue(MODEL, runtime=runtime)
+        scene.settle()
+        scene.drop(start)
+    scene.agent.corrupt("b", silently=True)
+    start = scene.queue(MODEL, runtime=runtime)
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL)
+
+
+@pytest.mark.parametrize(("memory_bytes", "delay_s"), [(0, 2), (1000 * MB, 0)])
+def test_rot_after_the_pin_is_found_by_the_proof_or_else_by_a_launch_that_was_held_up(memory_bytes, delay_s):
+    scene = Scene(memory_bytes=memory_bytes)
+    start = scene.queue(MODEL)
+    scene.settle()
+    scene.agent.corrupt("a", silently=True)
+    scene.wait(delay_s)
+    scene.place(start)
+    scene.settle()
+    assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
 
 
 @pytest.mark.parametrize("how", ["written", "rotted", "rotted while the agent was down"])
@@ -51,9 +77,7 @@ def test_damage_is_found_before_a_pin_and_only_the_bad_file_is_fetched(how):
     scene = Scene()
     scene.cache(MODEL)
     scene.agent.corrupt("b", silently=how != "written")
-    if how == "rotted":
-        scene.wait(FRESH_S)
-    elif how != "written":
+    if how == "rotted while the agent was down":
         scene.crash()
     scene.run(MODEL)
     assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "b", "b"]
@@ -62,7 +86,6 @@ def test_damage_is_found_before_a_pin_and_only_the_bad_file_is_fetched(how):
 def test_a_write_during_the_read_is_noticed():
     scene = Scene()
     scene.cache(MODEL)
-    scene.wait(FRESH_S)
     start = scene.queue(MODEL)
     scene.agent.read_chores()[0]()
     scene.agent.corrupt("a")

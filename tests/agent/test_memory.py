@@ -9,7 +9,7 @@ from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
 from weightline.policy.agent.stages import LOAD_AFTER_S
-from weightline.policy.agent.verifier import FRESH_S, MEND_AFTER_S
+from weightline.policy.agent.verifier import MEND_AFTER_S
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
 
@@ -34,7 +34,7 @@ def scene():
 
 def test_a_fetched_copy_becomes_resident_and_is_not_read_however_old(scene):
     scene.want(reread=("m:1",))
-    scene.wait(100 * FRESH_S)
+    scene.wait(100 * 60)
     assert scene.report.resident == ("m:1",)
     scene.run(MODEL)
     assert scene.agent.hashed == []
@@ -46,7 +46,7 @@ def test_a_restart_costs_one_read(scene):
     assert scene.report.resident == ()
     for _ in range(2):
         scene.cache(MODEL)
-        scene.wait(2 * FRESH_S)
+        scene.wait(2 * 60)
     assert (scene.agent.hashed, scene.report.resident) == (["a", "b"], ("m:1",))
 
 
@@ -97,7 +97,7 @@ def test_the_least_recently_used_makes_room_unless_the_scheduler_or_a_pin_says_o
 
 def test_a_copy_larger_than_the_memory_displaces_nothing_and_is_read_as_before(scene):
     load(scene, large := manifest_of("large:1", x=250 * MB, y=250 * MB))
-    scene.wait(FRESH_S)
+    scene.wait(60)
     scene.run(large)
     assert (scene.report.resident, scene.agent.hashed) == (("m:1",), ["x", "y"])
 
@@ -106,7 +106,7 @@ def test_more_expected_copies_than_fit_do_not_displace_each_other(scene):
     load(scene, SECOND, THIRD)
     scene.want(reread=("m:1", "m:c", "m:d"))
     scene.settle()
-    assert (scene.report.resident, scene.agent.hashed) == (("m:c", "m:d"), ["a", "b"])
+    assert (scene.report.resident, scene.agent.hashed) == (("m:c", "m:d"), [])
 
 
 @pytest.fixture
@@ -138,12 +138,23 @@ def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_only_after(f
     assert {scene.phase(other) for other in others} == {Phase.PINNED}
 
 
-def test_a_copy_that_is_too_large_to_lock_waits_for_the_write_back():
-    scene = Scene(memory_bytes=150 * MB)
+@pytest.mark.parametrize(("memory_bytes", "count"), [(150 * MB, 1), (350 * MB, 1), (450 * MB, 2)])
+def test_starts_whose_private_copies_would_not_fit_wait_for_the_write_back(memory_bytes, count):
+    scene = Scene(memory_bytes=memory_bytes)
     scene.agent.disk_is_slow = True
-    start = scene.queue(MODEL)
+    starts = [scene.queue(MODEL) for _ in range(count)]
     without_flushes(scene)
-    assert scene.phase(start) is Phase.FETCHING
+    assert {scene.phase(start) for start in starts} == {Phase.FETCHING}
+
+
+def test_a_private_copy_counts_for_as_long_as_its_server_lives(flushing):
+    scene, start = flushing
+    scene.place(start)
+    without_flushes(scene)
+    scene.settle()
+    later = scene.queue(SECOND)
+    without_flushes(scene)
+    assert scene.phase(later) is Phase.FETCHING
 
 
 @pytest.mark.parametrize("launched", [False, True])

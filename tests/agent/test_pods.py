@@ -202,10 +202,19 @@ def test_a_claimed_start_ends_once_no_kubelet_wants_it() -> None:
 
 @pytest.mark.parametrize("direct_io", [False, True])
 def test_a_volume_for_direct_reads_is_verified_from_the_disk(direct_io: bool) -> None:
-    scene = Scene()
+    scene = Scene(memory_bytes=1000 * MB)
     scene.cache(A)
     scene.agent.hashed.clear()
     scene.agent.tell(events.VolumeAsked("pod/0", Owner("ns", "pod", "pod"), StartSpec(A.version), direct_io))
     scene.place(commit_claim(scene))
     scene.settle()
     assert (scene.agent.volume_answers, bool(scene.agent.hashed)) == ({"pod/0": None}, direct_io)
+
+
+def test_a_disk_that_cannot_be_listed_is_not_reported_as_damage_to_a_mounted_copy() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.agent.disk_fails = lambda: True
+    scene.agent.tell(events.StoreReplaced())
+    scene.settle()
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)

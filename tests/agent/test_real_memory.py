@@ -1,8 +1,9 @@
 """Real agents on a real disk that rots, fails and loses power: resident copies, and pins before the sync."""
 
 import os
+import subprocess
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -12,10 +13,11 @@ import tomli_w
 
 from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
-from weightline.agent import kernel
-from weightline.agent.launcher.unsynced import UnsyncedFiles
+from weightline.agent.launcher.confinement import SERVER_HOME
+from weightline.agent.launcher.private_copy import PrivateCopy
 from weightline.agent.store.mapper import PROCESS_NAME
 from weightline.client import State
+from weightline.common.chunks import digest_of, hash_chunks
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")
 
@@ -85,9 +87,14 @@ class Machine:
         self.client.stop((start := self.run(runtime)).id)
         eventually(lambda: self.client.get_start(start.id).state is State.STOPPED)
 
-    def make_resident(self) -> None:
-        self.run_and_stop()
-        eventually(lambda: self.metric("reread_bytes_total") >= SIZES["weights"])
+    def view_of(self, start) -> Path:
+        """The server's model folder, as it sees it."""
+        server = next(
+            process
+            for process in psutil.process_iter(["environ"])
+            if (process.info["environ"] or {}).get("WEIGHTLINE_START_ID") == start.id
+        )
+        return Path(f"/proc/{server.pid}/root{SERVER_HOME}/models/m@1")
 
     def mapper(self) -> psutil.Process:
         agent = psutil.Process(self.cluster.processes().own("m0").pid)
@@ -107,9 +114,9 @@ def machine(up, tmp_path, monkeypatch):
 
 
 def test_a_resident_copy_is_not_read_but_rot_is_found_as_soon_as_its_pages_have_left(machine):
-    machine.make_resident()
     machine.run_and_stop()
-    assert machine.metric("reread_bytes_total") < 1.5 * SIZES["weights"]
+    machine.run_and_stop()
+    assert machine.metric("reread_bytes_total") < 0.5 * SIZES["weights"]
     machine.rot()
     page_out(machine.mapper().pid, "weights")
     drop_cache(machine.copy / "weights")
@@ -118,7 +125,7 @@ def test_a_resident_copy_is_not_read_but_rot_is_found_as_soon_as_its_pages_have_
 
 
 def test_a_restart_ends_the_mapper_and_its_proof(machine):
-    machine.make_resident()
+    machine.run_and_stop()
     mapper = machine.mapper()
     machine.rot()
     machine.cluster.fault("crash", "m0")
@@ -130,7 +137,7 @@ def test_a_restart_ends_the_mapper_and_its_proof(machine):
 
 
 def test_a_runtime_with_direct_reads_has_the_disk_checked_beneath_a_resident_copy(machine):
-    machine.make_resident()
+    machine.run_and_stop()
     machine.rot()
     machine.run("direct")
     assert machine.metric("damaged_files_total") == 1
@@ -156,16 +163,36 @@ def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_after(machin
     assert sha256_of_files(machine.copy) == sha256_of_files(machine.source)
 
 
-def test_a_failed_write_back_ends_the_server_and_the_next_start_gets_a_right_copy(machine):
+def test_an_early_server_reads_none_of_the_file_systems_pages_until_the_commit(machine):
     machine.slow.touch()
+    view, staged = machine.view_of(machine.run()), machine.disk.folder / "staging/m@1/weights"
+    with pytest.raises(OSError, match="Read-only"):
+        open(view / "weights", "r+b").close()
+    with open(staged, "r+b", buffering=0) as file:
+        file.write(bytes(4096))  # As a corrupt file system does to a page that it cannot write.
+        assert sha256_of_files(view) == sha256_of_files(machine.source)
+        os.pwrite(file.fileno(), (machine.source / "weights").read_bytes()[:4096], 0)
+    with open(view / "weights", "rb") as private:
+        machine.slow.unlink()
+        eventually(lambda: (view / "weights").stat().st_dev == machine.disk.folder.stat().st_dev)
+        eventually(lambda: os.fstat(private.fileno()).st_nlink == 0)
+        assert private.read() == (machine.source / "weights").read_bytes()
+    assert sha256_of_files(view) == sha256_of_files(machine.source)
+
+
+def test_a_server_keeps_the_right_bytes_after_a_failed_write_back_and_the_next_gets_a_right_copy(machine):
+    machine.slow.touch()
+    start = machine.run()
     machine.disk.fail_writes()
-    (start,) = machine.client.start("m:1", runtime="reader")
-    eventually(lambda: machine.client.get_start(start.id).state is State.FAILED, PATIENCE_S)
-    assert machine.client.get_start(start.id).reason.cause == "write_back_failed"
-    assert not list(machine.client.copies())
-    machine.disk.fail_writes(False)
     machine.slow.unlink()
-    eventually(lambda: "withdrew the copy" in machine.cluster.layout.log("m0").read_text())
+    eventually(lambda: "withdrew the copy" in machine.cluster.layout.log("m0").read_text(), PATIENCE_S)
+    eventually(lambda: not list(machine.client.copies()))
+    machine.disk.fail_writes(False)
+    drop_cache(machine.copy / "weights")
+    assert sha256_of_files(machine.view_of(start)) == sha256_of_files(machine.source)
+    assert machine.client.get_start(start.id).state is State.RUNNING
+    machine.client.stop(start.id)
+    eventually(lambda: machine.client.get_start(start.id).state is State.STOPPED)
     machine.run("direct")
     assert machine.metric("damaged_files_total") == 0
 
@@ -183,59 +210,10 @@ def test_a_loss_of_power_behind_an_early_server_lists_nothing_and_the_next_start
     machine.run("direct")
 
 
-@pytest.mark.parametrize("locked", [True, False])
-def test_after_a_failed_write_back_only_the_lock_keeps_the_right_bytes(tmp_path, locked):
-    content, failures = os.urandom(20_000_000), []
-    with loop_disk(tmp_path / "mount", 320 * 2**20) as disk:
-        (path := disk.folder / "weights").write_bytes(content)
-        disk.fail_writes()
-        with open(path, "rb") as file:
-            unsynced = UnsyncedFiles((file.fileno(),))
-            if locked:
-                unsynced.secure()
-                unsynced.sync_behind(failures.append)
-                eventually(lambda: failures)
-            else:
-                with open(path, "rb") as other, pytest.raises(OSError):
-                    os.fsync(other.fileno())
-                with pytest.raises(OSError):
-                    unsynced.secure()
-                unsynced.unlock()
-            disk.fail_writes(False)
-            drop_cache(path)
-            read = None
-            with suppress(OSError):
-                read = path.read_bytes()
-            assert (read == content) is locked
-            unsynced.unlock()
-
-
-def test_a_keeper_hears_of_a_failure_without_first_syncing_the_other_files(tmp_path, monkeypatch):
-    failures, synced = [], []
-    with loop_disk(tmp_path / "mount", 320 * 2**20) as disk:
-        paths = tmp_path / "sound", disk.folder / "failing"
-        for path in paths:
-            path.write_bytes(os.urandom(20_000_000))
-        with open(paths[0], "rb") as sound, open(paths[1], "rb") as failing, open(paths[1], "rb") as other:
-            unsynced = UnsyncedFiles((sound.fileno(), failing.fileno()))
-            unsynced.secure()
-            disk.fail_writes()
-            with pytest.raises(OSError):
-                os.fsync(other.fileno())
-            monkeypatch.setattr(os, "fsync", synced.append)
-            unsynced.sync_behind(failures.append)
-            eventually(lambda: failures)
-            unsynced.unlock()
-    assert not synced
-
-
-def test_a_keeper_that_may_not_lock_syncs_before_it_goes_on(tmp_path, monkeypatch):
-    def refuse(*_):
-        raise PermissionError
-
-    synced = []
-    monkeypatch.setattr(kernel, "lock_pages", refuse)
-    monkeypatch.setattr(os, "fsync", synced.append)
-    (tmp_path / "weights").write_bytes(b"weights")
-    UnsyncedFiles((descriptor := os.open(tmp_path / "weights", os.O_RDONLY),)).secure()
-    assert synced == [descriptor]
+def test_no_private_copy_is_made_of_wrong_bytes(tmp_path):
+    (staged := tmp_path / "staging/m@1").mkdir(parents=True)
+    (staged / "weights").write_bytes(bytes(5_000_000))
+    entry = "weights", 5_000_000, 65_536, digest_of(hash_chunks(bytes(4_999_999) + b"!", 65_536))
+    program = f"from {PrivateCopy.__module__} import *; PrivateCopy('{staged}', '', [{entry}]).make()"
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert "[Errno 5] weights did not read back" in result.stderr

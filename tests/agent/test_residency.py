@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from random import Random
@@ -17,8 +18,9 @@ from weightline.agent import kernel
 from weightline.agent.store import residency
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.leases import Lease
 from weightline.agent.store.rereading import Pass, _inspect
-from weightline.agent.store.residency import BLOCK_BYTES, Residency
+from weightline.agent.store.residency import BLOCK_BYTES, FetchedFile, Residency
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.common.files import sync
 from weightline.common.rate_limiter import RateLimiter
@@ -47,6 +49,20 @@ class Subject:
     @property
     def mapper(self) -> int:
         return self.residency.new_place()[0]._process.pid
+
+    def fetch(self) -> Lease:
+        """Writes the file as a fetch does, and lets it reach the disk."""
+        lease = Lease(str(self.path), writing=True)
+        os.pwrite(lease.fileno(), CONTENT, 0)
+        os.fsync(lease.fileno())
+        return lease
+
+    def adopt(self, lease: Lease) -> bool:
+        chunk_list = hash_chunks(CONTENT, self.entry.chunk_bytes)
+        adopted = self.residency.adopt([FetchedFile(self.mapped, lease, chunk_list)])
+        lease.release()
+        lease.abandon()
+        return bool(adopted)
 
     def check(self, reading: Pass | None = None) -> tuple[bool, int]:
         """Whether it passed, and how many bytes were read."""
@@ -145,7 +161,7 @@ def test_filling_one_part_maps_nothing_beside_it_and_both_ways_of_looking_agree(
     filled = Random(seed).sample(range(pages), 1500)
     subject.path.read_bytes()
     with open(subject.path, "rb") as file, open("/proc/self/pagemap", "rb") as pagemap:
-        address = kernel.map_file(file.fileno(), SIZE, readable=False)
+        address = kernel.map_file(file.fileno(), SIZE)
         for page in filled:
             kernel.fill_mapping(address + page * mmap.PAGESIZE, mmap.PAGESIZE)
         for holes in (
@@ -165,6 +181,41 @@ def test_rot_beneath_the_cache_is_found_once_its_page_has_left_though_others_rea
     page_out(subject.mapper, "weights")
     drop_cache(subject.path)
     assert subject.path.read_bytes() != CONTENT
+    assert not subject.check()[0]
+
+
+def test_a_fetched_file_is_proven_with_no_second_hash_until_it_is_written(subject):
+    lease = subject.fetch()
+    with lease.reading() as descriptor:
+        assert os.pread(descriptor, SIZE, 0) == CONTENT
+    assert subject.adopt(lease)
+    passed, read_bytes = subject.check()
+    assert passed and read_bytes < SIZE / 2
+    with open(subject.path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+        pages[0] ^= 1
+    assert subject.check() == (False, SIZE)
+
+
+@pytest.mark.parametrize("reader", ["nobody", "a peer", "a peer that is still reading", "another program"])
+def test_rot_during_a_fetch_is_found_whoever_reads_the_page_in_again(on_loop, reader):
+    subject, disk = on_loop
+    lease = subject.fetch()
+    disk.rot(CONTENT[5 * BLOCK_BYTES :][:64])
+    os.posix_fadvise(lease.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with ExitStack() as reading:
+        if reader == "another program":
+            with pytest.raises(BlockingIOError):
+                os.open(subject.path, os.O_RDONLY | os.O_NONBLOCK)
+            lease.release()
+            subject.path.read_bytes()
+        elif reader != "nobody":
+            peer = reading.enter_context(ThreadPoolExecutor(1))
+            descriptor = peer.submit((read := lease.reading()).__enter__).result()
+            reading.callback(peer.submit, read.__exit__, None, None, None)
+            assert peer.submit(os.pread, descriptor, SIZE, 0).result() != CONTENT
+            if reader == "a peer":
+                reading.close()
+        assert not subject.adopt(lease)
     assert not subject.check()[0]
 
 

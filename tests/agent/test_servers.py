@@ -267,14 +267,17 @@ def test_runtimes_reload_and_a_bad_file_changes_nothing(cluster, client, version
     run_replicas(cluster, version, runtime="new")
 
 
-def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again(cluster, version):
+def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again(cluster, client, version):
     def scrape() -> dict[str, str]:
         text = urllib.request.urlopen(f"http://{config_of(cluster).metrics_address}/metrics").read().decode()
         return dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
 
+    publish(cluster, version := f"{version}-large", 6_000_000, warm=0)
     before = scrape()
-    run_replicas(cluster, version)
-    values = scrape()
-    assert values["weightline_agent_reread_bytes_total"] == before["weightline_agent_reread_bytes_total"]
+    (start,) = run_replicas(cluster, version)
+    values, reread = scrape(), "weightline_agent_reread_bytes_total"
+    client.stop(start.id)
+    # Its small file is read, and the kernel may move a few pages at any time.
+    assert float(values[reread]) - float(before[reread]) < 3_000_000
     assert float(values['weightline_agent_starts{phase="ready"}']) >= 1
     assert float(values["weightline_agent_fetched_bytes_total"]) >= 1_000_000

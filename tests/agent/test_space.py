@@ -208,6 +208,7 @@ def test_a_pin_on_several_versions_is_verified_in_one_pass_and_holds_them_all():
     start = scene.queue(main, also=[extra])
     scene.settle()
     assert (scene.phase(start), sorted(scene.agent.fetched)) == (Phase.PINNED, ["a", "b", "base"])
+    scene.agent.hashed.clear()
     scene.wait(100)
     scene.place(start)
     assert len(scene.agent.inspections) == 1

@@ -20,7 +20,8 @@ from weightline.records.starts import Start
 
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
-ROT_MAY_PASS_S = 60.0
+LAUNCH_FOLLOWS_S = 1.0
+"""The most time between the end of a check and the launch that relies on it."""
 LOADINGS = {None: events.Loading.EARLY, "pin": events.Loading.CACHED, "direct": events.Loading.DIRECT}
 
 Chore = Callable[[], object]
@@ -78,7 +79,7 @@ class FakeAgent:
 
     def restart(self) -> None:
         """A new agent process. Servers and unsynced writes are still there."""
-        limits = self.scrub_period_s, self.memory_bytes, self.memory_bytes
+        limits = self.scrub_period_s, self.memory_bytes
         self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", *limits))
         self.mapped: dict[int, File] = {}
         self._unmapped: set[int] = set()
@@ -96,6 +97,8 @@ class FakeAgent:
         """When each file last hashed right, unless it is known to have been written since."""
         self._intruded: set[File] = set()
         """Files whose lease is broken."""
+        self._squeezed: set[File] = set()
+        """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
         self.tell(events.RuntimesLoaded(LOADINGS))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted()))
@@ -122,6 +125,7 @@ class FakeAgent:
                 case actions.CancelInspection():
                     self.inspections.pop(action.job, None)
                 case actions.RecordPin():
+                    self._assert_checked(action.start, event)
                     assert self.pins.setdefault(action.start.name, action.start) is action.start, (
                         "two records"
                     )
@@ -162,7 +166,7 @@ class FakeAgent:
     def mount(self, target: str, version: str) -> None:
         files = self.disk.files(layout.copy_path(version))
         assert files and all(
-            self.clock() - self._hashed_at[file] <= ROT_MAY_PASS_S for file in files.values()
+            self.clock() - self._hashed_at[file] <= LAUNCH_FOLLOWS_S for file in files.values()
         )
         self.mounts[target] = version, files
         self.tell(events.VolumeMounted(target))
@@ -204,6 +208,7 @@ class FakeAgent:
             if path.endswith(f"/w/{digest}"):
                 file.content = file.synced = Weights(len(file.content), None)
                 self._lose_proof(file)
+                self._squeezed.add(file)
                 if not silently:
                     self.disk.write(path, file.content)
                     self._hashed_at.pop(file, None)
@@ -216,6 +221,7 @@ class FakeAgent:
         """The kernel takes all the memory back."""
         for file in list(self._proven):
             self._lose_proof(file)
+        self._squeezed.update(*self._targets.values())
         while self.rotten:
             file = self.rotten.pop()
             file.content = file.synced = Weights(len(file.content), None)
@@ -238,6 +244,12 @@ class FakeAgent:
         expected = {file.path: Weights(file.bytes, file.digest) for file in manifest.files}
         return {path: file.content for path, file in files.items()} == expected
 
+    def _assert_checked(self, start: Start, event: events.Event) -> None:
+        """A pin follows from a check that has just hashed each of its files, or found it proven."""
+        assert isinstance(event, events.Inspected)
+        checked = {self.disk.find(path) for path in event.sound}
+        assert {*self._files_of(start).values()} <= checked, "pinned on an earlier check"
+
     def _become_ready(self, start_id: str) -> None:
         self.servers[start_id].ready = True
         self.tell(events.ServerReady(start_id))
@@ -250,10 +262,10 @@ class FakeAgent:
         assert files.keys() == {f"{layout.copy_path(m.version)}/{f.path}" for m in manifests for f in m.files}
         assert {*files.values()} <= self._hashed_at.keys(), "launched on bytes that were not checked"
         oldest = min(self._hashed_at[file] for file in files.values())
-        assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on bytes that were checked too long ago"
+        assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on bytes that were checked too long ago"
         if start.spec.runtime == "direct":
             oldest = min(self._disk_hashed_at[file] for file in files.values())
-            assert self.clock() - oldest <= ROT_MAY_PASS_S, "launched on a disk that was not checked"
+            assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on a disk that was not checked"
         for version in start.spec.versions:
             early = version == start.spec.version and start.spec.runtime is None
             assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
@@ -318,6 +330,7 @@ class FakeAgent:
                 assert targets.isdisjoint(self.mapped.values()), "writing to a mapped file"
                 self._targets[action.job] = targets
                 self._intruded -= targets
+                self._squeezed -= targets
                 self.fetches[action.job] = self._fetch(action)
             case actions.BeginFlush():
                 self.flushes[action.job] = self._flush(action)
@@ -376,7 +389,15 @@ class FakeAgent:
                 self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
         untouched = [path for path in paths if self.disk.find(path) not in self._intruded]
         self._hashed_at |= {self.disk.find(path): self.clock() for path in untouched}
-        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched), self.disk_is_slow))
+        resident = []
+        for path in untouched:
+            file, number = self.disk.find(path), order.mappings.get(paths[path].path)
+            if number and number not in self._unmapped and file not in self._squeezed:
+                self.mapped[number] = file
+                self._proven.add(file)
+                resident.append(number)
+        spare_bytes = self.disk_is_slow * 2 * self.memory_bytes
+        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched), spare_bytes, tuple(resident)))
 
     def _flush(self, order: actions.BeginFlush) -> Iterator[None]:
         for path in (*order.records, *(f"{order.folder}/{file.path}" for file in order.files)):

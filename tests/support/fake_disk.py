@@ -136,6 +136,7 @@ class FakeDisk:
         content = file.content if file else b""
         if file and self.stamps([path])[path].links > 1:
             self._remove(path)
+            self.sync([path.rpartition("/")[0]])
         if len(content) > most_bytes:
             self.write(
                 path, content[:most_bytes] if isinstance(content, bytes) else Weights(most_bytes, None)

@@ -20,13 +20,13 @@ _IS_ABSENT = bytes([1] * 128 + [0] * 128)
 START_WRITING, WRITE_AND_WAIT = 2, 7
 _WAIT_FOR_WRITES = 1
 """Flags of sync_file_range."""
-_MLOCK_ONFAULT = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
-libc.munmap.argtypes = libc.mlock.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 libc.madvise.argtypes = libc.mprotect.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+libc.fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 libc.sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
@@ -54,9 +54,9 @@ def cache_huge_page(descriptor: int, offset: int) -> None:
     libc.munmap(address, size)
 
 
-def map_file(descriptor: int, size: int, readable: bool) -> int:
-    """Returns the address of a shared mapping, whose pages are read in huge pieces where that is possible."""
-    address = check("mmap", libc.mmap(None, size, mmap.PROT_READ * readable, mmap.MAP_SHARED, descriptor, 0))
+def map_file(descriptor: int, size: int) -> int:
+    """The address of a shared mapping that allows no access. It asks for huge pages."""
+    address = check("mmap", libc.mmap(None, size, 0, mmap.MAP_SHARED, descriptor, 0))
     libc.madvise(address, size, _MADV_HUGEPAGE)
     return address
 
@@ -66,17 +66,25 @@ def unmap(address: int, size: int) -> None:
 
 
 def fill_mapping(address: int, size: int) -> None:
-    """Maps the pages of one part of a mapping that allows no access, and leaves it so. Needs Linux 5.14.
+    """Maps the pages of one part of a mapping that allows no access, and leaves it so.
 
     A fault also maps the pages around it, but never any beyond the part that is readable.
     """
-    check("mprotect", libc.mprotect(address, size, mmap.PROT_READ))
+    set_readable(address, size, True)
     try:
-        # A page that cannot be read stays a hole.
-        if libc.madvise(address, size, _MADV_POPULATE_READ) and ctypes.get_errno() == errno.EINVAL:
-            check("madvise", -1)
+        populate(address, size)
     finally:
-        check("mprotect", libc.mprotect(address, size, 0))
+        set_readable(address, size, False)
+
+
+def set_readable(address: int, size: int, readable: bool) -> None:
+    check("mprotect", libc.mprotect(address, size, mmap.PROT_READ * readable))
+
+
+def populate(address: int, size: int) -> None:
+    """Maps the pages of a readable mapping. One that cannot be read stays a hole. Needs Linux 5.14."""
+    if libc.madvise(address, size, _MADV_POPULATE_READ) and ctypes.get_errno() == errno.EINVAL:
+        check("madvise", -1)
 
 
 def holes_in_mapping(address: int, size: int) -> list[tuple[int, int]]:
@@ -115,22 +123,10 @@ def _read_holes(pagemap: int, address: int, size: int) -> list[tuple[int, int]]:
     return holes
 
 
-def lock_pages(address: int, size: int) -> None:
-    check("mlock", libc.mlock(address, size))
-
-
-def may_lock(size: int) -> bool:
-    """Whether this process is allowed to lock so much memory. It locks none."""
-    import resource
-
-    limit = resource.getrlimit(resource.RLIMIT_MEMLOCK)[0]
-    if limit == resource.RLIM_INFINITY or limit >= size:
-        return True
-    size = limit + mmap.PAGESIZE  # Whoever may pass the limit by a page may lock any amount.
-    address = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
-    allowed = libc.mlock2(ctypes.c_void_p(address), ctypes.c_size_t(size), _MLOCK_ONFAULT) == 0
-    libc.munmap(address, size)
-    return bool(allowed)
+def allocate(descriptor: int, size: int) -> None:
+    """Gives a file its blocks, if its file system can. `posix_fallocate` would otherwise write them."""
+    if libc.fallocate(descriptor, 0, 0, size) and ctypes.get_errno() != errno.EOPNOTSUPP:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def write_back(descriptor: int, offset: int, size: int, flags: int) -> None:

@@ -110,9 +110,8 @@ class Agent:
         self._unsaved = False
         copies_dir = str(root / layout.COPIES)
         memory = default_memory_bytes() if config.memory_bytes is None else config.memory_bytes
-        lockable = memory if kernel.may_lock(memory) else 0
         self._state = AgentState(
-            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory, lockable)
+            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory)
         )
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
@@ -186,8 +185,7 @@ class Agent:
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
                 copy = self._state.store.usage.copies[start.spec.version]
-                lender = self._storage.flush_of(copy.job).lend if copy.staged else None
-                self._servers.launch(start, copy.manifest, lender)
+                self._servers.launch(start, copy.manifest, copy.staged)
             case actions.StopServer():
                 self._servers.stop(action.start_id)
             case actions.ClaimStart():

@@ -66,7 +66,7 @@ class Report(Data, tag="report"):
     holdings: tuple[Holding, ...] = ()
     work: tuple[CopyWork, ...] = ()
     fresh: tuple[str, ...] = ()
-    """Copies read recently enough to be pinned at once."""
+    """Copies that an agent before 0.5.0 has read recently enough to pin at once. Later agents name none."""
     resident: tuple[str, ...] = ()
     """Copies whose hashed pages are still in memory, so that a pin needs no re-read, however old they are."""
     caches: tuple[tuple[str, str], ...] = ()

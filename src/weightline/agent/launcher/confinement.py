@@ -23,7 +23,8 @@ The folder is at the first of the paths that exists, since a staged copy may be 
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x20000, 0x8000000, 0x10000000, 0x20000000
 _MS_RDONLY, _MS_NOSUID, _MS_NODEV, _MS_NOEXEC, _MS_REMOUNT = 1, 2, 4, 8, 32
-_MS_BIND, _MS_REC, _MS_SLAVE = 1 << 12, 1 << 14, 1 << 19
+_MS_BIND, _MS_REC, _MS_SLAVE, _MS_SHARED = 1 << 12, 1 << 14, 1 << 19, 1 << 20
+_MNT_DETACH = 2
 PR_SET_PDEATHSIG = 1
 _PR_CAPBSET_DROP, _PR_SET_NO_NEW_PRIVS = 24, 38
 _CAPABILITY_VERSION = 0x20080522
@@ -74,9 +75,10 @@ def confine(store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int
     hidden = sorted(set(map(os.path.realpath, (store, *moved, *hidden))))
     _layer_shared_memory()
     covers = [path for path in hidden if _hide(path)]
-    for source, (_, target, writable) in zip(sources, binds, strict=True):
+    for source, (paths, target, writable) in zip(sources, binds, strict=True):
         os.makedirs(target, exist_ok=True)
-        _mount(f"/proc/self/fd/{source}", target, None, _MS_BIND)
+        # The files of a staged copy are mounts themselves.
+        _mount(f"/proc/self/fd/{source}", target, None, _MS_BIND | _MS_REC * (len(paths) > 1))
         os.close(source)
         if not writable:
             _make_read_only(target)
@@ -86,6 +88,28 @@ def confine(store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int
     _mount_memory(SCRATCH, scratch_bytes)
     os.chdir(SCRATCH)
     _drop_capabilities()
+
+
+def begin_shared_mounts() -> None:
+    """Gives this process mounts of its own. Its changes reach its server, but not the machine."""
+    check("unshare", libc.unshare(_CLONE_NEWNS))
+    for propagation in (_MS_SLAVE, _MS_SHARED):
+        _mount(None, "/", None, _MS_REC | propagation)
+
+
+def mount_huge_memory(path: str) -> None:
+    """A tmpfs with no limit. Huge pages fill several times as fast, where the kernel has them."""
+    huge = ",huge=within_size" if os.path.isdir("/sys/kernel/mm/transparent_hugepage") else ""
+    _mount("private", path, "tmpfs", _MS_NOSUID | _MS_NODEV, f"size=0{huge}")
+
+
+def bind_read_only(source: str, target: str) -> None:
+    _mount(source, target, None, _MS_BIND)
+    _make_read_only(target)
+
+
+def detach(path: str) -> None:
+    check(f"unmount {path}", libc.umount2(os.fsencode(path), _MNT_DETACH))
 
 
 def _open_folder(paths: tuple[str, ...]) -> int:

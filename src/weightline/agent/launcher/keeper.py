@@ -9,6 +9,7 @@ Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte a
 the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
 """
 
+import errno
 import os
 import select
 import sys
@@ -25,7 +26,6 @@ from weightline.agent.launcher.keeper_record import (
     add_notes,
     read_record,
 )
-from weightline.agent.launcher.unsynced import UnsyncedFiles
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -116,12 +116,18 @@ class _Parent:
         self._kill_at: float | None = None
 
     def run(self) -> None:
-        unsynced = UnsyncedFiles(self._launch_spec.unsynced)
-        try:
-            unsynced.secure()
-        except OSError as error:
-            _tell(self._record, write_error=error.strerror, status=CANNOT_LAUNCH)
-            return
+        private = None
+        if self._launch_spec.private_copy:
+            # Most keepers do without it, and it imports the hash.
+            from weightline.agent.launcher.private_copy import PrivateCopy
+
+            try:
+                (private := PrivateCopy(*self._launch_spec.private_copy)).make()
+            except OSError as error:
+                output = f"cannot copy its files to memory: {error.strerror}\n".encode(errors="replace")
+                write_error = error.strerror if error.errno == errno.EIO else None
+                _tell(self._record, write_error=write_error, status=CANNOT_LAUNCH, output=output)
+                return
         (self._stdout, stdout), (stderr_end, stderr), (self._outcome, failed) = (os.pipe() for _ in range(3))
         self._signals, wakeup = os.pipe()
         os.set_blocking(wakeup, False)
@@ -129,7 +135,8 @@ class _Parent:
         for number in (signal.SIGTERM, signal.SIGCHLD):
             signal.signal(number, lambda *_: None)
         self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed)
-        unsynced.sync_behind(self._lose_copy)
+        if private:
+            private.give_up_once_committed()
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
@@ -176,11 +183,6 @@ class _Parent:
         except ChildProcessError:
             return False
         return True
-
-    def _lose_copy(self, error: OSError) -> None:
-        _tell(self._record, write_error=error.strerror)
-        self._kill_at = time.monotonic()
-        self._signal_all(signal.SIGKILL)
 
     def _stop(self) -> None:
         if self._kill_at is None:
@@ -266,8 +268,7 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
         finally:
             os._exit(0)
     _tell(record, parent=parent)
-    for descriptor in (feed, *launch_spec.unsynced):
-        os.close(descriptor)
+    os.close(feed)
     _delete(launch_spec.stale_files)
     while data := os.read(output, _PIECE_BYTES):
         log.write(data)

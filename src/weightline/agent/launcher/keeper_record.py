@@ -12,6 +12,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+    from weightline.agent.launcher.checksum import Entry
     from weightline.agent.launcher.confinement import Bind
 
 LOG, OLDER_LOG, EXIT = ".log", ".older", ".exit="
@@ -39,8 +40,8 @@ class LaunchSpec(SimpleNamespace):
     """Old logs that must be deleted before this one has room."""
     needs_clean_up: bool
     """The keeper stays after the server has gone, until an agent has cleaned up after it."""
-    unsynced: "tuple[int, ...]" = ()
-    """The keeper's descriptors of the copy's files, if their write-back has not ended."""
+    private_copy: "tuple[str, str, list[Entry]] | None" = None
+    """The arguments of `PrivateCopy`, if the main version's write-back has not ended."""
 
 
 class Notes(SimpleNamespace):
@@ -63,7 +64,7 @@ class Notes(SimpleNamespace):
     killed: bool = False
     """One of the keeper's own processes was killed."""
     write_error: str | None = None
-    """The copy failed to reach the disk, so the server was killed or never started."""
+    """The copy failed to reach the disk, so the server never started. An older keeper may have killed it."""
 
 
 def add_notes(descriptor: int, **notes: object) -> None:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec import json
 from msgspec.structs import replace
 
+from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.processes import DIR_VARIABLE, START_VARIABLE
@@ -90,8 +91,6 @@ class Allotment(NamedTuple):
     stale_files: list[str]
     staged: str | None = None
     """Where the main version lies until it is committed, if its write-back has not ended."""
-    unsynced: tuple[int, ...] = ()
-    """Descriptors of its files."""
 
 
 class LaunchSpecBuilder:
@@ -175,13 +174,13 @@ class LaunchSpecBuilder:
             log_bytes=given.log_bytes,
             stale_files=given.stale_files,
             needs_clean_up=daemon is not None,
-            unsynced=given.unsynced,
         )
+        if given.staged and confined:
+            launch_spec.private_copy = given.staged, given.copies[manifest.version], _entries(manifest)
         if name == CHECKSUM:
+            # It hashes every byte that it reads, so it needs no private copy.
             launch_spec.command = [*self._checksum, *filter(None, [given.staged])]
-            launch_spec.stdin = marshal.dumps(
-                [(f.path, f.bytes, f.chunk_bytes, f.digest) for f in manifest.files]
-            )
+            launch_spec.stdin = marshal.dumps(_entries(manifest))
         elif name == PIN_ONLY:
             launch_spec.command = []
         return launched, launch_spec
@@ -216,3 +215,7 @@ class LaunchSpecBuilder:
             **runtime.params,
             **spec.params,
         }
+
+
+def _entries(manifest: Manifest) -> list[Entry]:
+    return [(file.path, file.bytes, file.chunk_bytes, file.digest) for file in manifest.files]

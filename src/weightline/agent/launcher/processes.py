@@ -22,7 +22,7 @@ START_VARIABLE = "WEIGHTLINE_START_ID"
 _CHARTER_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 
 
-_KEEPER = light_python("weightline.agent.launcher.keeper")
+_KEEPER = light_python("weightline.agent.launcher.keeper", "blake3")
 
 
 class Keeper:
@@ -119,8 +119,7 @@ class Keeper:
 class NewKeeper(Keeper):
     """A keeper that this agent starts. It runs nothing until it is given a launch spec."""
 
-    def __init__(self, root: Path, unsynced: tuple[int, ...] = ()) -> None:
-        """It inherits the descriptors in `unsynced`."""
+    def __init__(self, root: Path) -> None:
         ours: list[int] = []
         theirs: list[int] = []
         try:
@@ -138,7 +137,7 @@ class NewKeeper(Keeper):
                 stdout=wake,
                 # Not the agent's: whoever reads that must see it end when the agent does.
                 stderr=subprocess.DEVNULL,
-                pass_fds=[record, *unsynced],
+                pass_fds=[record],
                 cwd="/",
                 env={DIR_VARIABLE: str(root), _CHARTER_VARIABLE: str(record), **_interpreter_needs()},
                 start_new_session=True,

@@ -6,13 +6,11 @@ import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import BinaryIO
 
 from msgspec import json
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
-from weightline.agent.launcher.exit_reasons import write_back_failed
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
@@ -35,9 +33,6 @@ MAX_SPARE_KEEPERS = 8
 CACHE = "cache"
 """The further version of this name fills `{cache_dir}`."""
 _STRAYS_WAIT_S = 3.0
-
-Lender = Callable[[], list[BinaryIO]]
-"""Opens the files of a copy that is being flushed. It blocks, and raises OSError if the flush has failed."""
 
 
 class Servers:
@@ -120,9 +115,9 @@ class Servers:
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
-    def launch(self, start: Start, manifest: Manifest, lender: Lender | None = None) -> None:
-        """`lender` is given if the main version is still staged."""
-        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, lender))
+    def launch(self, start: Start, manifest: Manifest, is_staged: bool) -> None:
+        """`is_staged` says that the main version's write-back has not ended."""
+        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, is_staged))
 
     def stop(self, start_id: str) -> None:
         if launching := self._launching.pop(start_id, None):
@@ -173,11 +168,11 @@ class Servers:
         keeper.release(None)
         self._tasks.create_task(keeper.close())
 
-    async def _launch(self, start: Start, manifest: Manifest, lender: Lender | None) -> None:
+    async def _launch(self, start: Start, manifest: Manifest, is_staged: bool) -> None:
         name = start.spec.runtime or self._config.default_runtime or ""
         copies = {version: f"{self._root}/{layout.copy_path(version)}" for version in start.spec.versions}
         try:
-            with ExitStack() as held, ExitStack() as lent:
+            with ExitStack() as held:
                 if (runtime := self._watcher.runtimes.get(name)) is None:
                     raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
                 listen = (await self._host.addresses()).listen if "host" in runtime.placeholders else ""
@@ -186,10 +181,9 @@ class Servers:
                     self._hold_cache(cache := self._caches.folder(name, start.spec.version), held)
                     contents = copies.get(start.spec.with_versions.get(CACHE, ""))
                     await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
-                staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if lender else None
+                staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if is_staged else None
                 if staged and runtime.loading is not events.Loading.EARLY:
                     raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
-                unsynced = await self._borrow(lender, lent) if lender else ()
                 busy = {device for devices in self._devices.values() for device in devices}
                 self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
                 if port := runtime.uses_port and ports.Port.choose():
@@ -197,11 +191,9 @@ class Servers:
                 log_bytes = self.logs.admit(start.name)
                 logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
                 number = port.number if port else None
-                given = Allotment(copies, devices, listen, number, cache, *logs, staged, unsynced)
+                given = Allotment(copies, devices, listen, number, cache, *logs, staged)
                 launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-                if unsynced:
-                    self.discard(start.name)  # Only a new keeper can inherit the descriptors.
-                keeper = self._take_spare(start.name) or NewKeeper(self._root, unsynced)
+                keeper = self._take_spare(start.name) or NewKeeper(self._root)
                 self._spares[start.name] = keeper
                 self._void_earlier_pin(start.name)
                 keeper.release(launch_spec)
@@ -214,13 +206,6 @@ class Servers:
         else:
             log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
             self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
-
-    @staticmethod
-    async def _borrow(lender: Lender, lent: ExitStack) -> tuple[int, ...]:
-        try:
-            return tuple(lent.enter_context(file).fileno() for file in await in_thread("disk", lender))
-        except OSError as error:
-            raise WeightlineError.of(write_back_failed(error.strerror)) from None
 
     async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
         if self._caches.root.is_relative_to(self._root):

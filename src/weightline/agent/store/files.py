@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import BinaryIO
 
+from weightline.agent import kernel
 from weightline.common.files import sync
 from weightline.policy.agent.events import Stamp
 
@@ -105,6 +106,8 @@ def own_file(path: str, most_bytes: int, before_copying: Callable[[], None]) -> 
         before_copying()
         with open_file(path) as shared:
             os.unlink(path)
+            # Or a loss of power could bring the link back after the file's space has been reused.
+            sync(os.path.dirname(path))
             with open_file(path, os.O_RDWR | os.O_CREAT) as own:
                 copy_bytes(shared, own, most_bytes)
     elif status is None:
@@ -145,4 +148,7 @@ def save_chunk_list(path: str, hashes: bytes) -> None:
 def uncache(path: str) -> None:
     """Sound pages in the cache would hide from a repair what has rotted beneath them."""
     with suppress(OSError), open_file(path) as file:
+        # A write that failed earlier must not fail the repair too. Its pages go now.
+        with suppress(OSError):
+            kernel.check_write_back(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -9,11 +9,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from weightline.agent import host, kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.importing import import_files
 from weightline.agent.store.leases import Lease, lease_largest, release
-from weightline.common.threads import in_thread
+from weightline.agent.store.residency import FetchedFile, Residency
+from weightline.common.threads import in_thread, try_to_start
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import BeginFetch, SteerFetch
 from weightline.policy.agent.events import Fetched, Stamps
@@ -28,6 +30,9 @@ EARLY_PIN_BACKLOG = (64 * 1024 * 1024, 0.5)
 
 Otherwise there is little to gain.
 """
+MIN_ALLOCATED_BYTES = 8 * 1024 * 1024
+START_MAPPER_AFTER_S = 0.2
+"""The first bytes of a fetch come before it."""
 
 T = TypeVar("T")
 
@@ -36,7 +41,12 @@ class Filling:
     """One BeginFetch. Use it from the event loop; it touches the disk only in threads."""
 
     def __init__(
-        self, disk: Disk, transfers: Transfers, import_dirs: Sequence[str], order: BeginFetch
+        self,
+        disk: Disk,
+        transfers: Transfers,
+        residency: Residency,
+        import_dirs: Sequence[str],
+        order: BeginFetch,
     ) -> None:
         self.order = order
         self._disk = disk
@@ -46,6 +56,12 @@ class Filling:
         self._firsts = {file.digest: file for file in reversed(order.files)}
         """Each digest is fetched into one file, and copied from there to any others."""
         self._paths = {digest: f"{order.folder}/{file.path}" for digest, file in self._firsts.items()}
+        self._residency = residency
+        self._mapped = {
+            digest: residency.file(order.mappings[file.path], file)
+            for digest, file in self._firsts.items()
+            if file.path in order.mappings
+        }
         self._total_bytes = order.manifest.bytes
         self._done_bytes = self._total_bytes - sum(file.bytes for file in order.files)
         self._leases: dict[str, Lease] = {}
@@ -76,18 +92,20 @@ class Filling:
         await self._in_thread(self._prepare)
         self.admit_intruders()
         fetch = self._begin_transfer()
+        if self._mapped:
+            start = self._residency.start_mapper
+            asyncio.get_running_loop().call_later(START_MAPPER_AFTER_S, try_to_start, "memory", start)
         chunk_lists = await fetch.wait()
         log.info("fetched %s", self.order.manifest.version)
         unwritten_bytes, disk_bytes_per_s = fetch.backlog()
         behind = unwritten_bytes >= max(EARLY_PIN_BACKLOG[0], EARLY_PIN_BACKLOG[1] * disk_bytes_per_s)
-        stamps = await self._in_thread(partial(self._finish, chunk_lists))
+        stamps, resident = await self._in_thread(partial(self._finish, chunk_lists))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
-        if behind:
-            await self._in_thread(self._link_final_path)
-        return Fetched(self.order.job, stamps, behind)
+        early_bytes = await self._in_thread(self._prepare_early_pin) if behind else 0
+        return Fetched(self.order.job, stamps, early_bytes, resident)
 
     def cancel(self) -> None:
         self._cancelled = True
@@ -141,27 +159,49 @@ class Filling:
         import_files(self._import_dirs, wanted, self._go_on)
         sizes = {self._paths[digest]: file.bytes for digest, file in self._firsts.items()}
         self._leases = lease_largest(sizes, str(disk.root), writing=True)
+        self._allocate(sizes)
 
-    def _finish(self, chunk_lists: dict[str, bytes]) -> Stamps:
+    def _allocate(self, sizes: dict[str, int]) -> None:
+        """Writes to ext4 are twice as fast if the blocks are there.
+
+        A tmpfs, which has no device, would zero its pages now. While evicted files are still being freed, the
+        blocks could take the disk over its cap.
+        """
+        if os.major(os.stat(self._disk.root).st_dev) and not self._disk.reclaimer.busy:
+            for path, lease in self._leases.items():
+                if sizes[path] >= MIN_ALLOCATED_BYTES:
+                    kernel.allocate(lease.fileno(), sizes[path])
+
+    def _finish(self, chunk_lists: dict[str, bytes]) -> tuple[Stamps, tuple[int, ...]]:
         for digest, path in self._paths.items():
             if stored_list_bytes(self._firsts[digest]):
                 files.save_chunk_list(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
             if lease := self._leases.get(path):
-                files.settle_mode(lease.fileno())
+                with lease.reading() as descriptor:
+                    files.settle_mode(descriptor)
             else:
                 with files.open_file(self._disk.path(path)) as file:
                     files.settle_mode(file.fileno())
-        return release(self._leases)
+        fetched = {
+            digest: FetchedFile(mapped, self._leases[self._paths[digest]], chunk_lists[digest])
+            for digest, mapped in self._mapped.items()
+            if self._paths[digest] in self._leases
+        }
+        adopted = self._residency.adopt(list(fetched.values()))
+        resident = [digest for digest, file in fetched.items() if file in adopted]
+        stamps = release(self._leases) | self._disk.stamps(self._paths[digest] for digest in resident)
+        return stamps, tuple(self.order.mappings[self._firsts[digest].path] for digest in resident)
 
-    def _link_final_path(self) -> None:
-        """A pin may now come before the commit, and clients know only this path. Servers do without it."""
+    def _prepare_early_pin(self) -> int:
+        """Returns the memory that is available."""
+        # Clients know only the final path. Servers do without it.
         with suppress(OSError):
             os.symlink(
                 f"../{self.order.folder}", self._disk.path(layout.copy_path(self.order.manifest.version))
             )
+        return host.available_memory_bytes()
 
     def _copy_repeats(self) -> None:
-        """They get no stamp, so they are read before a pin."""
         for file in self.order.files:
             if file is not self._firsts[file.digest] and not self._cancelled:
                 target = self._disk.path(f"{self.order.folder}/{file.path}")

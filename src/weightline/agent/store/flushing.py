@@ -2,14 +2,11 @@
 
 import errno
 import os
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import partial
-from typing import BinaryIO
 
 from weightline.agent import kernel
-from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.rereading import Pass
 from weightline.common.rate_limiter import RateLimiter
@@ -43,10 +40,6 @@ class Flush:
         self._steps_ahead = max(1, STEPS_AHEAD // max(1, large))
         self._written_bytes = 0
         self._reading = Pass(RateLimiter(None), from_disk=True)
-        self._lock = threading.Lock()
-        self._witnesses: list[BinaryIO] = []
-        """With a pin before the sync: each file, open since before anybody could be told of a failure."""
-        self._succeeded: bool | None = None
 
     @property
     def done_bytes(self) -> int:
@@ -61,55 +54,15 @@ class Flush:
         self._reading.cancel()
 
     def run(self) -> None:
-        try:
-            with self._lock:
-                self._disk.delays.patiently(self._check_witnesses, lambda: self.cancelled)
-            paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
-            small = [(path, size) for path, size in self._sizes.items() if size <= STEP_BYTES]
-            if len(small) < MANY_FILES:
-                self._share(self._sync, paths, THREADS)
-            else:
-                self._share(self._sync, paths[: -len(small)], THREADS)
-                self._sync_many(small)
-            if self._order.read_back:
-                self._read_back()
-            with self._lock:
-                self._check_witnesses()
-                self._succeeded = not self.cancelled
-        finally:
-            self.close()
-
-    def close(self) -> None:
-        with self._lock:
-            self._succeeded = bool(self._succeeded)
-            while self._witnesses:
-                self._witnesses.pop().close()
-
-    def lend(self) -> list[BinaryIO]:
-        """For a keeper: the files opened anew, if none has failed so far. Nothing once they are synced."""
-        with self._lock, ExitStack() as opened:
-            if self._succeeded:
-                return []
-            self._check_witnesses()
-            paths = [f"/proc/self/fd/{file.fileno()}" for file in self._witnesses]
-            lent: list[BinaryIO] = [opened.enter_context(open(path, "rb", buffering=0)) for path in paths]
-            self._check_witnesses()
-            opened.pop_all()
-            return lent
-
-    def _check_witnesses(self) -> None:
-        """The caller holds the lock."""
-        if self._succeeded is False:
-            raise OSError(errno.EIO, "the copy could not be written to the disk")
-        if self._order.early:
-            for path in list(self._sizes)[len(self._witnesses) :]:
-                self._witnesses.append(files.open_file(self._disk.path(path)))
-        try:
-            for file in self._witnesses:
-                kernel.check_write_back(file.fileno())
-        except OSError:
-            self._succeeded = False
-            raise
+        paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
+        small = [(path, size) for path, size in self._sizes.items() if size <= STEP_BYTES]
+        if len(small) < MANY_FILES:
+            self._share(self._sync, paths, THREADS)
+        else:
+            self._share(self._sync, paths[: -len(small)], THREADS)
+            self._sync_many(small)
+        if self._order.read_back:
+            self._read_back()
 
     def _share(self, work: Callable[[int, int], None], paths: list[tuple[str, int]], threads: int) -> None:
         def drain(queue: Iterator[tuple[str, int]]) -> None:

@@ -4,6 +4,7 @@
 agent's, and so that a busy agent keeps no writer waiting. It ends with the agent, and imports little.
 """
 
+import _socket
 import _thread
 import marshal
 import os
@@ -21,25 +22,28 @@ else:
     import _signal as signal
 
 PROCESS_NAME = "weightline-map"
+_REQUEST_BYTES = 8192
 
 
 class _MappedFile:
-    """A leased file, mapped without any access, so that nothing but `fill` can bring a page into the mapping.
+    """A leased file, mapped without any access, so that no page enters the mapping unasked.
 
     It is unmapped with its last reference, so no thread can be left with an address that was reused.
     """
 
     _descriptor, _address = -1, 0
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, descriptor: int, lease: int) -> None:
+        """It takes over the descriptor. A write lease is one that the descriptor has already."""
         self.closed = _thread.allocate_lock()
         """Held until the file has been let go of."""
         self.closed.acquire()
         self.uncache = False
-        self._descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-        kernel.take_lease(self._descriptor, kernel.READ_LEASE)
-        self.status = os.fstat(self._descriptor)
-        self._address = kernel.map_file(self._descriptor, self.status.st_size, readable=False)
+        self._descriptor, self._lease = descriptor, lease
+        if lease == kernel.READ_LEASE:
+            kernel.take_lease(descriptor, lease)
+        self.status = os.fstat(descriptor)
+        self._address = kernel.map_file(descriptor, self.status.st_size)
 
     def __del__(self) -> None:
         if self._address:
@@ -52,7 +56,7 @@ class _MappedFile:
 
     @property
     def leased(self) -> bool:
-        return kernel.has_lease(self._descriptor, kernel.READ_LEASE)
+        return kernel.has_lease(self._descriptor, self._lease)
 
     def admit_writers(self) -> None:
         kernel.drop_lease(self._descriptor)
@@ -60,21 +64,56 @@ class _MappedFile:
     def fill(self, start: int, stop: int) -> None:
         kernel.fill_mapping(self._address + start, stop - start)
 
+    def set_readable(self, readable: bool) -> None:
+        kernel.set_readable(self._address, self.status.st_size, readable)
+
+    def populate(self, start: int, stop: int) -> bool:
+        """Of a file that is readable. Returns whether the pages were all in the cache."""
+        before = kernel.blocks_read()
+        kernel.populate(self._address + start, stop - start)
+        return kernel.blocks_read() == before
+
+    def admit_readers(self) -> bool:
+        """Turns the write lease into a read lease. Returns whether it has held throughout."""
+        with _changing_leases:
+            if self.leased:
+                kernel.take_lease(self._descriptor, kernel.READ_LEASE)
+                self._lease = kernel.READ_LEASE
+            return self.leased
+
     def holes(self, start: int, stop: int) -> list[tuple[int, int]] | None:
         holes = kernel.holes_in_mapping(self._address + start, stop - start)
         return [(start + first, start + end) for first, end in holes] if self.leased else None
 
 
 _files: dict[int, _MappedFile] = {}
-_replying = _thread.allocate_lock()
+_replying, _changing_leases = _thread.allocate_lock(), _thread.allocate_lock()
 
 
 def _map(number: int, path: str) -> tuple[int, int]:
-    file = _files[number] = _MappedFile(path)
+    descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    file = _files[number] = _MappedFile(descriptor, kernel.READ_LEASE)
     identity = file.status.st_dev, file.status.st_ino
     if not file.leased:  # A writer came before the file was in `_files`.
         file.admit_writers()
     return identity
+
+
+def _adopt(number: int, descriptor: int) -> None:
+    """The first step for a file that was just fetched. `_populate` and `_seal` follow."""
+    file = _files[number] = _MappedFile(descriptor, kernel.WRITE_LEASE)
+    file.set_readable(True)
+
+
+def _populate(number: int, start: int, stop: int) -> bool:
+    file = _files.get(number)
+    return file is not None and file.populate(start, stop)
+
+
+def _seal(number: int) -> bool:
+    if file := _files.get(number):
+        file.set_readable(False)
+    return file is not None and file.admit_readers()
 
 
 def _fill(number: int, start: int, stop: int) -> None:
@@ -94,7 +133,9 @@ def _unmap(number: int, uncache: bool) -> None:
         closed.acquire()
 
 
-_CALLS: "dict[str, Callable[..., Any]]" = {"map": _map, "fill": _fill, "holes": _holes, "unmap": _unmap}
+_CALLS: "dict[str, Callable[..., Any]]" = {
+    call.__name__[1:]: call for call in (_map, _adopt, _populate, _seal, _fill, _holes, _unmap)
+}
 
 
 def _answer(ticket: int, call: str, *arguments: "Any") -> None:
@@ -119,7 +160,8 @@ def _admit_writers() -> None:
 
 
 def _drop_broken_leases() -> list[int]:
-    broken = {number: file for number, file in _files.copy().items() if not file.leased}
+    with _changing_leases:
+        broken = {number: file for number, file in _files.copy().items() if not file.leased}
     for file in broken.values():
         file.admit_writers()
     return list(broken)
@@ -131,7 +173,11 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [kernel.LEASE_SIGNAL])
     try:
         _thread.start_new_thread(_admit_writers, ())
+        requests = _socket.socket(fileno=0)
         while True:
-            _thread.start_new_thread(_answer, marshal.load(sys.stdin.buffer))
+            request, attached, *_ = requests.recvmsg(_REQUEST_BYTES, _socket.CMSG_SPACE(4))
+            descriptors = (int.from_bytes(data, sys.byteorder) for *_, data in attached)
+            arguments: Any = *marshal.loads(request), *descriptors
+            _thread.start_new_thread(_answer, arguments)
     finally:
         os._exit(0)

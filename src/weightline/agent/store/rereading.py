@@ -144,6 +144,13 @@ class Pass:
             )
         return bool(work)
 
+    def _take_turn(self, size: int) -> bool:
+        """Waits for the limiters, and returns False if cancelled. Every pin reads small files, at once."""
+        is_limited = not self.cancelled and (size > SMALL_FILE_BYTES or self._gently)
+        if is_limited and (due := max(limiter.reserve(size) for limiter in self._limiters)):
+            self._cancelled.wait(due - time.monotonic())
+        return not self.cancelled
+
     def _drain(
         self,
         queue: Iterator[Span],
@@ -153,8 +160,7 @@ class Pass:
         with hasher() as hash_one:
             for span in queue:
                 path, start, stop = span[:3]
-                due = max(limiter.reserve(stop - start) for limiter in self._limiters)
-                if self.cancelled or (due and self._cancelled.wait(due - time.monotonic())):
+                if not self._take_turn(stop - start):
                     return
                 if mapped := readings[path].mapped:
                     mapped.fill(start, stop)

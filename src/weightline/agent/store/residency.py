@@ -9,7 +9,9 @@ A block of a file is *proven* if all of these hold:
 3. The mapping of the block has no hole now. The kernel unmaps a page before it drops it, and by 2 nothing has
    mapped one again. So these pages were in the cache when the block was hashed, and have been ever since.
 
-Every block that is not proven is mapped and hashed again. journal/memory-tier.md has the longer argument.
+A fetch hashes its buffers before it writes them. `Residency.adopt` shows that the cache holds those bytes,
+and then 1 and 2 count from that moment. Every block that is not proven is mapped and hashed again.
+journal/memory-tier.md has the longer argument.
 """
 
 import errno
@@ -17,13 +19,16 @@ import logging
 import marshal
 import mmap
 import os
+import socket
 import subprocess
 import threading
+from collections.abc import Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import count
-from typing import IO, Any, cast
+from typing import IO, Any, NamedTuple, cast
 
+from weightline.agent.store.leases import Lease
 from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES
 from weightline.common.light_python import light_python
 from weightline.common.threads import try_to_start
@@ -41,6 +46,8 @@ LOST_SHARE = 0.1
 LOOK_BYTES = 512 * 1024 * 1024
 LOOKS_AT_ONCE = 4
 """The search for holes takes up to 4 ms a GB, so a large file is searched in parts."""
+POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, len(os.sched_getaffinity(0)))
+"""Mapping small pages takes 75 ms a GB, and a cold start waits for it."""
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -70,9 +77,11 @@ class _Mapper:
     """One mapper process. Any thread may call it."""
 
     def __init__(self) -> None:
-        self._process = subprocess.Popen(
-            _MAPPER, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, cwd="/"
-        )
+        self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._process = subprocess.Popen(
+                _MAPPER, stdin=theirs.fileno(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, cwd="/"
+            )
         self._waiting: dict[int, Future[tuple[int, Any]]] = {}
         self._tickets = count()
         self._lock = threading.Lock()
@@ -82,16 +91,22 @@ class _Mapper:
             self._listen()
 
     def call(self, *requests: tuple[Any, ...]) -> list[Any]:
-        """They are carried out side by side. It blocks, and raises OSError."""
+        """They are carried out side by side. It blocks, and raises OSError.
+
+        A request may end with a Lease, whose descriptor the mapper then shares.
+        """
         return list(map(self._await, [self._ask(request) for request in requests]))
 
     def _ask(self, request: tuple[Any, ...]) -> Future[tuple[int, Any]]:
         reply: Future[tuple[int, Any]] = Future()
+        descriptors = []
+        if isinstance(request[-1], Lease):
+            request, descriptors = request[:-1], [request[-1].fileno()]
         with self._lock:
             if not self.alive:
                 raise OSError(errno.ECHILD, "the mapper has died")
             self._waiting[ticket := next(self._tickets)] = reply
-            os.write(cast(IO[bytes], self._process.stdin).fileno(), marshal.dumps((ticket, *request)))
+            socket.send_fds(self._requests, [marshal.dumps((ticket, *request))], descriptors)
         return reply
 
     def _await(self, reply: Future[tuple[int, Any]]) -> Any:
@@ -121,6 +136,7 @@ class _Mapper:
                     self._waiting.pop(ticket).set_result((error, result))
             with self._lock:
                 self.alive = False
+                self._requests.close()
             for reply in self._waiting.values():
                 reply.set_result((errno.ECHILD, None))
 
@@ -136,22 +152,21 @@ class MappedFile:
         """What the last `refresh` found missing."""
         self.unmappable = False
         """The last `open` failed, and not because of a writer."""
+        self.begun = False
+        """Whether it has ever been mapped. A fetch's files have their numbers before that."""
         self._residency = residency
         self._held: tuple[_Mapper, int] | None = None
         self._identity: tuple[int, ...] = ()
-        self._closed = False
+        self.closed = False
 
     def open(self, path: str) -> bool:
         """Makes `proven` true of the file now at `path`. Returns False if that cannot be mapped."""
         try:
-            status = os.lstat(path)
-            identity = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+            identity = _identity(os.lstat(path))
             if identity == self._identity and self.refresh():
                 return True
-            self.drop()
-            self._identity, (mapper, number) = identity, self._residency.new_place()
-            self._held = mapper, number
-            if mapper.call(("map", number, path)) == [identity[:2]] and not self._closed:
+            mapper, number = self.begin(identity)
+            if mapper.call(("map", number, path)) == [identity[:2]] and not self.closed:
                 self.unmappable = False
                 return True
             self._unmap(mapper, number, False)
@@ -161,6 +176,12 @@ class MappedFile:
                 self._residency.explain(path, error)
         self.drop()
         return False
+
+    def begin(self, identity: tuple[int, ...]) -> tuple[_Mapper, int]:
+        """Ends any proof, and returns the mapper and the number for a new one. Raises OSError."""
+        self.drop()
+        self._held, self._identity, self.begun = self._residency.new_place(), identity, True
+        return self._held
 
     def refresh(self) -> bool:
         """Forgets the blocks that have a hole. Returns False, and forgets them all, if the lease has gone."""
@@ -190,7 +211,7 @@ class MappedFile:
 
     def close(self, uncache: bool) -> None:
         """Lets go of the file for good. A pass that is using it finds out at its next `refresh`."""
-        self._closed = True
+        self.closed = True
         if held := self._held:
             self._unmap(*held, uncache)
 
@@ -210,6 +231,15 @@ class MappedFile:
             mapper.call(("unmap", number, uncache))
 
 
+class FetchedFile(NamedTuple):
+    """A file that a fetch has just finished."""
+
+    mapped: MappedFile
+    lease: Lease
+    """The write lease under which each chunk was hashed, and then written or read."""
+    chunk_list: bytes
+
+
 class Residency:
     """The machine's mapped files, by the numbers that the state machine gives them, and their mapper."""
 
@@ -226,6 +256,37 @@ class Residency:
         if number not in self.files:
             self.files[number] = MappedFile(self, entry)
         return self.files[number]
+
+    def adopt(self, fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
+        """Proves files without hashing them again, and returns those that it proved. It blocks.
+
+        Under a write lease nobody else can write a page or read one in. So if neither this process nor the
+        mapper has read the disk for a file, every page that the mapper finds is one that the fetch left.
+        """
+        proven: list[FetchedFile] = []
+        with ExitStack() as locks:
+            for file in fetched:
+                locks.enter_context(file.mapped.lock)
+            fetched = [f for f in fetched if not f.lease.has_read_disk() and f.lease.stop_writing()]
+            try:
+                places = [file.mapped.begin(_identity(os.fstat(file.lease.fileno()))) for file in fetched]
+                if places:
+                    proven = _map_cached(places[0][0], [number for _, number in places], fetched)
+            except OSError as error:
+                self.explain(fetched[0].mapped.proven.entry.path, error)
+            for file in fetched:
+                if file in proven:
+                    file.lease.hand_over()
+                    file.mapped.proven.learn(0, file.mapped.proven.entry.bytes, file.chunk_list)
+                else:
+                    file.lease.release()
+                    file.mapped.drop()
+        return proven
+
+    def start_mapper(self) -> None:
+        """So that `adopt` need not wait for it. It blocks."""
+        with suppress(OSError):
+            self.new_place()
 
     def new_place(self) -> tuple[_Mapper, int]:
         """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
@@ -248,6 +309,8 @@ class Residency:
         """
         lost, holed = [], []
         for number, file in self.files.copy().items():
+            if not file.begun:
+                continue
             if not file.lock.acquire(blocking=False):
                 self._mapped_bytes = -1
                 continue
@@ -268,3 +331,29 @@ class Residency:
     def close(self) -> None:
         if self._mapper:
             self._mapper.kill()
+
+
+def _identity(status: os.stat_result) -> tuple[int, ...]:
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _map_cached(mapper: _Mapper, numbers: list[int], fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
+    """Maps the files, and returns those whose pages all came from the cache. Raises OSError.
+
+    Each step covers all the files, since a change of protection waits for every thread that is mapping pages.
+    """
+    files = dict(zip(numbers, fetched, strict=True))
+    sizes = {number: file.mapped.proven.entry.bytes for number, file in files.items()}
+    step = max(POPULATE_BYTES, -(-sum(sizes.values()) // (POPULATING_THREADS * BLOCK_BYTES)) * BLOCK_BYTES)
+    parts = [
+        (n, start, min(start + step, size)) for n, size in sizes.items() for start in range(0, size, step)
+    ]
+    mapper.call(*(("adopt", number, file.lease) for number, file in files.items()))
+    cached = mapper.call(*(("populate", *part) for part in parts))
+    leased = mapper.call(*(("seal", number) for number in files))
+    doubted = {part[0] for part, found in zip(parts, cached, strict=True) if not found}
+    return [
+        file
+        for (number, file), held in zip(files.items(), leased, strict=True)
+        if held and number not in doubted and not (file.lease.has_read_disk() or file.mapped.closed)
+    ]

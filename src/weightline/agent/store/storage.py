@@ -76,7 +76,9 @@ class Storage:
             self._tasks.create_task(self._confirm(action.manifest))
             return
         if isinstance(action, actions.BeginFetch):
-            self._fillings[action.job] = Filling(self._disk, self._transfers, self._import_dirs, action)
+            self._fillings[action.job] = Filling(
+                self._disk, self._transfers, self._residency, self._import_dirs, action
+            )
         elif isinstance(action, actions.BeginFlush):
             self._flushes[action.job] = Flush(self._disk, action)
         elif isinstance(action, actions.ScanDisk):
@@ -112,9 +114,6 @@ class Storage:
             await asyncio.sleep(LOOK_AT_MEMORY_EVERY_S)
             if self._residency.may_have_lost():
                 self._emit(await in_thread("memory", self._residency.lost))
-
-    def flush_of(self, job: int) -> Flush:
-        return self._flushes[job]
 
     async def run(self) -> NoReturn:
         asyncio.get_running_loop().add_signal_handler(kernel.LEASE_SIGNAL, self._admit_intruders)
@@ -184,7 +183,8 @@ class Storage:
             await filling.close()
         elif flush := self._flushes.get(job):
             flush.cancel()
-            await (task or in_thread("flush", flush.close))
+            if task:
+                await task
             del self._flushes[job]
 
     async def _outcome(self, job: int, folder: str | None, work: Awaitable[events.Event]) -> events.Event:

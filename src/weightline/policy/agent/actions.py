@@ -106,6 +106,8 @@ class BeginFetch(Data):
     """Files with the same bytes, to copy from before anything is downloaded."""
     plan: FetchPlan | None
     urgent: bool
+    mappings: dict[str, int] = {}
+    """By path in the copy: the numbers of the files to keep in memory."""
 
 
 class BeginFlush(Data):
@@ -116,8 +118,6 @@ class BeginFlush(Data):
     files: tuple[FileEntry, ...]
     records: tuple[str, ...]
     """The other files and the folders that belong to it."""
-    early: bool = False
-    """A server may be launched on it before the answer."""
     read_back: bool = False
     """Another process may have been told of a failed write, so the disk's bytes are hashed afterwards."""
 

@@ -32,6 +32,7 @@ class HeldFile:
     holders: "dict[Copy, str]" = field(default_factory=dict)
     """Each copy that has it, with its path in that copy."""
     read_at: float = -inf
+    """When its last check ended."""
     stamp: Stamp | None = None
     """What it looked like at `read_at`."""
     disk_read_at: float = -inf
@@ -39,7 +40,7 @@ class HeldFile:
     mapping: int = 0
     """Its number among the files that are kept in memory, if it is one."""
     resident: bool = False
-    """It has been hashed under that mapping. From then on every check looks at the mapping."""
+    """Its pages have been proven under that mapping. From then on every check looks at the mapping."""
 
     @property
     def room(self) -> Room:
@@ -114,11 +115,13 @@ class Copy:
     oldest_read: float | None = None
     all_resident: bool | None = None
     load_at: float = inf
-    """When to prove that the pages which its fetch left are in memory."""
+    """When to make the files resident that its fetch could not."""
+    crowded_at: float = -inf
+    """When it last found no room in memory ahead of a start."""
     mend_at: float = inf
     """When to hash the holes in its mappings, so that the next pin need not."""
-    disk_is_behind: bool = False
-    """Its last fetch left the disk much to write."""
+    spare_memory_bytes: int = 0
+    """As in `Fetched`."""
     early: bool = False
     """It may be pinned while it is flushed."""
     exposed: bool = False
@@ -141,7 +144,7 @@ class Copy:
 
     @property
     def read_at(self) -> float:
-        """Since when all its files have been hashed. It is cached, because every report asks."""
+        """When the least recently checked of its files was. It is cached, because every report asks."""
         if self.oldest_read is None:
             self.oldest_read = min(file.read_at for file in self.files.values())
         return self.oldest_read

@@ -58,7 +58,7 @@ def make_files(
     return [*steps, Write(layout.manifest_path(manifest.version), layout.encode_manifest(manifest))]
 
 
-def flush(job: int, manifest: Manifest, early: bool = False, read_back: bool = False) -> BeginFlush:
+def flush(job: int, manifest: Manifest, read_back: bool = False) -> BeginFlush:
     """Everything that the copy consists of is synced before `commit` makes it exist."""
     staged = layout.staged_path(manifest.version)
     lists = (layout.chunk_list_path(file.digest) for file in manifest.files if stored_list_bytes(file))
@@ -70,7 +70,7 @@ def flush(job: int, manifest: Manifest, early: bool = False, read_back: bool = F
         layout.CHUNK_LISTS,
         layout.MANIFESTS,
     )
-    return BeginFlush(job, staged, manifest.files, records, early, read_back)
+    return BeginFlush(job, staged, manifest.files, records, read_back)
 
 
 def commit(version: str) -> list[Step]:

@@ -31,7 +31,7 @@ class Loading(IntEnum):
     """How a server gets at its files, which decides what is checked first. Later ones ask for more."""
 
     EARLY = auto()
-    """Through the page cache, under a keeper that can lock the pages and follow the folder's rename."""
+    """Through the page cache, under a keeper that can give it a private copy in memory."""
     CACHED = auto()
     DIRECT = auto()
     """From the disk itself, of which memory says nothing."""
@@ -124,9 +124,11 @@ class DiskDone(Data):
 class Fetched(Data):
     job: int
     stamps: Stamps = {}
-    """Only of files that nothing but the fetch wrote to. The others are read again before a pin."""
-    disk_is_behind: bool = False
-    """So much is still to be written back that a pin should not wait for it."""
+    """Only of files that nothing but the fetch wrote to."""
+    spare_memory_bytes: int = 0
+    """What the machine has available, if so much is still to be written back that a pin should not wait."""
+    resident: tuple[int, ...] = ()
+    """The numbers of the files whose pages are proven. The others are read before a pin."""
 
 
 class Flushed(Data):

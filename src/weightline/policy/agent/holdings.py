@@ -112,8 +112,16 @@ class Holdings:
         """Those whose files must be checked now, for the pin or for the launch."""
         return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
 
-    def checked(self, versions: tuple[str, ...], incarnation: int) -> None:
-        """These copies are right as of this moment. It is the only way to a pin, and to a launch."""
+    def early_bytes(self, version: str, version_bytes: int) -> int:
+        """The memory that private copies would take if all of this version's starts were launched early."""
+        coming = sum(hold.phase in UNLAUNCHED and hold.version == version for hold in self.holds.values())
+        return coming * version_bytes + sum(h.private_bytes for h in self.holds.values() if h.phase in ALIVE)
+
+    def checked(self, versions: tuple[str, ...], incarnation: int, private_bytes: int) -> None:
+        """These copies are right as of this moment. It is the only way to a pin, and to a launch.
+
+        `private_bytes` is the size of the main one if it is still staged.
+        """
         for hold in self.holds.values():
             if hold.pin.versions != versions:
                 continue
@@ -128,6 +136,7 @@ class Holdings:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
+                hold.private_bytes = private_bytes
                 self._actions_due.add(Launch(hold.start))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
@@ -162,11 +171,12 @@ class Holdings:
             hold.reason = event.reason
         hold.phase, hold.trouble = Phase.EXITED, None
 
-    def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], now: float) -> None:
+    def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], blind: bool, now: float) -> None:
+        """`blind` means that the disk cannot be listed, which is no news of damage to a mounted copy."""
         for hold in self.holds.values():
             sound = all(map(may_be_sound, hold.pin.versions))
             if hold.phase in ALIVE and hold.start.owner:
-                self.pods.watch(hold, sound)
+                self.pods.watch(hold, sound or (blind and not self.pods.awaits(hold)))
             elif hold.phase in ALIVE:
                 self._watch(hold, now)
             elif hold.phase is not Phase.EXITED:

@@ -1,6 +1,7 @@
 """One agent's state: it routes events to the parts, and turns their state into reports."""
 
 from collections.abc import Iterable
+from functools import partial
 from math import inf
 
 from msgspec import structs
@@ -13,13 +14,13 @@ from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.store import Condition, Needs, Store
-from weightline.policy.agent.verifier import Verifier
+from weightline.policy.agent.verifier import Check, Verifier
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
-from weightline.records.reports import Report
+from weightline.records.reports import Phase, Report
 
 KEEP_MANIFESTS_S = 60.0
 GUIDANCE_WAIT_S = 8.0
@@ -34,8 +35,6 @@ class AgentSettings(Data):
     scrub_period_s: float = 0.0
     """0 turns the scrub off."""
     memory_bytes: int = 0
-    lock_bytes: int = 0
-    """The most that keepers may lock for servers that start before the write-back has ended."""
 
 
 class AgentState:
@@ -48,7 +47,7 @@ class AgentState:
         self.settings = settings
         self._actions_due = ActionQueue()
         store_bytes = DiskBudget.of_cap(settings.disk_cap_bytes).store_bytes
-        self.store = Store(store_bytes, self._actions_due, settings.lock_bytes)
+        self.store = Store(store_bytes, self._actions_due)
         self.memory = Memory(self.store, self._actions_due, settings.memory_bytes)
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         self.holdings = Holdings(self._actions_due)
@@ -100,9 +99,9 @@ class AgentState:
             *self._position,
             holdings=tuple(self.holdings.report(self.model_dir, work)),
             work=work,
-            fresh=tuple(copy.version for copy in copies if self.verifier.is_fresh(copy, now)),
             resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
             caches=self._caches,
+            protected=self._guidance.wants.protect,
             used_bytes=self.store.usage.used_bytes,
             fetched_bytes=self._fetched_bytes,
             wire_bytes=self.wire_bytes,
@@ -160,11 +159,12 @@ class AgentState:
             case events.Failed():
                 self.store.failed(event, now)
             case events.Inspected():
-                versions = self.verifier.inspected(event, now)
+                versions = self.verifier.inspected(event, self._due(), now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
-                if compared and versions in self._due() and self.store.has_launch_room(event.free, now):
-                    self.holdings.checked(versions, self.incarnation)
+                if compared and self.store.has_launch_room(event.free, now):
+                    main = self.store.usage.copies[versions[0]]
+                    self.holdings.checked(versions, self.incarnation, main.manifest.bytes * main.staged)
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
             case events.MemoryLost():
@@ -194,25 +194,26 @@ class AgentState:
 
     def _advance(self, now: float) -> None:
         wants = self._guidance.wants
+        blind = self.store.condition is Condition.BROKEN
         self._reject_hopeless()
-        self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
+        self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
         waiting = self._with_manifests(self.holdings.waiting())
         awaited = self._manifests_of(version for pin in waiting for version in pin.versions)
+        self.memory.priorities = Priorities(wants.unload, pinned)
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
             ahead = self._manifests_of(wants.fetch)
             unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
             guided = now >= self._guided_from
             needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, guided, unlaunched, waiting)
-            self.store.advance(needs, now)
+            self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
             if not all(map(self.store.may_be_sound, pinned)):
                 # No report may show a pin on a copy that was just withdrawn.
-                self.holdings.advance(self.incarnation, self.store.may_be_sound, now)
+                self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)
             self._reject_hopeless()
-        self.memory.priorities = Priorities(wants.unload, pinned)
         self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
@@ -220,11 +221,13 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self) -> dict[tuple[str, ...], Loading]:
+    def _due(self) -> dict[tuple[str, ...], Check]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
-        due: dict[tuple[str, ...], Loading] = {}
+        due: dict[tuple[str, ...], Check] = {}
         for pin in self._with_manifests(self.holdings.unverified()):
-            due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
+            loading, for_pin = due.get(pin.versions, (Loading.EARLY, False))
+            for_pin |= self.holdings.holds[pin.id].phase is Phase.WAITING
+            due[pin.versions] = Check(max(self._loading(pin), loading), for_pin)
         return due
 
     def _loading(self, pin: Pin) -> Loading:
@@ -233,7 +236,17 @@ class AgentState:
         spec = self.holdings.holds[pin.id].start.spec
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
         # The agent itself reads a version that fills a cache folder.
-        return max(loading, Loading.CACHED) if spec.version in spec.with_versions.values() else loading
+        if spec.version in spec.with_versions.values() or not self._has_room_for_private_copies(spec.version):
+            return max(loading, Loading.CACHED)
+        return loading
+
+    def _has_room_for_private_copies(self, version: str) -> bool:
+        """Beside the version's own pages, which cannot leave memory until they are written."""
+        copy = self.store.usage.copies.get(version)
+        if copy is None or not (copy.early and copy.staged):
+            return False
+        needed = copy.manifest.bytes + self.holdings.early_bytes(version, copy.manifest.bytes)
+        return needed <= min(self.memory.capacity_bytes, copy.spare_memory_bytes)
 
     def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
         return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]

@@ -42,6 +42,8 @@ class Hold:
     runtime_digest: str | None = None
     cache_dir: str | None = None
     direct_io: bool = False
+    private_bytes: int = 0
+    """The memory of its server's private copy, if that was launched before the write-back."""
 
     @property
     def version(self) -> str:

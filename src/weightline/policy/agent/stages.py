@@ -1,6 +1,6 @@
 """Takes each copy through its stages, from reserved to listed and back out, by ordering the disk work."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from math import inf
 
 from weightline.policy.agent import durable, layout
@@ -27,9 +27,12 @@ from weightline.records.reports import CopyWork, Phase
 TAKE_OVER_RATIO = 2
 """A start takes shared files from another start's fetch that has over this many times as much left to do."""
 LOAD_AFTER_S = 3.0
-"""A fetched copy is made resident this long after its flush, when its first servers have had the cores."""
+"""What a fetch could not make resident is hashed this long after its flush, once servers have loaded."""
 MAX_EARLY_FILES = 256
-"""A pin before the write-back holds each file open."""
+"""A server that starts before the write-back has a mount for each file."""
+
+Admit = Callable[[Copy, Collection[HeldFile]], None]
+"""Gives files that are about to be fetched their place in memory, if there is room."""
 
 
 class Stages:
@@ -119,15 +122,14 @@ class Stages:
             self._actions_due.add(Offer(sources))
 
     def advance(
-        self, awaited: Collection[str], plans: Mapping[str, FetchPlan], lock_bytes: int, now: float
+        self, awaited: Collection[str], plans: Mapping[str, FetchPlan], admit: Admit | None, now: float
     ) -> None:
-        """`lock_bytes` is the most that servers may lock, for all the copies that are being flushed."""
         coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (plans.get(copy.version, copy.steering[0]), copy.version in awaited)
             if copy.stage is Stage.RESERVED and not copy.job:
                 copy.steering = steering
-                self._fetch_or_flush(copy, coming, awaited, lock_bytes, now)
+                self._fetch_or_flush(copy, coming, awaited, admit, now)
             elif copy.stage is Stage.FETCHING and steering != copy.steering:
                 copy.steering = steering
                 self._actions_due.add(SteerFetch(copy.job, *steering))
@@ -159,10 +161,10 @@ class Stages:
         if copy := self.answered(event.job):
             for entry in copy.targets:
                 file = copy.files[entry.path]
-                file.whole = True
+                file.whole, file.resident = True, file.mapping in event.resident
                 file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
             self.offer(entry.digest for entry in copy.targets)
-            copy.checked_at, copy.disk_is_behind = now, event.disk_is_behind
+            copy.checked_at, copy.spare_memory_bytes = now, event.spare_memory_bytes
             self.end_job(copy)
 
     def flushed(self, event: Flushed, now: float) -> None:
@@ -186,6 +188,7 @@ class Stages:
         flushing = copy.stage is Stage.FLUSHING and copy.staged
         if flushing or copy.stage is Stage.FETCHING:
             self._actions_due.add(EndJob(copy.job))
+            self.unmap(file for file in (copy.files[entry.path] for entry in copy.targets) if not file.whole)
             self._copies.pop(copy.job, None)
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
 
@@ -214,16 +217,16 @@ class Stages:
                 yield CopyWork(copy.version, Phase.WAITING, done, total)
 
     def _fetch_or_flush(
-        self, copy: Copy, coming: list[Copy], awaited: Collection[str], lock_bytes: int, now: float
+        self, copy: Copy, coming: list[Copy], awaited: Collection[str], admit: Admit | None, now: float
     ) -> None:
         missing = [entry for entry in copy.manifest.files if not copy.files[entry.path].whole]
         if not missing:
             copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._actions_due.new_job(), now
             self._copies[copy.job] = copy
             inherited = copy.exposed
-            copy.early = not inherited and _may_pin_early(copy, coming, lock_bytes)
+            copy.early = not inherited and _may_pin_early(copy)
             copy.exposed |= copy.early
-            self._actions_due.add(durable.flush(copy.job, copy.manifest, copy.early, read_back=inherited))
+            self._actions_due.add(durable.flush(copy.job, copy.manifest, read_back=inherited))
             return
         # A large file is downloaded by one fetch at a time. It goes to a start that would be done far sooner.
         taken: set[str] = set()
@@ -238,8 +241,12 @@ class Stages:
             self._copies[copy.job] = copy
             twins = map(self.usage.whole_file, dict.fromkeys(entry.digest for entry in targets))
             local = tuple(file.source() for file in twins if file)
+            files = {entry.path: copy.files[entry.path] for entry in targets}
+            if admit:
+                admit(copy, files.values())
+            mappings = {path: file.mapping for path, file in files.items() if file.mapping}
             self._actions_due.add(
-                BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering)
+                BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering, mappings)
             )
 
     def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:
@@ -257,13 +264,11 @@ class Stages:
         return job
 
 
-def _may_pin_early(copy: Copy, coming: Iterable[Copy], lock_bytes: int) -> bool:
-    """Only one job may have written back its files so far, since only that one is told of a failure."""
-    locked_bytes = sum(other.manifest.bytes for other in coming if other.exposed)
+def _may_pin_early(copy: Copy) -> bool:
+    """A file that is shared with another unsynced copy would fail both."""
     return (
-        copy.disk_is_behind
+        copy.spare_memory_bytes > 0
         and len(copy.files) <= MAX_EARLY_FILES
-        and locked_bytes + copy.manifest.bytes <= lock_bytes
         and all(len(file.holders) == 1 or file.saved for file in copy.shared)
     )
 

@@ -13,7 +13,7 @@ from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
-from weightline.policy.agent.stages import Stages
+from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.guidance import Wants
 from weightline.records.machines import copy_folder
@@ -77,8 +77,7 @@ class _Attempt:
 class Store:
     """Decides what the disk holds. `Stages` orders the work, and `DiskUsage` keeps the account."""
 
-    def __init__(self, capacity_bytes: int, actions_due: ActionQueue, lock_bytes: int = 0) -> None:
-        """`lock_bytes` bounds the copies that may be pinned before they are on the disk."""
+    def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
         self.last_copies = LastCopies(actions_due)
@@ -89,7 +88,6 @@ class Store:
         self.evictions = 0
         self.damaged_files = 0
         self._actions_due = actions_due
-        self._lock_bytes = lock_bytes
         self._stages = Stages(DiskUsage(capacity_bytes), actions_due)
         self._attempts: dict[str, _Attempt] = {}
         self._repairs: dict[str, Manifest] = {}
@@ -239,7 +237,7 @@ class Store:
         self._launch_lack = LAUNCH_ROOM.minus(free)
         return False
 
-    def advance(self, needs: Needs, now: float) -> None:
+    def advance(self, needs: Needs, now: float, admit: Admit | None = None) -> None:
         self.last_copies.expire(now)
         self._held_up = {}
         if self.condition is Condition.BROKEN:
@@ -253,7 +251,7 @@ class Store:
             self._review(needs)
             self._reserve_all(needs, now)
             self._shrink(needs, now)
-            self._stages.advance(needs.awaited, needs.plans, self._lock_bytes, now)
+            self._stages.advance(needs.awaited, needs.plans, admit, now)
 
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
         """The next `advance` tries again from what is staged, unless the version has failed for good."""

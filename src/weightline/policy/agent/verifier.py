@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
@@ -12,18 +13,29 @@ from weightline.policy.agent.store import Condition, Store
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
-FRESH_S = 60.0
-"""A pin needs every file that is not resident to have been hashed this recently."""
-RENEW_S = 45.0
-"""A file this old is read along with those that must be."""
+LAUNCH_FOLLOWS_S = 1.0
+"""Every pin has a check of its own. A launch that is held up for longer than this repeats all of it.
+
+Otherwise it leaves out the files that have no proof, since each start would read those twice in a row.
+"""
+RELOAD_S = 45.0
+"""The pause before another try to bring an expected copy into memory."""
 RETRY_S = 5.0
 MEND_AFTER_S = 2.0
 ALWAYS_READ = (256, 8 * 1024 * 1024)
-"""Up to so many files that are too small to be mapped, of so many bytes in all, are hashed at every check."""
+"""Up to so many files that are not resident, of so many bytes in all, are hashed for every launch too."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 
 Versions = tuple[str, ...]
 """Those of one pin, or a single one. They are inspected in one pass."""
+
+
+class Check(NamedTuple):
+    """What the starts of one set of versions are waiting for."""
+
+    loading: Loading
+    for_pin: bool
+    """Otherwise all of them are pinned, and only their launch is due."""
 
 
 @dataclass(slots=True)
@@ -66,24 +78,26 @@ class Verifier:
         self._running: dict[Versions, _Inspection] = {}
         self._verifications: list[_Verification] = []
         self._suspects: dict[HeldFile, None] = {}
-        self._outlasted: set[Versions] = set()
-        """Those whose last inspection took so long that the files it skipped went stale."""
         self._rest_until = -inf
         self._crowded_until = -inf
         """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
-        self._awaited: Mapping[Versions, Loading] = {}
-
-    def is_fresh(self, copy: Copy, now: float) -> bool:
-        return now - copy.read_at <= FRESH_S
+        self._awaited: Mapping[Versions, Check] = {}
 
     def is_resident(self, copy: Copy) -> bool:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
+
+    def admit_fetch(
+        self, awaited: Collection[str], expected: Collection[str], copy: Copy, files: Collection[HeldFile]
+    ) -> None:
+        """Expected copies give up their memory only to a fetch that a start waits for."""
+        spared = () if copy.version in awaited else expected
+        self._memory.admit([copy], files, {*awaited, *spared, *self._in_use()})
 
     def lost(self, numbers: Collection[int], now: float) -> None:
         mapped = self._store.usage.mapped
         if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
             self._store.unmap(files)
-            self._crowded_until = now + RENEW_S
+            self._crowded_until = now + RELOAD_S
             for versions, running in list(self._running.items()):
                 # It may have hashed them before their pages left.
                 if not running.order.from_disk and any(file in running.files for file in files):
@@ -117,7 +131,7 @@ class Verifier:
                 running.done_bytes, running.advanced_at = done, now
             running.bytes_per_s = running.done_bytes / max(now - running.began_at, 1e-3)
 
-    def inspected(self, event: Inspected, now: float) -> Versions:
+    def inspected(self, event: Inspected, awaited: Mapping[Versions, Check], now: float) -> Versions:
         """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
         running = self._finish(event.job)
         if running is None:
@@ -131,9 +145,6 @@ class Verifier:
             else:
                 self._condemn(file, copy, event.stamps.get(path))
         self._store.offer(running.files)
-        skipped = (f for copy in copies for f in copy.files.values() if f not in running.files)
-        if any(now - (f.disk_read_at if order.from_disk else f.read_at) > FRESH_S for f in skipped):
-            self._outlasted.add(versions)
         for copy in copies:
             self._compare_stamps(copy, running, event)
             if fault := event.folder_faults.get(copy.version):
@@ -149,7 +160,7 @@ class Verifier:
             rate = running.total_bytes / (now - running.began_at)
             self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
         self.note_damage()
-        return versions if self._suffices(running, self._awaited.get(versions), now) else ()
+        return versions if self._suffices(running, awaited.get(versions), now) else ()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job):
@@ -175,24 +186,19 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
+    def advance(self, awaited: Mapping[Versions, Check], expected: Collection[str], now: float) -> None:
         self._awaited = awaited
         self.note_damage()
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
                 self._cancel(versions)
-        for versions, loading in awaited.items():
+        for versions, check in awaited.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
-            copies = self._whole_copies(versions, loading)
+            copies = self._whole_copies(versions, check.loading)
             if len(copies) == len(versions) and versions not in self._running:
-                if loading is Loading.DIRECT and not _disk_is_fresh(copies, now):
-                    # Otherwise their mappings would have to be checked too, and a long check would go stale.
-                    self._store.unmap(file for copy in copies for file in copy.files.values())
-                    self._inspect(copies, self._aging(copies, True, now), now, from_disk=True)
-                else:
-                    self._inspect(copies, self._due_files(copies, now), now)
+                self._check(copies, check, now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
@@ -224,17 +230,31 @@ class Verifier:
         if order.from_disk:
             file.disk_read_at = now
 
-    def _suffices(self, done: _Inspection, loading: Loading | None, now: float) -> bool:
+    def _check(self, copies: Sequence[Copy], check: Check, now: float) -> None:
+        files = _files_of(copies)
+        if check.loading is Loading.DIRECT and not all(_still_counts(file, check, now) for file in files):
+            # Otherwise their mappings would have to be checked too.
+            self._store.unmap(files)
+            self._inspect(copies, files, now, from_disk=True)
+            return
+        unproven = [file for file in files if not file.resident]
+        if not _are_few_and_small(unproven) and all(_still_counts(file, check, now) for file in unproven):
+            files = [file for file in files if file.resident]
+        self._inspect(copies, files, now)
+
+    def _suffices(self, done: _Inspection, check: Check | None, now: float) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
         versions = tuple(copy.version for copy in done.copies)
-        if loading is None or self._whole_copies(versions, loading) != list(done.copies):
-            return False
-        if not all(self.is_fresh(copy, now) for copy in done.copies):
-            return False
-        if loading is Loading.DIRECT and not _disk_is_fresh(done.copies, now):
+        if check is None or self._whole_copies(versions, check.loading) != list(done.copies):
             return False
         looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
-        return all(f.mapping in looked_at for copy in done.copies for f in copy.files.values() if f.resident)
+        is_right_kind = done.order.from_disk == (check.loading is Loading.DIRECT)
+        return all(
+            file.read_at > -inf
+            and (file.mapping in looked_at or not file.resident)
+            and ((file in done.files and is_right_kind) or _still_counts(file, check, now))
+            for file in _files_of(done.copies)
+        )
 
     def _whole_copies(self, versions: Versions, loading: Loading) -> list[Copy]:
         """Only a pin's main version, the first, may be one that is still being flushed."""
@@ -272,10 +292,14 @@ class Verifier:
             if file.whole and file in self._store.usage.by_digest.get(file.entry.digest, ()):
                 self._store.damaged(file)
         for copy in filter(None, map(listed, expected if now >= self._crowded_until else ())):
-            if now - copy.read_at > RENEW_S and not self.is_resident(copy):
-                self._inspect([copy], self._aging([copy], False, now), now, spared=expected)
-                self._running[(copy.version,)].ahead = True
-                return None
+            if now - max(copy.read_at, copy.crowded_at) > RELOAD_S and not self.is_resident(copy):
+                files = [file for file in copy.files.values() if not file.resident]
+                self._memory.admit([copy], files, {*expected, *self._in_use()})
+                if self._memory.capacity_bytes and all(file.mapping for file in files if file.mappable):
+                    self._inspect([copy], files, now, spared=expected)
+                    self._running[(copy.version,)].ahead = True
+                    return None
+                copy.crowded_at = now
         copies = self._store.listed_copies()
         for copy in copies if self._memory.capacity_bytes else ():
             if copy.load_at <= now and all(running.order.from_disk for running in self._running.values()):
@@ -292,32 +316,13 @@ class Verifier:
         return None
 
     def _load_fetched(self, copy: Copy, expected: Collection[str], now: float) -> None:
-        """A fetch hashes its buffers and not the page cache, so the cache is hashed once to be proven."""
-        files = [file for file in copy.files.values() if not file.resident and file.read_at > -inf]
+        """Hashes what the fetch could not prove, so that the next pin need not."""
+        files = [file for file in copy.files.values() if not file.resident]
         self._memory.admit([copy], files, {*expected, *self._in_use()})
         if files := [file for file in files if file.mapping]:
             self._inspect([copy], files, now, gently=True)
         else:
             copy.load_at = inf
-
-    def _due_files(self, copies: Sequence[Copy], now: float) -> list[HeldFile]:
-        """What a check before a pin or a launch must cover."""
-        files = [file for copy in copies for file in copy.files.values()]
-        due = [file for file in files if file.resident]
-        small = [file for file in files if not file.mappable]
-        few = len(small) <= ALWAYS_READ[0] and sum(file.entry.bytes for file in small) <= ALWAYS_READ[1]
-        just_fetched = any(copy.staged or copy.load_at < inf for copy in copies)
-        if few and self._memory.capacity_bytes and not just_fetched:
-            due += small
-        if any(now - file.read_at > FRESH_S for file in {*files} - {*due}):
-            due += self._aging(copies, False, now)
-        return due
-
-    def _aging(self, copies: Sequence[Copy], direct: bool, now: float) -> list[HeldFile]:
-        files = [file for copy in copies for file in copy.files.values()]
-        if tuple(copy.version for copy in copies) in self._outlasted:
-            return files
-        return [file for file in files if now - (file.disk_read_at if direct else file.read_at) > RENEW_S]
 
     def _in_use(self) -> set[str]:
         return {version for versions in (*self._running, *self._awaited) for version in versions}
@@ -334,7 +339,6 @@ class Verifier:
         """The copies in `spared` do not give up their memory for it."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
-        self._outlasted.discard(versions)
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
         entries = {path: file.entry for file, (_, path) in places.items()}
         if not from_disk:
@@ -342,8 +346,9 @@ class Verifier:
         mappings = {path: file.mapping for file, (_, path) in places.items() if file.mapping}
         folders = {copy.folder: copy.manifest for copy in copies}
         order = Inspect(self._actions_due.new_job(), folders, entries, mappings, from_disk, gently)
-        read = (f for f in places if from_disk or (not f.resident and (f.mappable or f.read_at == -inf)))
-        total = sum(file.entry.bytes for file in read)
+        read = [file for file in places if from_disk or not file.resident]
+        is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
+        total = 0 if is_routine else sum(file.entry.bytes for file in read)
         self._running[versions] = _Inspection(copies, places, order, now, now, total)
         self._actions_due.add(order)
 
@@ -365,5 +370,16 @@ class Verifier:
                 verification.damaged.append(version)
 
 
-def _disk_is_fresh(copies: Sequence[Copy], now: float) -> bool:
-    return all(now - file.disk_read_at <= FRESH_S for copy in copies for file in copy.files.values())
+def _files_of(copies: Sequence[Copy]) -> list[HeldFile]:
+    return list(dict.fromkeys(file for copy in copies for file in copy.files.values()))
+
+
+def _are_few_and_small(files: Collection[HeldFile]) -> bool:
+    total_bytes = sum(file.entry.bytes for file in files)
+    return len(files) <= ALWAYS_READ[0] and total_bytes <= ALWAYS_READ[1]
+
+
+def _still_counts(file: HeldFile, check: Check, now: float) -> bool:
+    """Whether the read that a pin has just made also does for its launch."""
+    read_at = file.disk_read_at if check.loading is Loading.DIRECT else file.read_at
+    return not check.for_pin and now - read_at <= LAUNCH_FOLLOWS_S
