@@ -73,7 +73,7 @@ class Examiner:
             meta = head.result()
             if meta["size"] != copy.bytes:
                 return False
-            # An upload writes the bytes and then the record, and never writes either again.
+            # An upload writes the bytes no later than the record, and never writes either again.
             rewritten = (
                 recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
             )

@@ -23,7 +23,10 @@ MOST_CREDIT_BYTES = 80 * 1024 * 1024
 MOST_ATTEMPTS = 3
 _TICK_S = 0.01
 _SAMPLES = 100
-_LEAST_SAMPLES = 10
+_LEAST_SAMPLES = 30
+_REVIEW_EVERY = 10
+_EARLY_MARGIN = 4
+"""The first answers to come are the quickest, so they lower the first guess only if they are far below it."""
 
 
 class Hedger:
@@ -31,7 +34,7 @@ class Hedger:
 
     def __init__(self, margin: float, least_s: float, first_guess_s: float) -> None:
         """A request is late after `margin` times what nine in ten take, but never before `least_s`."""
-        self.usual_s = first_guess_s
+        self.usual_s = self._first_guess_s = first_guess_s
         self.repeated_bytes = 0
         self._margin = margin
         self._least_s = least_s
@@ -76,6 +79,8 @@ class Hedger:
         answer = await request()
         self._took_s.append(time.monotonic() - began_at)
         self._answered += 1
-        if self._answered % _LEAST_SAMPLES == 0:
+        if self._answered < _LEAST_SAMPLES:
+            self.usual_s = min(self._first_guess_s, _EARLY_MARGIN * max(self._took_s))
+        elif self._answered % _REVIEW_EVERY == 0:
             self.usual_s = sorted(self._took_s)[len(self._took_s) * 9 // 10]
         return answer
