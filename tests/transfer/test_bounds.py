@@ -75,10 +75,10 @@ async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
     origin = machine.transfers.context.origin
     read = origin.read
 
-    async def counted(file: Any, offset: int, length: int, at_once: bool) -> Any:
+    async def counted(file: Any, offset: int, length: int, *more: Any) -> Any:
         lengths.append(length)
         most.append(sum(lengths))
-        async for part in read(file, offset, length, at_once):
+        async for part in read(file, offset, length, *more):
             yield part
         lengths.remove(length)
 

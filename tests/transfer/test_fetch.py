@@ -37,12 +37,12 @@ async def test_reads_of_the_origin_run_ahead_only_in_proportion_to_what_has_arri
     origin = machine.transfers.context.origin
     read, asked, arrived, excess, growth = origin.read, 0, 0, 0, 0.0
 
-    async def counted(file: FileEntry, offset: int, length: int, at_once: bool) -> AsyncIterator[Buffer]:
+    async def counted(file: FileEntry, offset: int, length: int, *more: object) -> AsyncIterator[Buffer]:
         nonlocal asked, arrived, excess, growth
         asked += length
         growth = max(growth, AHEAD_ANSWERS * origin.bucket.answer_s / LEAST_SPAN_S)
         excess = max(excess, asked - (1 + growth) * arrived)
-        async for part in read(file, offset, length, at_once):
+        async for part in read(file, offset, length, *more):
             arrived += len(part)
             yield part
 

@@ -62,6 +62,16 @@ async def test_paced_reads_keep_to_their_rate_in_small_requests(
     assert own[-1][0] - began_at > 0.7 * sum(length for _, length in own) / bytes_per_s
 
 
+async def test_the_readers_processor_time_counts_against_the_limit_on_cores(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.transfer.origin_reader.BOOK_EVERY_S", 0.0)
+    machine, booked_ns = await rig.machine(), []
+    monkeypatch.setattr(machine.transfers.context.cores, "book", booked_ns.append)
+    await machine.get(model, FetchPlan())
+    assert 0 < sum(booked_ns) < time.process_time_ns()
+
+
 class RustPanic(Exception):
     pass
 

@@ -25,6 +25,10 @@ class CoreBudget:
         self._nanoseconds = RateLimiter(self.cores * 1e9)
         self._thread = _Account()
 
+    def book(self, used_ns: int) -> None:
+        """For threads that cannot be made to sleep. Those that charge the budget sleep for them."""
+        self._nanoseconds.reserve(used_ns)
+
     def charge(self, used_ns: int) -> None:
         """Given this thread's processor time, pays what is new. It sleeps if the budget is overdrawn."""
         paid_ns, self._thread.paid_ns = self._thread.paid_ns, used_ns

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Coroutine
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import uvloop
@@ -19,6 +20,7 @@ from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
+from weightline.transfer.cores import CoreBudget
 from weightline.transfer.origin_rate import ArrivalRate
 
 T = TypeVar("T")
@@ -27,14 +29,17 @@ MEMORY_BYTES = 1200 * 1024**2
 """0.4 s at 25 Gbit/s. A slower link never asks for as much."""
 MAX_READS = 320
 """Each has a connection, with buffers in the origin's client."""
+BOOK_EVERY_S = 0.02
 RISE = 1.4
 """Waiting sources are woken each time the rate of arrivals has grown by this factor."""
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
 _LIBC = ctypes.CDLL(None)
+_THREADS = "/proc/self/task"
+_client_clocks: list[int] = []
 
 
 def client_threads() -> int:
-    """Those that receive and decrypt. They are half of the cores that transfers may use."""
+    """Those that receive and decrypt. They number half of the cores that transfers may use."""
     return max(min((os.cpu_count() or 1) // 8, len(os.sched_getaffinity(0))), 2)
 
 
@@ -48,7 +53,10 @@ def start_origin_client() -> None:
     _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 * 1024**2)
     _LIBC.mallopt(_M_TRIM_THRESHOLD, MEMORY_BYTES)
     _LIBC.mallopt(_M_TOP_PAD, 16 * 1024**2)
+    before = set(os.listdir(_THREADS))
     MemoryStore().put("first", b"")
+    # Linux derives the clock of a thread's processor time from its id.
+    _client_clocks[:] = [~int(thread) << 3 | 6 for thread in set(os.listdir(_THREADS)) - before]
 
 
 class OriginReader:
@@ -57,12 +65,16 @@ class OriginReader:
     The bytes are moved by obstore's threads, without the interpreter lock. Any thread may call the methods.
     """
 
-    def __init__(self, origin: Origin, link_bytes_per_s: float | None = None) -> None:
+    def __init__(
+        self, origin: Origin, link_bytes_per_s: float | None = None, cores: CoreBudget | None = None
+    ) -> None:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """For whole ranges. The bucket itself repeats a request that is slow to be answered at all."""
         self._examiner = Examiner(origin.bucket, origin.copies, may_mark=False)
-        self._link_bytes_per_s = link_bytes_per_s or math.inf
+        self.link_bytes_per_s = link_bytes_per_s or math.inf
+        self._cores = cores
+        self._booked_ns, self._book_at = 0, 0.0
         self._arrivals = ArrivalRate()
         self._announced_bytes_per_s = 0.0
         self._sources: set[threading.Event] = set()
@@ -114,11 +126,14 @@ class OriginReader:
     @property
     def arriving_bytes_per_s(self) -> float:
         """For all sources together."""
-        return min(self._arrivals.bytes_per_s(time.monotonic()), self._link_bytes_per_s)
+        return min(self._arrivals.bytes_per_s(time.monotonic()), self.link_bytes_per_s)
 
     def note_arrival(self, count: int, began_at: float) -> None:
         """From its own thread. A rise wakes the sources, so that they ask for more at once."""
-        self._arrivals.add(count, began_at, time.monotonic())
+        self._arrivals.add(count, began_at, now := time.monotonic())
+        if self._cores and now >= self._book_at:
+            with suppress(OSError):  # The ids are wrong if /proc is of another PID namespace.
+                self._book_processor_time(self._cores, now)
         rate = self.arriving_bytes_per_s
         if rate > RISE * self._announced_bytes_per_s:
             self._announced_bytes_per_s = rate
@@ -139,6 +154,13 @@ class OriginReader:
         with self._lock:
             self._reads -= booked > 0
             self._bytes -= booked
+
+    def _book_processor_time(self, cores: CoreBudget, now: float) -> None:
+        """That of this thread and the client's. What they used before a long pause is let go."""
+        used_ns = time.thread_time_ns() + sum(map(time.clock_gettime_ns, _client_clocks))
+        if now < self._book_at + IDLE_S:
+            cores.book(used_ns - self._booked_ns)
+        self._booked_ns, self._book_at = used_ns, now + BOOK_EVERY_S
 
     def _run(self) -> None:
         try:

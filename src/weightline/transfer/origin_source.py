@@ -88,7 +88,8 @@ class OriginSource:
 
         Delivery in order lags behind a rise. Arrivals do not, but say nothing of a disk that is slower.
         """
-        reader, self._bytes_per_s = self._reader, self._peak_bytes_per_s
+        reader = self._reader
+        self._bytes_per_s = min(self._peak_bytes_per_s, reader.link_bytes_per_s)
         if time.monotonic() < self._waited_at + PEAK_S:
             self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)
         answers_s = AHEAD_ANSWERS * reader.origin.bucket.answer_s
