@@ -8,9 +8,18 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.common.config import MemberConfig
-from weightline.etcd.gossip import EMPTY, Invitation, Lead, LogPosition, Membership, ReplicaNews, ReplicaPhase
+from weightline.etcd.gossip import (
+    EMPTY,
+    Invitation,
+    Lead,
+    LogPosition,
+    Membership,
+    ReplicaNews,
+    ReplicaPhase,
+    StoppedMember,
+)
 from weightline.etcd.supervisor import roster
-from weightline.etcd.supervisor.rejoin import Bootstrap, Join, Promise, Rejoin, Stop, Survey
+from weightline.etcd.supervisor.rejoin import Bootstrap, Join, Promise, Rejoin, Resume, Stop, Survey
 from weightline.etcd.supervisor.roster import EtcdMember
 
 TICK_S = 0.1
@@ -29,10 +38,17 @@ class Etcd:
     id: int
     log: tuple[Entry, ...] = ()
     term: int = 0
+    quorum: int = 0
+    """Noted on the disk once the catalog has opened."""
+    serves: bool = True
+    """A resumed member answers only once a leader has committed an entry."""
     leads: bool = False
     committed: bool = False
     opened: bool = False
     invitation: Invitation | None = None
+
+    def as_stored(self) -> "Etcd":
+        return Etcd(self.id, self.log, self.term, self.quorum)
 
     @property
     def voters(self) -> set[int]:
@@ -132,12 +148,10 @@ class Model:
 
     def _crash(self, node: Node) -> None:
         node.rejoin, node.etcd, node.paused = None, None, False
-        node.old_disks.append(
-            (node.disk and Etcd(node.disk.id, node.disk.log, node.disk.term), node.promised)
-        )
+        node.old_disks.append((node.disk and node.disk.as_stored(), node.promised))
         if node in self.unreliable and self.rng.random() < 0.7:
             old, node.promised = self.rng.choice(node.old_disks)
-            node.disk = old and Etcd(old.id, old.log, old.term)
+            node.disk = old and old.as_stored()
         if self.rng.random() < 0.6:
             self._boot(node)
 
@@ -194,6 +208,8 @@ class Model:
         etcd.committed = sum(peer.id in etcd.voters for peer in reached) >= quorum
         if etcd.committed:
             self.committed_seats.add(last.seats)
+            for peer in reached:
+                peer.serves = True
         if etcd.committed and is_open:
             writes = {entry.write for entry in etcd.log if entry.write}
             assert self.acknowledged <= writes, "an acknowledged write was lost"
@@ -201,13 +217,16 @@ class Model:
             self.acknowledged = writes
 
     def _supervise(self, node: Node, rejoin: Rejoin) -> None:
-        if node.etcd and node.etcd.log:
+        if node.etcd and node.etcd.log and node.etcd.serves:
             self._look(node, rejoin, node.etcd)
         # The clock stands still, so that nothing rests on it.
         match action := rejoin.step(self.now, 0.0):
             case Survey():
                 disk = node.disk
-                rejoin.surveyed(LogPosition(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY)
+                position = LogPosition(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY
+                # No disk knows what is committed, so that nothing rests on that.
+                member = StoppedMember(disk.id, disk.quorum, 0) if disk and disk.quorum else None
+                rejoin.surveyed(position, member)
             case Promise(ballot):
                 node.promised = rejoin.promised
                 rejoin.update(ballot=ballot)
@@ -215,6 +234,10 @@ class Model:
                 assert invitation.member_id not in self.started, "a member was started twice"
                 self.started.add(invitation.member_id)
                 node.etcd = Etcd(invitation.member_id)
+            case Resume():
+                assert node.disk
+                node.etcd = node.disk = node.disk.as_stored()
+                node.etcd.quorum, node.etcd.serves = 0, False
             case Bootstrap():
                 own = EtcdMember(next(self.ids), roster.peer_url(f"{node.name}:1"))
                 log = node.disk.log if action.term and node.disk else ()
@@ -235,7 +258,7 @@ class Model:
         rejoin.update(phase=ReplicaPhase.VOTING, lead=lead if etcd.leads else None)
         # etcd lists a voter only once its promotion is committed.
         if len(etcd.voters) >= self.needed and last.seats in self.committed_seats:
-            etcd.opened, node.may_bootstrap = True, False
+            etcd.opened, etcd.quorum, node.may_bootstrap = True, self.needed // 2 + 1, False
             rejoin.update(may_bootstrap=False)
         if etcd.leads and etcd.committed:
             self._change_roster(rejoin, etcd)

@@ -13,6 +13,7 @@ class ReplicaPhase(StrEnum):
     FOUNDING = "founding"
     """Starting a one-member cluster, from the freshest disk or from a backup."""
     LEARNING = "learning"
+    """Copying the catalog as a new member, or starting its old member again."""
     CAUGHT_UP = "caught_up"
     """A learner whose new copy has replaced its old one."""
     VOTING = "voting"
@@ -54,6 +55,16 @@ class LogPosition(Data, order=True):
 EMPTY = LogPosition()
 
 
+class StoppedMember(Data):
+    """The etcd member on a stopped replica's disk, if it was a voter in an open catalog."""
+
+    id: int
+    quorum: int
+    """It cannot be elected with fewer votes."""
+    committed: int
+    """The last index that it knows to be committed."""
+
+
 class Override(Data):
     """An operator's order to begin a new generation."""
 
@@ -65,11 +76,14 @@ class Override(Data):
 
 
 class Ballot(Data):
-    """The stopped replicas that a supervisor sees. Once all see the same, the freshest founds a cluster."""
+    """The stopped replicas that a supervisor sees. It is acted on once all see the same."""
 
     run_ids: dict[str, str] = field(name="spells")
     era: int
+    """Of the cluster that the freshest will found. 0 if there are `resumers`."""
     override: Override | None = None
+    resumers: tuple[str, ...] = ()
+    """These start their old members again, and nobody founds a cluster."""
 
 
 class Invitation(Data):
@@ -102,6 +116,8 @@ class ReplicaNews(Data, tag="replica"):
     """The etcd member that it runs now."""
     position: LogPosition | None = None
     """None until it is needed, since reading the log takes time."""
+    member: StoppedMember | None = None
+    """Known along with `position`."""
     may_bootstrap: bool = False
     ballot: Ballot | None = None
     override: Override | None = None

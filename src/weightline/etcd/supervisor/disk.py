@@ -6,6 +6,7 @@ import os
 import secrets
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import msgpack
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from weightline.common.files import write_secret
 from weightline.etcd import codec
-from weightline.etcd.gossip import EMPTY, LogPosition, Membership
+from weightline.etcd.gossip import EMPTY, LogPosition, Membership, StoppedMember
 from weightline.etcd.supervisor import wal
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
@@ -40,6 +41,16 @@ class Label(Data):
     """Of the etcd that wrote the copy, as (3, 5). Release 0.2.0 did not note it."""
 
 
+class QuorumNote(Data):
+    """Says that a copy's member was a voter in an open catalog, which lets it be resumed."""
+
+    copy: str
+    era: int
+    quorum: int
+    since: int
+    """From this index of its log on, no election takes fewer votes than `quorum`."""
+
+
 class ReplicaDisk:
     """The folder that holds a replica's copies of the catalog. Its methods block."""
 
@@ -50,6 +61,7 @@ class ReplicaDisk:
         self.series: tuple[int, ...] = ()
         """Of the etcd that runs here now."""
         self.promised = 0
+        self._quorum: QuorumNote | None = None
         self.lock = -1
         """etcd inherits it, so the folder stays locked until both are gone."""
 
@@ -74,6 +86,8 @@ class ReplicaDisk:
             self.label = msgpack.decode(label, type=Label)
         if promise := self._read("promise"):
             self.promised = msgpack.decode(promise, type=int)
+        if note := self._read("quorum"):
+            self._quorum = msgpack.decode(note, type=QuorumNote)
 
     def close(self) -> None:
         if self.lock >= 0:
@@ -84,11 +98,26 @@ class ReplicaDisk:
     def current(self) -> Path | None:
         return self.folder / self.label.copy if self.label else None
 
-    def position(self) -> LogPosition:
+    def survey(self) -> tuple[LogPosition, StoppedMember | None]:
+        """How far the log goes, and its member if that may be resumed."""
+        label, note = self.label, self._quorum
         tail = wal.read_tail(self.current) if self.current else None
-        if self.label is None or tail is None:
-            return EMPTY
-        return LogPosition(self.label.era, tail.term, tail.index, tail.latest_term)
+        if label is None or tail is None:
+            return EMPTY, None
+        position = LogPosition(label.era, tail.term, tail.index, tail.latest_term)
+        if not note or (note.copy, note.era, self.series) != (label.copy, label.era, label.series):
+            return position, None
+        member = StoppedMember(tail.member_id, note.quorum, tail.committed)
+        return position, member if tail.committed >= note.since else None
+
+    def note_quorum(self, note: QuorumNote) -> None:
+        self._write("quorum", note)
+        self._quorum = note
+
+    def forbid_resuming(self) -> None:
+        self._quorum = None
+        with suppress(OSError):
+            (self.folder / "quorum").unlink()
 
     def new_copy(self) -> Path:
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
@@ -9,15 +10,16 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from weightline.etcd import codec
-from weightline.etcd.client import Etcd, UnavailableError
+from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor import roster
-from weightline.etcd.supervisor.disk import ReplicaDisk
+from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.roster import EtcdMember
 
 _FLUSH_S = 2.0
+_CHECK_POLL_S = 0.1
 _REST_S = 0.5
 """While nothing changes, the catalog's header and etcd's members are read only this often."""
 log = logging.getLogger(__name__)
@@ -30,7 +32,9 @@ class WrongMemberError(Exception):
 class MemberSupervisor:
     """Watches one run of an etcd member and, while that leads, changes etcd's membership."""
 
-    def __init__(self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path) -> None:
+    def __init__(
+        self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path, resumed: bool = False
+    ) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None
         self.opened = False
@@ -41,6 +45,33 @@ class MemberSupervisor:
         self._invitation: Invitation | None = None
         self._sight: object = None
         self._rest_until = 0.0
+        self._unchecked = resumed
+        """A resumed member's copy may have been damaged in the outage, so nobody may copy it yet."""
+
+    async def check_copy(self) -> None:
+        """Checks a resumed member's values once it leads. Damage is noted on `etcd`."""
+        while self._unchecked and not self.etcd.damaged:
+            await asyncio.sleep(_CHECK_POLL_S)
+            if self._rejoin.own.lead:
+                with suppress(UnavailableError, codec.DamagedError):
+                    async for _ in self.etcd.checked_pairs(0):
+                        pass
+                    self._unchecked, self._rest_until = False, 0.0
+
+    async def note_quorum(self) -> None:
+        """Notes on the disk how many votes an election takes, whenever that changes in an open catalog."""
+        noted = 0
+        while True:
+            header = self.header
+            if self.opened and header and (quorum := header.voters_needed // 2 + 1) != noted:
+                with suppress(UnavailableError, OSError):
+                    # Those that commit this entry have also learned that the membership is committed.
+                    await self.etcd.flush(SLOW_CALL_S)
+                    since = (await self.etcd.status()).raftAppliedIndex
+                    note = QuorumNote(self.copy.name, header.era, quorum, since)
+                    await asyncio.to_thread(self._disk.note_quorum, note)
+                    noted = quorum
+            await asyncio.sleep(_REST_S)
 
     async def look(self) -> None:
         """etcd answers only once its own arrival has gone through the log, so by then it has caught up."""
@@ -95,8 +126,9 @@ class MemberSupervisor:
         if header is None or rejoin.own.lead is None:
             return False
         heard = rejoin.recent(monotonic())
+        eligible = {n: news for n, news in heard.items() if news.member_id or not self._unchecked}
         change = roster.next_change(
-            rejoin.seats, rejoin.own.membership, header.voters_needed, heard, self._invitation
+            rejoin.seats, rejoin.own.membership, header.voters_needed, eligible, self._invitation
         )
         if isinstance(change, roster.Remove):
             # etcd lists only what it has applied. With a change still in the log, from a call that timed out

@@ -9,9 +9,10 @@ import signal
 import socket
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
-from weightline.common.config import ControllerConfig
+from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.etcd.client import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
 from weightline.etcd.gossip import Invitation
 from weightline.etcd.supervisor.binary import etcd_version, mismatch
@@ -64,7 +65,8 @@ def _check_series(binary: Path, disk: ReplicaDisk, reopening: bool) -> None:
 class EtcdProcess:
     """A running etcd, which joins by `invitation`.
 
-    Without one it founds a cluster of one, on whatever `copy` holds.
+    Without one it founds a cluster of one, on whatever `copy` holds. Given `resuming`, which lists the
+    cluster's members, it goes on as the member that it was.
     """
 
     def __init__(
@@ -77,10 +79,10 @@ class EtcdProcess:
         invitation: Invitation | None,
         quota_bytes: int,
         snapshot_entries: int = 2_000,
+        resuming: Sequence[MemberConfig] = (),
     ) -> None:
         reopening = invitation is None and copy.exists()
         _check_series(binary, disk, reopening)
-        disk.series = etcd_version(binary)[:2]
         files = Credentials(Path(config.etcd_credentials).absolute())
         own_url = peer_url(config.member.etcd_peer)
         peers = {config.name: own_url}
@@ -97,7 +99,7 @@ class EtcdProcess:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
             "initial-cluster-state": "existing" if invitation else "new",
             "initial-cluster-token": secrets.token_hex(8),
-            "force-new-cluster": reopening,
+            "force-new-cluster": reopening and not resuming,
             "heartbeat-interval": HEARTBEAT_MS,
             "election-timeout": ELECTION_MS,
             "pre-vote": True,
@@ -126,13 +128,14 @@ class EtcdProcess:
         flags[f"{trial}peer-skip-client-san-verification"] = True
         self.log = disk.folder / "etcd.log"
         tether = [sys.executable, "-I", "-S", str(Path(__file__).with_name("tether.py")), str(os.getpid())]
-        configured = (peer_url(member.etcd_peer) for member in config.members)
+        configured = (peer_url(member.etcd_peer) for member in (*config.members, *resuming))
         self._hosts = HostsFile(disk.folder / "hosts", (*peers.values(), *configured))
         self._command = [
             *tether,
             str(binary.absolute()),
             *(f"--{flag}={value}" for flag, value in flags.items()),
         ]
+        self.is_joining = invitation is not None
         self._disk = disk
         self._child = self._spawn()
 

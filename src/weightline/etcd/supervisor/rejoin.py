@@ -1,8 +1,8 @@
 """When a replica may start, and when it must stop. Pure: news and time in, one action out.
 
-An old disk cannot tell that it is old, so no etcd member is ever started twice. While a cluster has a leader,
-a replica returns as a new, empty learner. Otherwise all stop, agree that they have, and the one with the
-freshest log founds a cluster that the others join.
+An old disk cannot tell that it is old, so while a cluster has a leader, a replica returns as a new, empty
+learner. Otherwise all stop, agree that they have, and compare their logs. Then the freshest quorum resumes
+its members. Where that is not safe or fails, the freshest replica founds a cluster that the others join.
 """
 
 from collections.abc import Callable, Sequence
@@ -19,7 +19,9 @@ from weightline.etcd.gossip import (
     Override,
     ReplicaNews,
     ReplicaPhase,
+    StoppedMember,
 )
+from weightline.etcd.supervisor.resumption import choose_resumers
 from weightline.etcd.supervisor.roster import EtcdMember, voters_needed
 from weightline.records.base import Data
 from weightline.records.levels import LEVEL
@@ -44,6 +46,10 @@ class Join(Data):
     invitation: Invitation
 
 
+class Resume(Data):
+    """Start the member on this disk again."""
+
+
 class Bootstrap(Data):
     era: int
     generation: int
@@ -58,13 +64,13 @@ class Stop(Data):
     why: str
 
 
-Action = Survey | Promise | Join | Bootstrap | Stop
+Action = Survey | Promise | Join | Resume | Bootstrap | Stop
 
 
 class Rejoin:
-    """Decides, from the replicas' news, when this one may join or found a cluster and when it must stop.
+    """Decides, from the replicas' news, when this one may start a member and when it must stop.
 
-    `own` is what to tell the others. After a Join or Bootstrap, `stopped` must follow once etcd is gone.
+    `own` is what to tell the others. After a Join, Resume or Bootstrap, call `stopped` once etcd is gone.
     """
 
     def __init__(
@@ -84,6 +90,8 @@ class Rejoin:
         self._new_run_id = new_run_id
         self._heard: dict[str, tuple[float, ReplicaNews]] = {}
         self._backed_another = False
+        self._has_backed = False
+        """Only the first ballot of a run id may name resumers, so that no two are acted on at once."""
         self._question: object = None
         self._led_at = 0.0
         self._listed_at = 0.0
@@ -123,11 +131,11 @@ class Rejoin:
             ballot=None,
             lead=None,
         )
-        self.update(reading=0, lag_s=0.0)
-        self.seats, self._backed_another = (), False
+        self.update(member=None, reading=0, lag_s=0.0)
+        self.seats, self._backed_another, self._has_backed = (), False, False
 
-    def surveyed(self, position: LogPosition) -> None:
-        self.update(position=position)
+    def surveyed(self, position: LogPosition, member: StoppedMember | None = None) -> None:
+        self.update(position=position, member=member)
 
     def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
         generation = _next_generation(self.known_generation(now), wall_s)
@@ -176,6 +184,8 @@ class Rejoin:
             return None
         if self.own.position is None:
             return Survey()
+        if self.own.ballot and self.own.ballot.resumers:
+            return self._resume_if_agreed(self.own.ballot, heard, override)
         return self._vote({name: heard[name] for name in names}, override, wall_s)
 
     def _is_listed(self, leader: ReplicaNews) -> bool:
@@ -197,6 +207,8 @@ class Rejoin:
         voters = [seat.id for seat in self.seats if not seat.learner]
         if self.own.phase == ReplicaPhase.VOTING:
             hopeless = len(running.intersection(voters)) <= len(voters) // 2
+        elif (ballot := self.own.ballot) and ballot.resumers:
+            hopeless = any(name not in heard or heard[name].ballot != ballot for name in ballot.resumers)
         else:
             hopeless = all(
                 news.phase not in (ReplicaPhase.VOTING, ReplicaPhase.FOUNDING) for news in heard.values()
@@ -207,9 +219,25 @@ class Rejoin:
 
     def _accept_invitation(self, leaders: list[ReplicaNews]) -> Join | None:
         for news in leaders:
+            if news.ballot and news.ballot.resumers and news.ballot == self.own.ballot:
+                # Every resumer has started, so nobody can act on that ballot any more.
+                self.update(ballot=None)
+                self._has_backed = False
             if news.lead and (invitation := news.lead.invitation) and invitation.run_id == self.own.run_id:
                 self.update(phase=ReplicaPhase.LEARNING, member_id=invitation.member_id, ballot=None)
                 return Join(invitation)
+        return None
+
+    def _resume_if_agreed(
+        self, ballot: Ballot, heard: dict[str, ReplicaNews], override: Override | None
+    ) -> Resume | None:
+        run_ids = {name: news.run_id for name, news in heard.items()}
+        ballots = [news.ballot for news in heard.values()]
+        if override or run_ids != ballot.run_ids or any(other not in (None, ballot) for other in ballots):
+            self.update(ballot=None)
+        elif self.name in ballot.resumers and self.own.member and None not in ballots:
+            self.update(phase=ReplicaPhase.LEARNING, member_id=self.own.member.id)
+            return Resume()
         return None
 
     def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Action | None:
@@ -227,6 +255,13 @@ class Rejoin:
             self.lost_disks = lost
             return None
 
+        run_ids = {name: news.run_id for name, news in heard.items()}
+        is_first, self._has_backed = not self._has_backed, True
+        may_resume = is_first and not override and not self.own.membership.leaving
+        if may_resume and (resumers := choose_resumers(heard, controllers, self.promised)):
+            self.update(ballot=Ballot(run_ids, 0, None, resumers))
+            return None
+
         founder = (override and override.restorer) or freshest
         if founder != self.name:
             self._backed_another = True
@@ -234,7 +269,6 @@ class Rejoin:
             # The other may still be acting on this run's earlier ballot.
             self.stopped()
             return None
-        run_ids = {name: news.run_id for name, news in heard.items()}
         if self._question != (run_ids, override):
             # An earlier founder may have vanished with its disk, and the disk may yet come back. Only our
             # promises remember it. The clock helps after a loss, when those with promises may be absent.

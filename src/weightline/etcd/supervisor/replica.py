@@ -13,9 +13,9 @@ from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
-from weightline.etcd.gossip import EMPTY, LogPosition, ReplicaNews, ReplicaPhase
+from weightline.etcd.gossip import EMPTY, LogPosition, ReplicaNews, ReplicaPhase, StoppedMember
 from weightline.etcd.supervisor import remembered, repair, revocation, wal
-from weightline.etcd.supervisor.binary import age_notice, find_etcd
+from weightline.etcd.supervisor.binary import age_notice, etcd_version, find_etcd
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
 from weightline.etcd.supervisor.founding import Restoration, found
 from weightline.etcd.supervisor.member import MemberSupervisor, WrongMemberError
@@ -27,6 +27,7 @@ from weightline.etcd.supervisor.rejoin import (
     Join,
     Promise,
     Rejoin,
+    Resume,
     Stop,
     Survey,
 )
@@ -42,6 +43,7 @@ _SILENCE_S = 30.0
 """An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
 _DISTRUST_S = 30.0
 _ROTATE_S = 2.0
+Start = Join | Resume | Bootstrap
 log = logging.getLogger(__name__)
 
 
@@ -196,14 +198,15 @@ class Replica:
             await asyncio.to_thread(listen_urls, self.config)
             series = label.series if label else ()
             self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary, series)
+            self.disk.series = etcd_version(binary)[:2]
             while True:
                 match action := self._step():
                     case Survey():
-                        rejoin.surveyed(await asyncio.to_thread(self._survey))
+                        rejoin.surveyed(*await asyncio.to_thread(self._survey))
                     case Promise(ballot):
                         await asyncio.to_thread(self.disk.promise, rejoin.promised)
                         rejoin.update(ballot=ballot)
-                    case Join() | Bootstrap():
+                    case Join() | Resume() | Bootstrap():
                         await self._run_member(binary, action)
                     case _:
                         await self._pause(_TICK_S)
@@ -222,17 +225,15 @@ class Replica:
         self._tell()
         return action
 
-    def _survey(self) -> LogPosition:
+    def _survey(self) -> tuple[LogPosition, StoppedMember | None]:
         try:
-            return EMPTY if self._distrusted_until else self.disk.position()
+            return (EMPTY, None) if self._distrusted_until else self.disk.survey()
         except OSError as error:
             log.error("cannot read the replica's log, so its disk counts as empty: %s", error)
-            return EMPTY
+            return EMPTY, None
 
-    async def _run_member(self, binary: Path, action: Join | Bootstrap) -> None:
-        log.info(
-            "starting the catalog replica: %s", action if isinstance(action, Bootstrap) else "as a learner"
-        )
+    async def _run_member(self, binary: Path, action: Start) -> None:
+        log.info("starting the catalog replica: %s", "as a learner" if isinstance(action, Join) else action)
         self._failures += 1
         try:
             listen = await asyncio.to_thread(listen_urls, self.config)
@@ -256,11 +257,14 @@ class Replica:
         await asyncio.sleep(min(_TICK_S * (2 ** min(self._failures, 6) - 1), 5.0))
 
     async def _start_and_supervise(
-        self, binary: Path, listen: tuple[str, str], action: Join | Bootstrap
+        self, binary: Path, listen: tuple[str, str], action: Start
     ) -> tuple[str, bool]:
         """Returns why the member stopped, and whether its disk may be the cause."""
         self._revoked = None
         await self._revoke_barred()
+        if not isinstance(action, Join):
+            # Founding changes the log's membership, and a resumption that fails must not be tried again.
+            await asyncio.to_thread(self.disk.forbid_resuming)
         old = self.disk.current
         reopening = isinstance(action, Bootstrap) and action.term
         if reopening and old and await asyncio.to_thread(wal.has_unreadable_record, old):
@@ -268,26 +272,35 @@ class Replica:
         copy = await asyncio.to_thread(self._prepare_copy, action)
         invitation = action.invitation if isinstance(action, Join) else None
         etcd = Etcd(self.config)
+        resuming, quota = self.members if isinstance(action, Resume) else (), self.limits.etcd_quota_bytes
         process = EtcdProcess(
-            binary, self.config, listen, self.disk, copy, invitation, self.limits.etcd_quota_bytes
+            binary, self.config, listen, self.disk, copy, invitation, quota, resuming=resuming
         )
-        member = MemberSupervisor(etcd, self.rejoin, self.disk, copy)
+        member = MemberSupervisor(etcd, self.rejoin, self.disk, copy, resumed=bool(resuming))
         self.process, self.member = process, member
-        upkeep = asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read))
-        watch = asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run())
+        chores = [
+            asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read)),
+            asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run()),
+            asyncio.create_task(member.check_copy()),
+            asyncio.create_task(member.note_quorum()),
+        ]
         try:
             why = await self._supervise(process, member, action if isinstance(action, Bootstrap) else None)
             return why, (process.exit_status or 0) > 0
         finally:
             self.member = self.process = None
             self.rejoin.update(lead=None)
-            upkeep.cancel()
-            watch.cancel()
+            for chore in chores:
+                chore.cancel()
             await process.stop(politely=being_cancelled())
             await etcd.close()
+            if etcd.damaged:
+                await asyncio.to_thread(self.disk.forbid_resuming)
 
-    def _prepare_copy(self, action: Join | Bootstrap) -> Path:
-        if isinstance(action, Join) or action.term is None or self.disk.current is None:
+    def _prepare_copy(self, action: Start) -> Path:
+        if isinstance(action, Resume) and self.disk.current:
+            return self.disk.current
+        if not isinstance(action, Bootstrap) or action.term is None or self.disk.current is None:
             return self.disk.new_copy()
         wal.commit_tail(_tail_of(self.disk.current), action.term)
         return self.disk.current
@@ -338,7 +351,7 @@ class Replica:
                 silent_s = 0.0
                 changed = await member.lead()
             except UnavailableError:
-                learning = self.rejoin.own.phase == ReplicaPhase.LEARNING and not member.etcd.revision
+                learning = process.is_joining and not member.etcd.revision
                 if learning and not restarted and await asyncio.to_thread(has_taken_snapshot, member.copy):
                     # etcd serves only once it has applied the entry that announces it. The snapshot usually
                     # swallows that entry, and etcd would send another only after 6 s.

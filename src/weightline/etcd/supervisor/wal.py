@@ -35,6 +35,7 @@ class Tail:
     term: int = 0
     index: int = 0
     latest_term: int = 0
+    committed: int = 0
 
 
 def read_tail(data_dir: Path) -> Tail | None:
@@ -132,7 +133,7 @@ def _read_segment(segment: Path, tail: Tail) -> bool:
             elif kind == _SNAPSHOT:
                 tail.term, tail.index = max((tail.term, tail.index), (fields[2], fields[1]))
             elif kind == _STATE:
-                tail.latest_term = fields[1]
+                tail.latest_term, tail.committed = fields[1], fields.get(3, 0)
             elif kind == _METADATA:
                 tail.member_id = fields[1]
         except (IndexError, KeyError):
