@@ -46,6 +46,7 @@ class IdleReplica:
     """Stands for the supervisor of an etcd member, of which the simulation has none."""
 
     members, barred, slow, limits = MEMBERS, (), frozenset(), Limits()
+    is_passed_over = False
 
     async def run(self) -> None:
         await asyncio.Event().wait()

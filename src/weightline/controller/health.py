@@ -70,6 +70,8 @@ class Health:
             self._all_starting_s = self._all_starting_s or -STARTING_GRACE_S
         elif not in_minority:
             self._all_starting_s = awake_s
+        if catalog.replica.is_passed_over:
+            self._all_starting_s = -STARTING_GRACE_S
         self.starting = not catalog.loaded and awake_s - self._all_starting_s < STARTING_GRACE_S
         self._slow = mesh.name in catalog.slow
         faults = {

@@ -125,6 +125,8 @@ class ReplicaNews(Data, tag="replica"):
     serial: str = ""
     """Of its etcd certificate."""
     level: int = 1
+    etcd_series: tuple[int, ...] = ()
+    """The newest that it can run, as (3, 5). Releases before 0.5.0 do not say."""
     lag_s: float = 0.0
     """How long a write through it takes, while that is slow."""
     reading: int = 0

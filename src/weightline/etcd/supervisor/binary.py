@@ -2,18 +2,22 @@
 
 import asyncio
 import fcntl
+import logging
 import os
 import re
 import shutil
 import subprocess
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 
+from weightline.etcd.supervisor import debian
 from weightline.records.reasons import Code, WeightlineError
 
 # Earlier releases cannot found a cluster from a log that mentions a learner.
 OLDEST_USABLE = (3, 4, 14)
+OLD_SERIES = (3, 4)
 OLDEST_MAINTAINED = (3, 5, 0)
 FIRST_UNTESTED = (3, 6)
 """Founding edits etcd's log, whose format is no public interface, so each series must be tested first."""
@@ -21,6 +25,7 @@ FIRST_UNTESTED = (3, 6)
 _STALE_READERS = (((3, 4, 17), (3, 5, 28)), ((3, 6, 0), (3, 6, 9)))
 _INSTALL_TIMEOUT_S = 300
 _BY_HAND = "put the newest etcd 3.5 on PATH, or set `etcd_binary` in the controller's configuration"
+log = logging.getLogger(__name__)
 
 
 def find_etcd(configured: str | None, written_by: tuple[int, ...] = ()) -> Path:
@@ -29,9 +34,7 @@ def find_etcd(configured: str | None, written_by: tuple[int, ...] = ()) -> Path:
     `written_by` is the series that wrote this controller's disk. That one is accepted even if it is untested,
     since no other could open the disk.
     """
-    named = configured or shutil.which("etcd")
-    tested = f"etcd >={_dotted(OLDEST_USABLE)},<{_dotted(FIRST_UNTESTED)}"
-    binary = Path(named) if named else install_once(tested, "etcd")
+    binary = named_etcd(configured) or _install_newest_etcd(written_by)
     if (version := etcd_version(binary)) < OLDEST_USABLE:
         raise WeightlineError(Code.BAD_CONFIG, f"{binary} is etcd {_dotted(version)}, too old; {_BY_HAND}")
     if version >= FIRST_UNTESTED and version[:2] != written_by:
@@ -41,6 +44,35 @@ def find_etcd(configured: str | None, written_by: tuple[int, ...] = ()) -> Path:
             f"{binary} is etcd {_dotted(version)}{held}; that series is untested, so {_BY_HAND}",
         )
     return binary
+
+
+def named_etcd(configured: str | None) -> Path | None:
+    named = configured or shutil.which("etcd")
+    return Path(named) if named else None
+
+
+def install_old_etcd() -> Path:
+    """conda-forge has no later series."""
+    binary = install_once(f"etcd >={_dotted(OLDEST_USABLE)},<{_dotted(OLDEST_MAINTAINED)}", "etcd")
+    etcd_version(binary)
+    return binary
+
+
+def _install_newest_etcd(written_by: tuple[int, ...]) -> Path:
+    series = _dotted(OLDEST_MAINTAINED[:2])
+
+    def unpack(home: Path) -> None:
+        debian.unpack("etcd-server", series, home)
+        # On an older Debian the program may need a newer C library.
+        etcd_version(home / "usr/bin/etcd")
+
+    try:
+        return _install_into_cache(f"etcd-{series}", "usr/bin/etcd", "Debian's packages", unpack)
+    except WeightlineError as error:
+        if written_by > OLD_SERIES:
+            raise
+        log.warning("falling back on etcd %s: %s", _dotted(OLD_SERIES), error)
+        return install_old_etcd()
 
 
 def age_notice(binary: Path) -> str | None:
@@ -85,25 +117,33 @@ def etcd_version(binary: Path) -> tuple[int, ...]:
 
 def install_once(spec: str, program: str) -> Path:
     """Installs a conda-forge package into the user's cache, unless that has been done."""
-    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "weightline" / program
-    binary, finished = home / "bin" / program, home / "installed"
+
+    def install(home: Path) -> None:
+        # On a thread of its own, because the caller's may be running an event loop.
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(asyncio.run, _install(spec, home)).result()
+
+    return _install_into_cache(program, f"bin/{program}", "conda-forge", install)
+
+
+def _install_into_cache(name: str, program: str, source: str, install: Callable[[Path], None]) -> Path:
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "weightline" / name
+    binary, finished = home / program, home / "installed"
     if finished.exists() and binary.exists():
         return binary
     try:
         home.parent.mkdir(parents=True, exist_ok=True)
-        with open(home.with_suffix(".lock"), "w") as lock:
+        with open(home.with_name(f"{name}.lock"), "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not (finished.exists() and binary.exists()):
                 shutil.rmtree(home, ignore_errors=True)
-                # On a thread of its own, because the caller's may be running an event loop.
-                with ThreadPoolExecutor(1) as thread:
-                    thread.submit(asyncio.run, _install(spec, home)).result()
+                install(home)
                 finished.touch()
     except Exception as error:  # rattler's errors share no base class.
         cause = str(error).partition("\n")[0] or type(error).__name__
         raise WeightlineError(
             Code.BAD_CONFIG,
-            f"cannot install {program} from conda-forge into {home} ({cause}); put it on PATH yourself",
+            f"cannot install {name} from {source} into {home} ({cause}); put it on PATH yourself",
         ) from error
     return binary
 

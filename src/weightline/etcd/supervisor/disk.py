@@ -98,6 +98,11 @@ class ReplicaDisk:
     def current(self) -> Path | None:
         return self.folder / self.label.copy if self.label else None
 
+    @property
+    def written_by(self) -> tuple[int, ...]:
+        """The series of etcd that wrote the copy that counts, if that is known."""
+        return self.label.series if self.label else ()
+
     def survey(self) -> tuple[LogPosition, StoppedMember | None]:
         """How far the log goes, and its member if that may be resumed."""
         label, note = self.label, self._quorum
@@ -105,7 +110,7 @@ class ReplicaDisk:
         if label is None or tail is None:
             return EMPTY, None
         position = LogPosition(label.era, tail.term, tail.index, tail.latest_term)
-        if not note or (note.copy, note.era, self.series) != (label.copy, label.era, label.series):
+        if not note or (note.copy, note.era) != (label.copy, label.era):
             return position, None
         member = StoppedMember(tail.member_id, note.quorum, tail.committed)
         return position, member if tail.committed >= note.since else None

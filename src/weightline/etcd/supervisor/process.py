@@ -55,7 +55,7 @@ def _listen_url(address: str) -> str:
 
 def _check_series(binary: Path, disk: ReplicaDisk, reopening: bool) -> None:
     """An etcd that cannot open a sound disk would have it taken for damaged, and its writes for lost."""
-    if disk.label and disk.label.series and (problem := mismatch(binary, disk.label.series)):
+    if disk.written_by and (problem := mismatch(binary, disk.written_by)):
         if reopening:
             raise WeightlineError(Code.BAD_CONFIG, problem)
         # Going back works for as long as another controller has not been upgraded.
@@ -83,6 +83,7 @@ class EtcdProcess:
     ) -> None:
         reopening = invitation is None and copy.exists()
         _check_series(binary, disk, reopening)
+        disk.series = etcd_version(binary)[:2]
         files = Credentials(Path(config.etcd_credentials).absolute())
         own_url = peer_url(config.member.etcd_peer)
         peers = {config.name: own_url}

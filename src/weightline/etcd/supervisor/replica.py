@@ -15,11 +15,12 @@ from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
 from weightline.etcd.gossip import EMPTY, LogPosition, ReplicaNews, ReplicaPhase, StoppedMember
 from weightline.etcd.supervisor import remembered, repair, revocation, wal
-from weightline.etcd.supervisor.binary import age_notice, etcd_version, find_etcd
+from weightline.etcd.supervisor.binary import mismatch
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
 from weightline.etcd.supervisor.founding import Restoration, found
 from weightline.etcd.supervisor.member import MemberSupervisor, WrongMemberError
 from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
+from weightline.etcd.supervisor.programs import Programs
 from weightline.etcd.supervisor.rejoin import (
     NEWS_LASTS_S,
     Action,
@@ -86,7 +87,7 @@ class Replica:
         )
         self.member: MemberSupervisor | None = None
         self.process: EtcdProcess | None = None
-        self._binary: Path | None = None
+        self._programs = Programs(config.etcd_binary)
         self._revoked: set[str] | None = None
         self._told = self.rejoin.own
         self._wake = asyncio.Event()
@@ -129,6 +130,12 @@ class Replica:
             if phase == ReplicaPhase.VOTING
             else "catching_up"
         )
+
+    @property
+    def is_passed_over(self) -> bool:
+        """Whether the others reopen the catalog without this replica, which copies it afterwards."""
+        ballot = self.rejoin.own.ballot
+        return bool(ballot and ballot.resumers and self.config.name not in ballot.resumers)
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
@@ -174,7 +181,7 @@ class Replica:
         return None
 
     def notices(self) -> list[str]:
-        aged = self._binary and not self.config.local and age_notice(self._binary)
+        aged = not self.config.local and self._programs.notice()
         heard = self.rejoin.recent(monotonic())
         failing = [
             f"the replica of {n} cannot run: {news.problem}" for n, news in heard.items() if news.problem
@@ -196,9 +203,7 @@ class Replica:
             rejoin.promised = self.disk.promised
             rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)
-            series = label.series if label else ()
-            self._binary = binary = await asyncio.to_thread(find_etcd, self.config.etcd_binary, series)
-            self.disk.series = etcd_version(binary)[:2]
+            await self._programs.find(self.disk.written_by)
             while True:
                 match action := self._step():
                     case Survey():
@@ -207,7 +212,7 @@ class Replica:
                         await asyncio.to_thread(self.disk.promise, rejoin.promised)
                         rejoin.update(ballot=ballot)
                     case Join() | Resume() | Bootstrap():
-                        await self._run_member(binary, action)
+                        await self._run_member(action)
                     case _:
                         await self._pause(_TICK_S)
         finally:
@@ -219,6 +224,7 @@ class Replica:
             # Nobody else could found either, so the cause may not have been this disk.
             self._distrusted_until = 0.0
             self.rejoin.stopped()
+        self.rejoin.update(etcd_series=self._programs.newest_series)
         action = self.rejoin.step(now, time())
         if not self.rejoin.waiting_for:
             self._content_at = now
@@ -227,14 +233,18 @@ class Replica:
 
     def _survey(self) -> tuple[LogPosition, StoppedMember | None]:
         try:
-            return (EMPTY, None) if self._distrusted_until else self.disk.survey()
+            position, member = (EMPTY, None) if self._distrusted_until else self.disk.survey()
         except OSError as error:
             log.error("cannot read the replica's log, so its disk counts as empty: %s", error)
             return EMPTY, None
+        binary, written_by = self._programs.newest, self.disk.written_by
+        return position, member if binary and written_by and not mismatch(binary, written_by) else None
 
-    async def _run_member(self, binary: Path, action: Start) -> None:
+    async def _run_member(self, action: Start) -> None:
         log.info("starting the catalog replica: %s", "as a learner" if isinstance(action, Join) else action)
         self._failures += 1
+        heard, controllers = self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members)
+        binary = await self._programs.choose(self.disk.written_by, heard, controllers)
         try:
             listen = await asyncio.to_thread(listen_urls, self.config)
         except WeightlineError as error:
