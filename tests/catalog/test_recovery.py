@@ -76,10 +76,21 @@ async def test_an_etcd_that_dies_comes_back_as_a_new_member(replicas: Replicas) 
     assert await replicas.notes(replica.config.name) == {"before", "during"}
 
 
-@pytest.mark.parametrize("phase", [ReplicaPhase.FOUNDING, ReplicaPhase.LEARNING, ReplicaPhase.CAUGHT_UP])
-async def test_a_crash_during_recovery_loses_nothing(replicas: Replicas, phase: ReplicaPhase) -> None:
+@pytest.mark.parametrize(
+    ("resuming", "phase"),
+    [
+        *((False, phase) for phase in (ReplicaPhase.FOUNDING, ReplicaPhase.LEARNING, ReplicaPhase.CAUGHT_UP)),
+        *((True, phase) for phase in (ReplicaPhase.LEARNING, ReplicaPhase.VOTING)),
+    ],
+)
+async def test_a_crash_during_recovery_loses_nothing(
+    replicas: Replicas, resuming: bool, phase: ReplicaPhase
+) -> None:
     await replicas.write(note("w"))
+    await replicas.resumable()
     await replicas.kill(*replicas.names)
+    if not resuming:
+        replicas.forbid_resuming()
     replicas.start(*replicas.names)
     caught = asyncio.get_running_loop().create_future()
     replicas.on_news = lambda name, news: (

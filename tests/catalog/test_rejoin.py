@@ -13,7 +13,7 @@ SEEDS = int(os.environ.get("WEIGHTLINE_SEEDS", "40"))
 
 @pytest.mark.parametrize("size", [3, 5])
 def test_no_acknowledged_write_is_lost_and_the_cluster_ends_whole(size: int) -> None:
-    foundings = 0
+    foundings = resumed = 0
     for seed in range(SEEDS):
         model = Model(seed, size)
         try:
@@ -26,7 +26,9 @@ def test_no_acknowledged_write_is_lost_and_the_cluster_ends_whole(size: int) -> 
         except AssertionError as error:
             raise AssertionError(f"seed {seed}: {error}") from error
         foundings += model.seen["Bootstrap"]
+        resumed += model.seen["Resume"]
     assert foundings > 2 * SEEDS, "the faults hardly ever cost the quorum"
+    assert resumed > SEEDS, "hardly any member was resumed"
 
 
 class Stopped:

@@ -96,7 +96,7 @@ async def test_a_watch_that_skips_or_goes_back_is_abandoned(revisions: tuple[int
         return rpc.WatchResponse(events=[rpc.Event(kv=rpc.KeyValue(mod_revision=r)) for r in revisions])
 
     stream = SimpleNamespace(write=lambda _: asyncio.sleep(0), read=read, cancel=lambda: None)
-    etcd = SimpleNamespace(closed=False, revision=0, watch=SimpleNamespace(Watch=lambda: stream))
+    etcd = SimpleNamespace(stretch=1.0, closed=False, revision=0, watch=SimpleNamespace(Watch=lambda: stream))
     with pytest.raises(UnavailableError, match=f"to {revisions[-1]}"):
         async for revision, _ in watch_revisions(etcd, 5):
             assert revision == 6

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from weightline.controller.clock import MAX_LOST_S, TICK_S, Clock
+from weightline.controller.clock import TICK_S, Clock
 
 TRUE_S = 1_800_000_000.0
 DAY_S = 86_400.0
@@ -70,16 +70,6 @@ def test_readings_that_keep_arriving_late_do_not_move_it(host):
         assert not clock.agree(at_once=False)
 
 
-def test_a_standstill_counts_at_once_and_is_forgotten_after_some_work(host):
-    clock = Clock(host=host)
-    host.elapsed_s += 14
-    assert clock.lost_s == MAX_LOST_S
-    error_after(4, clock, host, [])
-    assert 1 < clock.lost_s < MAX_LOST_S
-    error_after(7, clock, host, [])
-    assert clock.lost_s == 0
-
-
 @pytest.mark.parametrize(("denied_share", "awake_s"), [(0.0, 10.0), (0.6, 4.0), (1.0, 1.0)])
 def test_time_spent_waiting_for_a_core_is_not_held_against_others_but_some_time_always_is(
     host, denied_share, awake_s
@@ -87,3 +77,5 @@ def test_time_spent_waiting_for_a_core_is_not_held_against_others_but_some_time_
     clock = Clock(lambda: 50 + denied_share * host.elapsed_s, host)
     assert error_after(10, clock, host, [0.0, 0.0]) == 0
     assert clock.awake_s == pytest.approx(awake_s)
+    error_after(30, clock, host, [0.0, 0.0])
+    assert clock.stretch == pytest.approx(10 / awake_s, rel=0.01)

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 import uvloop
@@ -74,3 +75,30 @@ def test_a_handshake_that_is_dropped_or_ignored_fails_without_a_logged_error(tmp
 
     uvloop.run(knock())
     assert not logged
+
+
+async def test_a_request_has_waited_since_it_reached_the_host_but_not_while_its_caller_paused(tmp_path):
+    credentials = Authority.create(tmp_path / "a").issue(tmp_path / "c", Role.CONTROLLER, "c", ["127.0.0.1"])
+    waits: asyncio.Queue[float] = asyncio.Queue()
+
+    class Server(asyncio.Protocol):
+        def connection_made(self, transport) -> None:
+            self.socket = transport.get_extra_info("socket")
+
+        def data_received(self, data: bytes) -> None:
+            waits.put_nowait(door.waited_s(self.socket))
+
+    listener = listening_socket("127.0.0.1", 0)
+    door = accept_queue.AcceptQueue(listener, credentials.server_context(), Server)
+    began = time.monotonic()
+    with socket.create_connection(listener.getsockname()) as plain:
+        time.sleep(0.3)
+        with await asyncio.to_thread(credentials.client_context().wrap_socket, plain) as caller:
+            await asyncio.sleep(0.5)
+            caller.sendall(b"first")
+            assert 0.25 < await waits.get() < time.monotonic() - began - 0.3
+            began = time.monotonic()
+            caller.sendall(b"second")
+            time.sleep(0.1)
+            assert 0.08 < await waits.get() < time.monotonic() - began + 0.05
+    door.close()

@@ -57,6 +57,9 @@ class IdleReplica:
     def hear(self, name: str, news: ReplicaNews) -> None:
         pass
 
+    def stretch_limits(self, factor: float) -> None:
+        pass
+
 
 class Controller:
     def __init__(self, name: str, rng: Random, consensus: Consensus) -> None:

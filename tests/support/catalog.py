@@ -127,6 +127,17 @@ class Replicas:
 
         await until(ready)
 
+    async def resumable(self) -> None:
+        """Until every replica's disk would let its member be started again."""
+        await self.settled()
+        await until(lambda: all(c.replica.disk.survey()[1] for c in self.catalogs.values()))
+        await self.write()
+
+    def forbid_resuming(self) -> None:
+        """The stopped replicas will have to found a new cluster."""
+        for path in self.folder.glob("*/catalog/quorum"):
+            path.unlink()
+
     async def write(self, *changes: Change, through: str | None = None) -> int:
         async with asyncio.timeout(PATIENCE_S):
             while True:

@@ -176,7 +176,7 @@ async def _watch(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]]
             while not reading.done():
                 if (turns_behind := turns_behind + (etcd.revision > after)) > _STUCK_TURNS:
                     raise UnavailableError(f"the watch is stuck at revision {after}")
-                await asyncio.wait([reading], timeout=_TURN_S)
+                await asyncio.wait([reading], timeout=_TURN_S * etcd.stretch)
             reply = reading.result()
             if not reply or reply.canceled:
                 raise UnavailableError(f"the watch ended at revision {after}")

@@ -222,6 +222,9 @@ class _Race:
                     message = f"{attempt.error}; the outcome is unknown, so {advice}"
                     raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "outcome_unknown")
                 self._failed(attempt, attempt.error)
+            # A time limit that is shorter than a hedge would otherwise send every call to the same one.
+            for attempt in self._running:
+                attempt.controller.note_failure()
         finally:
             for attempt in self._running:
                 attempt.abandon()

@@ -10,6 +10,9 @@ TICK_S = 0.1
 MAX_TICK_S = 0.25
 MIN_PACE = 0.1
 """However starved this controller is, a dead leader or machine is noticed in ten times the usual time."""
+STRETCH_WINDOW_S = 2.0
+STARVED_STRETCH = 3.0
+"""Above this, the controller spends two thirds of its time waiting for a core."""
 STALL_S = 0.3
 TOLERANCE_S = 2.0
 CONVINCED_AFTER_S = 2.0
@@ -18,9 +21,6 @@ DRIFT = 0.02
 
 A reading that was delayed on its way looks like a slow clock, so a lower one is not believed at once.
 """
-MAX_LOST_S = 4.0
-FORGET_LOST = 0.5
-"""How much `lost_s` falls for each second in which this process runs normally."""
 
 log = logging.getLogger(__name__)
 
@@ -52,8 +52,8 @@ class Clock:
         self._wall_offset = self._host.time() - self._host.monotonic()
         self._ticked_at = self._host.monotonic()
         self._others: dict[str, _Reading] = {}
-        self._lost_s = 0.0
         self._agreed_s = 0.0
+        self._denied_share = 0.0
         self.awake_s = 0.0
         """Leaves out this process's pauses and waits for a core, so that others are not blamed for them."""
 
@@ -69,16 +69,20 @@ class Clock:
         return self._host.time()
 
     @property
-    def lost_s(self) -> float:
-        """How long this process has lately stood still, so how long a call may have waited unread."""
-        gap_s = self._host.monotonic() - self._ticked_at
-        change_s = max(0.0, gap_s - MAX_TICK_S) - FORGET_LOST * min(gap_s, MAX_TICK_S)
-        return min(MAX_LOST_S, max(0.0, self._lost_s + change_s))
+    def stretch(self) -> float:
+        """How many times longer than usual everything has lately taken, for want of a core.
+
+        Time limits are multiplied by it, because work that is given up and begun again costs twice.
+        """
+        return 1 / max(1 - self._denied_share, MIN_PACE)
 
     def tick(self) -> None:
-        ticked_at, self._lost_s = self._host.monotonic(), self.lost_s
+        ticked_at = self._host.monotonic()
         gap_s, denied_s = ticked_at - self._ticked_at, self._read_denied_s()
         self.awake_s += min(max(gap_s - (denied_s - self._denied_s), MIN_PACE * gap_s), MAX_TICK_S)
+        weight = gap_s / (gap_s + STRETCH_WINDOW_S)
+        share = min((denied_s - self._denied_s) / gap_s, 1.0) if gap_s else 0.0
+        self._denied_share += weight * (share - self._denied_share)
         if (still_s := gap_s - TICK_S) > STALL_S:
             log.warning("this controller stood still for %.1f s", still_s)
         self._ticked_at, self._denied_s = ticked_at, denied_s

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from weightline.common.config import ControllerConfig
-from weightline.controller.clock import TICK_S, TOLERANCE_S
+from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.leader.audit import Audit
@@ -66,7 +66,7 @@ class Core:
         self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
-        self._submitter = Submitter(catalog, mesh, self._health)
+        self._submitter = Submitter(clock, catalog, mesh, self._health)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
         self.audit = Audit(
             catalog,
@@ -131,8 +131,8 @@ class Core:
         states = self.replica.states().items()
         return {name: "down" if self._mesh.has_hung_up(name) else state for name, state in states}
 
-    def lost_s(self) -> float:
-        return self._clock.lost_s
+    def is_starved(self) -> bool:
+        return self._clock.stretch > STARVED_STRETCH
 
     def agents(self) -> int:
         return len(self._sessions)
@@ -165,6 +165,7 @@ class Core:
         while True:
             for part in (self._clock, self._mesh, self._health, self._sessions, self._relay, self._balancer):
                 part.tick()
+            self.replica.stretch_limits(self._clock.stretch)
             if self._newly_silent:
                 # A line for each would hold up the loop for most of a second when a whole fleet is cut off.
                 log.info("machines are silent", extra={"machines": self._newly_silent})

@@ -48,10 +48,11 @@ class Health:
         """A call outlasts a failover. Holding it in a longer outage would only pile calls up,
         and the callers of a slow controller are better off with another.
 
-        Callers wait by the real clock, so this does not go by `awake_s`.
+        On a starved host a call that would succeed takes longer, and one that fails is sent again.
         """
         in_outage = self._clock.monotonic() - self._advanced_at >= ISOLATED_S
-        return HOLD_CALLS_IN_OUTAGE_S if in_outage or self._slow else HOLD_CALLS_S
+        briefly_s = min(HOLD_CALLS_IN_OUTAGE_S * self._clock.stretch, HOLD_CALLS_S)
+        return briefly_s if in_outage or self._slow else HOLD_CALLS_S
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s

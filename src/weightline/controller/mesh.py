@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec import msgpack
 
 from weightline.catalog.catalog import Catalog
-from weightline.controller.clock import Clock
+from weightline.controller.clock import STARVED_STRETCH, Clock
 from weightline.controller.messages import BetweenControllers, PeerHeartbeat
 from weightline.etcd.supervisor.replica import Replica
 from weightline.net.channel import Channel, frame
@@ -20,6 +21,8 @@ QUIET_S = 0.7
 REDIAL_UNHEARD_S = 3.0
 DIAL_TIMEOUT_S = 2.0
 DIAL_AGAIN_S = 0.1
+STARVED_PULSE_S = 0.05
+"""Times the clock's stretch, the least time between pulses. At most that is 0.5 s, within QUIET_S."""
 
 DECODER: "msgpack.Decoder[BetweenControllers]" = msgpack.Decoder(BetweenControllers)
 log = logging.getLogger(__name__)
@@ -52,6 +55,7 @@ class Mesh:
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._heard_s: dict[str, float] = {}
         self._heard_by_s: dict[str, float] = {}
+        self._pulsed_at = -math.inf
         self._loss = LossWatch()
 
     def hears(self, name: str) -> bool:
@@ -107,6 +111,7 @@ class Mesh:
         channel.on_close = lambda: self._drop(self._inbound, name)
 
     def pulse(self) -> None:
+        self._pulsed_at = self._clock.monotonic()
         hears = tuple(filter(self.hears, self._inbound))
         self.send_to_others(
             PeerHeartbeat(
@@ -130,6 +135,12 @@ class Mesh:
         for name, address in others.items():
             if name not in self._outbound and name not in self._diallers:
                 self._diallers[name] = asyncio.create_task(self._dial(name, address))
+        stretch = self._clock.stretch
+        if (
+            stretch > STARVED_STRETCH
+            and self._clock.monotonic() - self._pulsed_at < STARVED_PULSE_S * stretch
+        ):
+            return
         counts: dict[object, Counts] = {each: each.segment_counts() for each in self._outbound.values()}
         self._replica.lossy = self._loss.is_lossy(counts, len(others), self._clock.monotonic())
         self.pulse()
@@ -138,7 +149,8 @@ class Mesh:
         try:
             with suppress(OSError):
                 context = self._credentials.client_context()
-                channel = await self._network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
+                timeout_s = DIAL_TIMEOUT_S * self._clock.stretch
+                channel = await self._network.dial(address, context, DECODER, Role.CONTROLLER, timeout_s)
                 if channel.peer.name == name:
                     log.info("connected to controller %s", name)
                     self._outbound[name] = channel

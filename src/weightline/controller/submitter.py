@@ -6,6 +6,7 @@ import secrets
 from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
+from weightline.controller.clock import Clock
 from weightline.controller.health import Health
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.controller.leader.leadership import is_understood
@@ -22,7 +23,8 @@ RETRY_S = 0.02
 class Submitter:
     """Sends commands to the leader, and sends them again when the leader changes."""
 
-    def __init__(self, catalog: Catalog, mesh: Mesh, health: Health) -> None:
+    def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh, health: Health) -> None:
+        self._clock = clock
         self._health = health
         self._catalog = catalog
         self._mesh = mesh
@@ -74,7 +76,7 @@ class Submitter:
         try:
             while not answer.done():
                 self._send(submit)
-                await asyncio.wait([answer], timeout=RESEND_S)
+                await asyncio.wait([answer], timeout=RESEND_S * self._clock.stretch)
             return answer.result()
         finally:
             del self._pending[submit.id]

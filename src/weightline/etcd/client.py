@@ -80,6 +80,8 @@ class Etcd:
         """The revisions that are being read page by page, which should not be compacted meanwhile."""
         self.leader = (0, 0)
         """The Raft leader's id and term, as last seen."""
+        self.stretch = 1.0
+        """Every call gets this many times its time limit."""
         self._reads_soundly = False
         self._elected: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -91,7 +93,7 @@ class Etcd:
         if self.closed:
             raise UnavailableError("this controller's replica has stopped")
         try:
-            return await method(request, timeout=timeout_s)
+            return await method(request, timeout=timeout_s * self.stretch)
         except grpc.aio.AioRpcError as error:
             late = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
             raise UnavailableError("no answer in time" if late else str(error.details())) from None

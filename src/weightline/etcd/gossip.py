@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from msgspec import field
+from msgspec.structs import replace
 
 from weightline.common.config import MemberConfig
 from weightline.records.base import Data
@@ -133,3 +134,8 @@ class ReplicaNews(Data, tag="replica"):
     """The oldest revision that it is reading page by page."""
     problem: str = ""
     """Why it last failed to start or stopped, until it votes again."""
+
+    @property
+    def gist(self) -> "ReplicaNews":
+        """The news without its measurements. They change most when a controller has the least time."""
+        return replace(self, lag_s=float(self.lag_s > 0), reading=0)

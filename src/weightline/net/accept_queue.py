@@ -4,6 +4,8 @@ import asyncio
 import select
 import socket
 import ssl
+import struct
+import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,7 +19,11 @@ UNFINISHED_COUNTS_S = 1.0
 FULL_POLL_S = 0.002
 STALE_S = 0.4
 """A caller that has waited this long is about to try another controller."""
+STARVED_STALE_S = 2.0
+"""The handshake and the answer will take seconds more."""
 HANDSHAKE_TIMEOUT_S = 10.0
+_TCP_INFO = struct.Struct("=44xI4xI")
+"""`tcpi_last_data_sent` and `tcpi_last_data_recv`, each in milliseconds ago."""
 
 
 class AcceptQueue:
@@ -33,8 +39,13 @@ class AcceptQueue:
         make: Callable[[], asyncio.Protocol],
         stale_s: float | None = None,
         pause_s: Callable[[], float] = lambda: 0.0,
+        is_starved: Callable[[], bool] = lambda: False,
     ) -> None:
-        """`pause_s` gives the time that is left to other work after every HANDSHAKES_A_TURN callers."""
+        """`pause_s` gives the time that is left to other work after every HANDSHAKES_A_TURN callers.
+
+        While `is_starved`, the process gets little of a core, so it shakes one hand in each turn.
+        """
+        self._is_starved = is_starved
         self._stale_s = stale_s or STALE_S
         self._pause_s = pause_s
         self._listener = listener
@@ -45,6 +56,8 @@ class AcceptQueue:
         self._waiting: deque[tuple[float, socket.socket]] = deque()
         self._unfinished: dict[socket.socket, float] = {}
         """When each recent handshake began, oldest first."""
+        self._arrived_at: dict[int, float] = {}
+        """By descriptor, when each connection reached this host. It is kept until the first request."""
         self._knocked = asyncio.Event()
         self._tasks = {asyncio.create_task(self._admit())}
         self._loop.add_reader(listener, self._accept_all)
@@ -58,10 +71,20 @@ class AcceptQueue:
         while self._waiting:
             self._waiting.pop()[1].close()
 
+    def waited_s(self, caller: socket.socket) -> float:
+        """Like `unread_s`, but a connection's first request has also waited for the handshake."""
+        if (arrived_at := self._arrived_at.pop(caller.fileno(), None)) is None:
+            return unread_s(caller)
+        sent_s, received_s = _since_last_data_s(caller)
+        # The caller's own pause between the handshake and its request does not count.
+        return time.monotonic() - arrived_at - max(0.0, sent_s - received_s)
+
     def _accept_all(self) -> None:
         with suppress(OSError):
             while True:
-                self._waiting.append((self._loop.time(), self._listener.accept()[0]))
+                caller = self._listener.accept()[0]
+                self._arrived_at[caller.fileno()] = time.monotonic() - unread_s(caller)
+                self._waiting.append((self._loop.time(), caller))
         self._knocked.set()
 
     async def _admit(self) -> None:
@@ -69,7 +92,8 @@ class AcceptQueue:
             now, unfinished = self._loop.time(), self._unfinished
             while unfinished and now - next(iter(unfinished.values())) > UNFINISHED_COUNTS_S:
                 del unfinished[next(iter(unfinished))]
-            room = min(HANDSHAKES_A_TURN, MAX_UNFINISHED - len(unfinished))
+            most, stale_s = (1, STARVED_STALE_S) if self._is_starved() else (HANDSHAKES_A_TURN, self._stale_s)
+            room = min(most, MAX_UNFINISHED - len(unfinished))
             begun = 0
             while self._waiting and begun < room:
                 _, caller = self._waiting.pop()
@@ -81,7 +105,7 @@ class AcceptQueue:
                 task = asyncio.create_task(self._shake_hands(caller))
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
-            while self._waiting and now - self._waiting[0][0] > self._stale_s:
+            while self._waiting and now - self._waiting[0][0] > stale_s:
                 self._waiting.popleft()[1].close()
             if not self._waiting:
                 self._knocked.clear()
@@ -94,6 +118,20 @@ class AcceptQueue:
                 self._make, caller, ssl=self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
             )
         self._unfinished.pop(caller, None)
+
+
+def unread_s(caller: socket.socket) -> float:
+    """How long ago the caller's latest bytes reached this host. A busy process reads them much later."""
+    return _since_last_data_s(caller)[1]
+
+
+def _since_last_data_s(caller: socket.socket) -> tuple[float, float]:
+    try:
+        info = caller.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    except OSError:  # It has just closed.
+        return 0.0, 0.0
+    sent_ms, received_ms = _TCP_INFO.unpack(info)
+    return sent_ms / 1000, received_ms / 1000
 
 
 def _has_hung_up(caller: socket.socket) -> bool:

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import socket
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from functools import cache, partial
 from typing import Any
@@ -35,7 +36,7 @@ from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
 from weightline.controller.core import Core
-from weightline.net.accept_queue import AcceptQueue
+from weightline.net.accept_queue import AcceptQueue, unread_s
 from weightline.net.channel import split_address
 from weightline.net.listening import BACKLOG, listening_socket, listening_sockets
 from weightline.net.pki.identity import Credentials
@@ -46,7 +47,7 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 6.0
-"""A call's deadline.
+"""A call's deadline, from when it reached this host.
 
 A starved machine may need the rest of the promised 10 s to carry the call and its answer.
 """
@@ -56,8 +57,13 @@ OPENING_PAUSE_S = 0.5
 """Until the catalog opens, calls can only be refused, and their handshakes must not delay its opening."""
 MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
 """For one caller. All together may have twice as many."""
-OPEN_PATHS = ("/v1/enrolment", "/console")
-"""Enrolment checks its own credentials, and the console's static files hold no data."""
+BEHIND_S = 0.3
+MOST_WHILE_STARVED = 4
+"""Of a kind, while the host is starved and calls wait BEHIND_S to be read. With more, all would be late."""
+OPEN_PATHS = ("/v1/enrolment", "/console", "/readyz")
+"""Enrolment checks its own credentials, and the console's static files and /readyz hold no data."""
+
+_UNTIMED = (Lane.LONG, Lane.STREAM)
 
 ROUTES = Routes(
     route
@@ -102,7 +108,8 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
         else (url.hostname or "", url.port or (443 if secure else 80))
     )
     api = Api(core)
-    app = _Front(api).application(others)
+    front = _Front(api)
+    app = front.application(others)
     # A caller that has gone, say because it hedged, must not have its work done late.
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
@@ -116,7 +123,9 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
                 runner.server,
                 HANDSHAKE_WITHIN_S,
                 lambda: 0.0 if core.catalog.loaded else OPENING_PAUSE_S,
+                core.is_starved,
             )
+            front.waited_s = accept_queue.waited_s
         else:
             for listener in listening_sockets(host, port):
                 await web.SockSite(runner, listener, backlog=BACKLOG).start()
@@ -130,6 +139,7 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
 
 class _Front:
     def __init__(self, api: Api) -> None:
+        self.waited_s: Callable[[socket.socket], float] = unread_s
         self._api = api
         self._places = {lane: ConcurrencyLimiter(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
         self._rejections = RejectionPacer()
@@ -155,7 +165,8 @@ class _Front:
         if request.method == "OPTIONS" and cors.is_from_console(self._api.core, request):
             return web.Response(status=204)
         route = self._route_of.get(request.match_info.route)
-        if route and not self._places[route.lane].has_room_for(_caller(request)):
+        waited_s = self._waited_s(route, request) if route else 0.0
+        if route and not self._admits(route, request, waited_s):
             await self._rejections.pass_through()
             self._refused[route.handler].inc()
             return failure_response(self._overloaded)
@@ -163,7 +174,7 @@ class _Front:
         try:
             if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 self._authorise(request, route.role if route else "read")
-            response = await handler(request)
+            response = await (self._answer(request, waited_s) if route else handler(request))
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
                 await self._rejections.pass_through()
@@ -188,6 +199,17 @@ class _Front:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
         return response
 
+    def _waited_s(self, route: Route, request: web.Request) -> float:
+        """How much of its deadline the call has spent before it was read."""
+        connection = request.get_extra_info("socket")
+        waited_s = self.waited_s(connection) if connection else 0.0
+        return 0.0 if route.lane in _UNTIMED else waited_s
+
+    def _admits(self, route: Route, request: web.Request, waited_s: float) -> bool:
+        places = self._places[route.lane]
+        swamped = waited_s > BEHIND_S and places.taken >= MOST_WHILE_STARVED and self._api.core.is_starved()
+        return waited_s < ANSWER_WITHIN_S and not swamped and places.has_room_for(_caller(request))
+
     def _authorise(self, request: web.Request, needed: Role) -> None:
         role = self._api.role_of(request)
         if role is None:
@@ -196,15 +218,15 @@ class _Front:
         if role not in ACCEPTED_TOKENS[needed]:
             raise WeightlineError(Code.FORBIDDEN, f"this needs the {needed} token, not the {role} token")
 
-    async def _answer(self, request: web.Request) -> web.StreamResponse:
+    async def _answer(self, request: web.Request, waited_s: float = 0.0) -> web.StreamResponse:
         route = self._route_of[request.match_info.route]
         try:
             with self._places[route.lane].held_by(_caller(request)) as backlog:
-                async with asyncio.timeout(ANSWER_WITHIN_S - self._api.core.lost_s()) as deadline:
+                async with asyncio.timeout(ANSWER_WITHIN_S - waited_s) as deadline:
                     arguments = await read_arguments(route, request)
                     if "backlog" in route.takes:
                         arguments["backlog"] = backlog
-                    if route.lane in (Lane.LONG, Lane.STREAM):
+                    if route.lane in _UNTIMED:
                         deadline.reschedule(None)
                     reply = await route.handler(self._api, **arguments)
         except TimeoutError:

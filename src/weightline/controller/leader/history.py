@@ -45,6 +45,13 @@ class _Series:
         """Names a record of the running total, which a new leader reads instead of the whole series."""
         return f"head/{self.name}"
 
+    @property
+    def has_unread(self) -> bool:
+        return self.total > 0 and self.read_up_to != self.name_at(self.total)
+
+    def name_at(self, total: int) -> str:
+        return f"{self.name}{total:016x}"
+
     def is_expired(self, expiry: Expiry, now: float) -> bool:
         surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
         return (
@@ -90,7 +97,7 @@ class History:
     async def read_ahead(self) -> None:
         now = self._offset + self._monotonic()
         for series in self._series:
-            if not series.oldest and now >= series.read_again_at:
+            if not series.oldest and series.has_unread and now >= series.read_again_at:
                 page = await self._catalog.scan(Expiry, series.read_up_to, INDEX_PAGE, prefix=series.name)
                 series.oldest.extend(page)
                 series.read_up_to = page[-1].name if page else series.read_up_to
@@ -115,7 +122,7 @@ class History:
                 series.total += len(names)
                 series.total_bytes += sum(len(msgpack.encode(added[name])) + _STORED_BYTES for name in names)
                 totals = series.total, series.total_bytes
-                upkeep.append(Expiry(f"{series.name}{series.total:016x}", now, names, *totals))
+                upkeep.append(Expiry(series.name_at(series.total), now, names, *totals))
             if added:
                 upkeep.append(Expiry(series.head, now, (), series.total, series.total_bytes))
             deleted, most = 0, MAX_DELETIONS_A_BATCH + 2 * len(added)

@@ -95,7 +95,7 @@ class Leadership:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(WATCH_S)
+            await asyncio.sleep(WATCH_S * self._clock.stretch)
             if self._broken:
                 self._rebuild()
             if self._catalog.loaded and self._is_time_to_campaign():
@@ -179,6 +179,10 @@ class Leadership:
     def _patience_s(self) -> float:
         fence, mesh = self._catalog.fence, self._mesh
         if fence is None or mesh.has_hung_up(fence.leader):
+            return PATIENCE_IF_GONE_S
+        # After a restart the fence names a controller that has no term, and perhaps no mirror yet.
+        pulse = mesh.pulses.get(fence.leader)
+        if (fence.leader == mesh.name and not self._terms_began_s) or (pulse and not pulse.revision):
             return PATIENCE_IF_GONE_S
         recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
         if mesh.is_in_touch_with(fence.leader):

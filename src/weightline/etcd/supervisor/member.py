@@ -88,7 +88,11 @@ class MemberSupervisor:
             raise WrongMemberError
         if status.leader != own_id:
             rejoin.update(lead=None)
-        sight = status.leader, status.raftTerm, rejoin.recent(monotonic())
+        sight = (
+            status.leader,
+            status.raftTerm,
+            {n: news.gist for n, news in rejoin.recent(monotonic()).items()},
+        )
         if sight == self._sight and monotonic() < self._rest_until:
             return None
         self._sight, self._rest_until = sight, 0.0
@@ -118,7 +122,7 @@ class MemberSupervisor:
             return False
         changed = await self._make_change()
         if self.opened and not changed:
-            self._rest_until = monotonic() + _REST_S
+            self._rest_until = monotonic() + _REST_S * self._rejoin.stretch
         return changed
 
     async def _make_change(self) -> bool:

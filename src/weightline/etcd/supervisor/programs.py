@@ -66,7 +66,7 @@ class Programs:
                 "this controller still runs etcd 3.4, which is past its end of life; "
                 "once every controller has etcd 3.5, restart them one at a time"
             )
-        return self.running and age_notice(self.running)
+        return age_notice(self.running) if self.running else None
 
     async def _find_newest(self, written_by: tuple[int, ...]) -> None:
         self.newest = await asyncio.to_thread(find_etcd, self._configured, written_by)

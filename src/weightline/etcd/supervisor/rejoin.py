@@ -87,6 +87,8 @@ class Rejoin:
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
         """Set when so many are empty that a write may be gone, and only an operator can go on."""
+        self.stretch = 1.0
+        """News lasts, and elections may take, this many times longer than usual."""
         self._new_run_id = new_run_id
         self._heard: dict[str, tuple[float, ReplicaNews]] = {}
         self._backed_another = False
@@ -111,7 +113,8 @@ class Rejoin:
 
     def recent(self, now: float) -> dict[str, ReplicaNews]:
         names = {member.name for member in self.own.membership.everyone}
-        others = {n: news for n, (at, news) in self._heard.items() if now - at < NEWS_LASTS_S and n in names}
+        since = now - NEWS_LASTS_S * self.stretch
+        others = {name: news for name, (at, news) in self._heard.items() if at > since and name in names}
         return others | {self.name: self.own}
 
     def known_generation(self, now: float) -> int:
@@ -198,7 +201,7 @@ class Rejoin:
             return "an operator began a new generation"
         if leaders:
             # A deposed leader's news runs out first, so that it cannot stop a member that it never knew.
-            left_out = now - self._listed_at > NEWS_LASTS_S
+            left_out = now - self._listed_at > NEWS_LASTS_S * self.stretch
             return "the cluster went on without this member" if left_out else None
         if self.waiting_for:
             # An absent member may yet complete a quorum, and without it there can be no founding.
@@ -215,7 +218,7 @@ class Rejoin:
             )
         if hopeless:
             return "too few members run to elect a leader"
-        return "no leader was elected" if now - self._led_at > LEADERLESS_S else None
+        return "no leader was elected" if now - self._led_at > LEADERLESS_S * self.stretch else None
 
     def _accept_invitation(self, leaders: list[ReplicaNews]) -> Join | None:
         for news in leaders:

@@ -103,9 +103,16 @@ class Replica:
 
     def hear(self, name: str, news: ReplicaNews) -> None:
         now = monotonic()
-        if news != self.rejoin.recent(now).get(name):
+        last = self.rejoin.recent(now).get(name)
+        if last is None or (news != last and news.gist != last.gist):
             self._wake.set()
         self.rejoin.hear(name, news, now)
+
+    def stretch_limits(self, factor: float) -> None:
+        """Multiplies the time limits of the supervisor and of calls to etcd, while the host is starved."""
+        self.rejoin.stretch = factor
+        if self.member:
+            self.member.etcd.stretch = factor
 
     @property
     def etcd(self) -> Etcd | None:
@@ -384,7 +391,7 @@ class Replica:
             if not changed:
                 await self._revoke_barred()
                 await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
-            silent_s += min(monotonic() - began, 2.0)
+            silent_s += min((monotonic() - began) / self.rejoin.stretch, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
 
     async def _revoke_barred(self) -> None:
@@ -417,7 +424,7 @@ class Replica:
         return [news.reading for news in self.rejoin.recent(monotonic()).values() if news.reading]
 
     def _tell(self) -> None:
-        if self.rejoin.own != self._told:
+        if self.rejoin.own.gist != self._told.gist:
             if self.rejoin.own.membership != self._told.membership:
                 remembered.remember(self.config, self.rejoin.own.membership)
             self._told = self.rejoin.own
@@ -426,6 +433,6 @@ class Replica:
     async def _pause(self, seconds: float) -> None:
         self._tell()
         with suppress(TimeoutError):
-            async with asyncio.timeout(seconds):
+            async with asyncio.timeout(seconds * self.rejoin.stretch):
                 await self._wake.wait()
         self._wake.clear()

@@ -67,7 +67,7 @@ class LagWatch:
 
     async def _time_writes(self) -> None:
         while True:
-            await asyncio.sleep(_REST_S)
+            await asyncio.sleep(_REST_S * self._rejoin.stretch)
             if self._rejoin.own.phase != ReplicaPhase.VOTING:
                 continue
             write = asyncio.ensure_future(self._write())
@@ -108,7 +108,7 @@ class LagWatch:
     async def _leave_if_slow(self) -> None:
         rejoin, content_at = self._rejoin, monotonic()
         while True:
-            await asyncio.sleep(_TURN_S)
+            await asyncio.sleep(_TURN_S * rejoin.stretch)
             now, controllers = monotonic(), len(rejoin.own.membership.members)
             heir = rejoin.own.lead and choose_heir(rejoin.name, rejoin.recent(now), controllers)
             # If one leader after another is slow, then all are, and each further move would only cost time.
