@@ -6,15 +6,12 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from types import SimpleNamespace
 
 from tests.simulation.catalog import Consensus
 from tests.simulation.network import Network, NetworkLoop
 from tests.simulation.nodes import MEMBERS, Controller, Machine
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import manifest_of
-from weightline.controller import submitter
-from weightline.controller.leader import leadership
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
@@ -255,11 +252,6 @@ def simulate(seed: int) -> Counter[str]:
     """Raises on the first broken invariant or logged error. Returns counts of what happened."""
     world = World(seed)
     loop = NetworkLoop(world.network)
-    rng = world.rng
-    leadership.Random = lambda: Random(rng.random())
-    submitter.secrets = SimpleNamespace(
-        randbits=rng.getrandbits, token_hex=lambda size: rng.randbytes(size).hex()
-    )
     failures: list[BaseException] = []
 
     def fail(error: BaseException) -> None:

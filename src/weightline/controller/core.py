@@ -63,10 +63,10 @@ class Core:
         self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
-        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, amend)
+        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, rng, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
-        self._submitter = Submitter(clock, catalog, mesh, self._health)
+        self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
         self.audit = Audit(
             catalog,

@@ -2,8 +2,8 @@
 
 import asyncio
 import itertools
-import secrets
 from contextlib import suppress
+from random import Random
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
@@ -23,19 +23,20 @@ RETRY_S = 0.02
 class Submitter:
     """Sends commands to the leader, and sends them again when the leader changes."""
 
-    def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh, health: Health) -> None:
+    def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh, health: Health, rng: Random) -> None:
+        self._rng = rng
         self._clock = clock
         self._health = health
         self._catalog = catalog
         self._mesh = mesh
         # Random, so that an answer meant for an earlier process of this controller matches nothing.
-        self._ids = itertools.count(secrets.randbits(62))
+        self._ids = itertools.count(rng.getrandbits(62))
         self._pending: dict[int, tuple[Submit, asyncio.Future[Decided]]] = {}
         self._term = (0, 0)
 
     async def submit(self, command: Command, key: str | None = None, backlog: int = 0) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
-        key = ONCE_KEY_PREFIX + (key or secrets.token_hex(12))
+        key = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(Submit(next(self._ids), key, command, backlog))

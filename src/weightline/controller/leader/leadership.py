@@ -64,6 +64,7 @@ class Leadership:
         catalog: Catalog,
         mesh: Mesh,
         telemetry: Telemetry,
+        rng: Random,
         amend: Amendment | None = None,
     ) -> None:
         planner = PlannerSettings(
@@ -77,7 +78,8 @@ class Leadership:
         )
         if amend:
             self._settings = amend(self._settings)
-        self.scheduler = Scheduler(self._settings, Random())
+        self._rng = rng
+        self.scheduler = Scheduler(self._settings, Random(self._rng.random()))
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
@@ -240,7 +242,7 @@ class Leadership:
 
     def _rebuild(self) -> None:
         catalog, telemetry, now = self._catalog, self._telemetry, self._clock.now()
-        earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random())
+        earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random(self._rng.random()))
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
         self.scheduler.continue_drains_of(earlier)
