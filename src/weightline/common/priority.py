@@ -12,7 +12,7 @@ _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 
 
 def raise_priority() -> None:
-    """For this thread and all that it starts. Needs root, CAP_SYS_NICE or a raised RLIMIT_NICE."""
+    """Raises the priority of this thread and all that it starts, given root, CAP_SYS_NICE or RLIMIT_NICE."""
     try:
         nice = os.nice(-PRECEDENCE)
     except OSError:

@@ -72,7 +72,10 @@ def add_notes(descriptor: int, **notes: object) -> None:
 
 
 def read_record(descriptor: int) -> tuple[LaunchSpec | bytes | None, Notes]:
-    """Bytes are a pin. None if nothing is written, or not wholly."""
+    """Reads a keeper's record, which is plain bytes for a pin.
+
+    Returns None if it is empty or half written.
+    """
     content = io.BytesIO(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
     parts: list[Any] = []
     try:

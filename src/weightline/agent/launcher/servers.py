@@ -12,9 +12,9 @@ from msgspec import json
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.gpus import Gpus
+from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
-from weightline.agent.launcher.processes import Keeper, NewKeeper
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
@@ -28,7 +28,7 @@ from weightline.records.starts import Start
 log = logging.getLogger(__name__)
 
 PREPARE_AFTER_S = (0.5, 2.5)
-"""While a fetch begins, the machine has better things to do than start a keeper."""
+"""How long after a fetch has begun its keeper is started, so as not to slow that beginning."""
 MAX_SPARE_KEEPERS = 8
 CACHE = "cache"
 """The further version of this name fills `{cache_dir}`."""
@@ -105,7 +105,7 @@ class Servers:
             self._spares[start_id] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start_id)
 
     def record_pin(self, start: Start) -> None:
-        """In the keeper's memory: unlike a disk, that takes no sync and cannot come back from the past."""
+        """Records a pin in the keeper's memory, which needs no sync and cannot reappear with an old disk."""
         with suppress(OSError):  # The start then fails if this agent dies before the launch.
             keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
             keeper.record(json.encode(start))

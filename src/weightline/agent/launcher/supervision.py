@@ -15,10 +15,10 @@ from weightline.agent.launcher.exit_reasons import (
     exit_reason,
     write_back_failed,
 )
+from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
-from weightline.agent.launcher.processes import Keeper
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events

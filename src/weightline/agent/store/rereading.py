@@ -33,7 +33,7 @@ _MIB = 1024 * 1024
 THREADS = 4
 WORKERS = min(16, len(os.sched_getaffinity(0)))
 BYTES_PER_WORKER = 128 * _MIB
-"""Enough to be worth a process's start-up."""
+"""Each hashing process gets at least this much, so that it is worth its start-up."""
 SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 """The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
 SCRUB_BYTES_PER_S = 200e6

@@ -1,0 +1,193 @@
+"""The agent's handles on keepers, both those that it starts and those that it adopts."""
+
+import asyncio
+import fcntl
+import marshal
+import os
+import select
+import signal
+import subprocess
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from weightline.agent import kernel
+from weightline.agent.launcher.keeper_record import LaunchSpec, Notes, add_notes, read_record
+from weightline.agent.launcher.processes import DIR_VARIABLE, RECORD_VARIABLE, session_of
+from weightline.common.light_python import light_python
+
+_KEEPER = light_python("weightline.agent.launcher.keeper", "blake3")
+
+
+class Keeper:
+    """The agent's handle on a keeper. It holds pidfds, so a process id that is reused cannot mislead it."""
+
+    def __init__(self, pid: int, session: int, record: int, wakeups: int) -> None:
+        self.session = session
+        """A keeper leads a session, which its server's processes inherit."""
+        self.notes = Notes()
+        self.parent: int | None = None
+        """The process from which all the server's processes descend, once it is known."""
+        self._handles = [kernel.pidfd_open(pid)]
+        """The keeper's first process, and then the server's parent."""
+        self._record = record
+        self._wakeups = wakeups
+        self._stopping = False
+
+    @classmethod
+    def find(cls, pid: int, record_number: str) -> "Keeper":
+        """One that an earlier agent started. Raises OSError if it has gone."""
+        opened: list[int] = []
+        try:
+            opened.append(os.open(f"/proc/{pid}/fd/{record_number}", os.O_RDWR | os.O_APPEND))
+            opened.append(os.open(f"/proc/{pid}/fd/1", os.O_RDONLY | os.O_NONBLOCK))
+            return cls(pid, os.getsid(pid), *opened)
+        except OSError:
+            for descriptor in opened:
+                os.close(descriptor)
+            raise
+
+    def read(self) -> LaunchSpec | bytes | None:
+        record, self.notes = read_record(self._record)
+        return record
+
+    def own_session(self) -> int | None:
+        """None if the session has emptied, and its number has gone to another process."""
+        ended = select.poll()
+        ended.register(self._handles[0])
+        return None if ended.poll(0) and session_of(self.session) is not None else self.session
+
+    def tell_next_agent(self, **notes: bool) -> None:
+        with suppress(OSError):
+            add_notes(self._record, **notes)
+
+    def stop(self) -> None:
+        self._stopping = True
+        _send(self._handles[-1], signal.SIGTERM)
+
+    def void(self) -> None:
+        """Gives up a pin. The record is gone on return, however long the process takes to die."""
+        os.ftruncate(self._record, 0)
+        _send(self._handles[0], signal.SIGKILL)
+
+    async def follow(self, on_news: Callable[[], None]) -> None:
+        """Keeps `notes` current, and returns once the server's parent has ended."""
+        watched = [self._wakeups]
+        while True:
+            self.read()
+            if self.notes.parent and not self.parent and not self._attach(self.notes.parent):
+                break
+            if self.parent and not watched and self.notes.status is None:
+                self.notes.killed = True  # Both its processes were killed, so neither could note it.
+            on_news()
+            if self.notes.status is not None and not self.notes.parent:
+                break
+            if await readable(self._handles[-1], *watched) == self._wakeups:
+                with suppress(BlockingIOError):
+                    watched = watched if os.read(self._wakeups, 4096) else []
+            elif self.parent or not read_record(self._record)[1].parent:
+                break
+        self.read()
+
+    async def close(self) -> None:
+        """Lets a keeper whose server has gone exit, and waits for that."""
+        _send(self._handles[0], signal.SIGTERM)
+        await readable(self._handles[0])
+        for descriptor in (*self._handles, self._record, self._wakeups):
+            os.close(descriptor)
+
+    def _attach(self, pid: int) -> bool:
+        try:
+            self._handles.append(kernel.pidfd_open(pid))
+            if os.getsid(pid) != self.session:
+                os.close(self._handles.pop())
+                return False
+        except ProcessLookupError:
+            return False
+        self.parent = pid
+        if self._stopping:
+            self.stop()
+        return True
+
+
+class NewKeeper(Keeper):
+    """A keeper that this agent starts. It runs nothing until it is given a launch spec."""
+
+    def __init__(self, root: Path) -> None:
+        ours: list[int] = []
+        theirs: list[int] = []
+        try:
+            ours.append(record := kernel.memfd_create("launch_spec"))
+            fcntl.fcntl(record, fcntl.F_SETFL, os.O_APPEND)
+            go, self._go = os.pipe()
+            ours.append(self._go)
+            theirs.append(go)
+            wakeups, wake = os.pipe()
+            ours.append(wakeups)
+            theirs.append(wake)
+            self._child = subprocess.Popen(
+                [*_KEEPER, str(record)],
+                stdin=go,
+                stdout=wake,
+                # It does not inherit the agent's output, whose reader must see the end when the agent exits.
+                stderr=subprocess.DEVNULL,
+                pass_fds=[record],
+                cwd="/",
+                env={DIR_VARIABLE: str(root), RECORD_VARIABLE: str(record), **_interpreter_needs()},
+                start_new_session=True,
+            )
+            super().__init__(self._child.pid, self._child.pid, record, wakeups)
+        except OSError:
+            theirs += ours
+            raise
+        finally:
+            for descriptor in theirs:
+                os.close(descriptor)
+
+    @property
+    def alive(self) -> bool:
+        return self._child.poll() is None
+
+    def record(self, content: bytes | dict[str, Any] | None) -> None:
+        """A pin, or a launch spec's fields. A crash halfway leaves neither."""
+        with open(self._record, "wb", closefd=False) as file:
+            file.seek(0)
+            file.truncate()
+            file.write(marshal.dumps(content) if content else b"")
+
+    def release(self, launch_spec: LaunchSpec | None) -> None:
+        """Launches the server, or with None lets the keeper exit. Raises OSError if it has done neither."""
+        self.record(vars(launch_spec) if launch_spec else None)
+        os.close(self._go)
+
+    async def close(self) -> None:
+        await super().close()
+        self._child.wait()
+
+
+async def readable(*descriptors: int) -> int:
+    """Waits until one of them can be read, and returns it."""
+    loop = asyncio.get_running_loop()
+    first: asyncio.Future[int] = loop.create_future()
+
+    def found(descriptor: int) -> None:
+        if not first.done():
+            first.set_result(descriptor)
+
+    for descriptor in descriptors:
+        loop.add_reader(descriptor, found, descriptor)
+    try:
+        return await first
+    finally:
+        for descriptor in descriptors:
+            loop.remove_reader(descriptor)
+
+
+def _send(handle: int, number: signal.Signals) -> None:
+    with suppress(ProcessLookupError):
+        kernel.pidfd_send_signal(handle, number)
+
+
+def _interpreter_needs() -> dict[str, str]:
+    return {name: os.environ[name] for name in ("LD_LIBRARY_PATH", "LANG", "LC_ALL") if name in os.environ}
