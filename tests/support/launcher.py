@@ -68,7 +68,7 @@ class Launcher:
         self.add_copy(version)
         wanted = StartSpec(version, len(gpus), runtime, **spec)
         start = Start(name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment)
-        self.servers.launch(start, convert({"version": version, "files": [], "format": 1}, Manifest))
+        self.servers.launch(start, convert({"version": version, "files": [], "format": 1}, Manifest), False)
         return name
 
     async def run(self, runtime: str, *arguments: Any, **options: Any) -> str:
