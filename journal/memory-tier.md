@@ -64,7 +64,7 @@ To end that rule we weighed these ways to close the step:
 | Map each range just after it is written | The kernel may write it back, drop it and read it again in between. That is unlikely, which is no proof |
 | Map the empty file before it is written | Sound, but every page is zeroed first. The mapping would also keep the file open for writing, which rules out the read lease |
 | Count the whole agent's disk reads | Any eviction, scrub or upload of another version would end the proof |
-| Count the disk reads made for this file, and map it at the end | Chosen. Mapping takes 1.6 ms a GB in pages of 2 MiB, and 75 ms in smaller ones |
+| Count the disk reads made for this file, and map it at the end | Chosen. Mapping takes 1.6 ms a GB in pages of 2 MiB, and 12 to 21 ms in smaller ones |
 
 The code is `Residency.adopt` and `leases.py`.
 
@@ -94,6 +94,9 @@ The question was what the launch should do, which normally follows the pin by on
 
 ## Smaller decisions
 
+- **Pages are mapped by touching one byte in 64 KiB.** `MADV_POPULATE_READ` visits every page, and took 53 to 75 ms a GB in pages of 1 MiB. The kernel does the touching, in a `writev` to a pipe,
+  so a bad sector raises no signal. A fetched file's mapping stays readable until a hole must be filled, since closing it took another 10 ms a GB.
+- **A file on a tmpfs is not mapped.** It has no disk beneath it, so its lease is the whole proof. Mapping its small pages took 100 to 200 ms a GB. Swap could still rot, as it could under a server's own memory.
 - **A child holds the mappings.** Mapped pages count towards a process's score for the OOM killer, and a lease must be released promptly whatever the agent's
   interpreter is doing. It starts with the first resident file, so an agent with none has no child.
 - **An idle agent does not scan.** Every 3 s it reads the mapper's resident size, which the kernel keeps as a counter, and looks for holes only if that has moved.

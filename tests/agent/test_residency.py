@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -77,11 +78,12 @@ def looks_in_parts(monkeypatch):
     monkeypatch.setattr(residency, "LOOK_BYTES", BLOCK_BYTES)
 
 
-@pytest.fixture
-def subject(tmp_path):
-    made = Subject(tmp_path)
-    yield made
-    made.residency.close()
+@pytest.fixture(params=[None, "/dev/shm"])
+def subject(request, tmp_path):
+    with TemporaryDirectory(dir=request.param or tmp_path) as folder:
+        made = Subject(Path(folder))
+        yield made
+        made.residency.close()
 
 
 @pytest.fixture(params=["ext4", "xfs"])
@@ -194,6 +196,17 @@ def test_a_fetched_file_is_proven_with_no_second_hash_until_it_is_written(subjec
     with open(subject.path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
         pages[0] ^= 1
     assert subject.check() == (False, SIZE)
+
+
+def test_mending_one_block_of_a_fetched_file_hides_no_rot_in_the_next(on_loop):
+    subject, disk = on_loop
+    assert subject.adopt(subject.fetch())
+    disk.rot(CONTENT[5 * BLOCK_BYTES :][:64])
+    page_out(subject.mapper, "weights")
+    drop_cache(subject.path)
+    assert subject.path.read_bytes() != CONTENT
+    subject.mapped.fill(4 * BLOCK_BYTES, 5 * BLOCK_BYTES)
+    assert not subject.check()[0]
 
 
 @pytest.mark.parametrize("reader", ["nobody", "a peer", "a peer that is still reading", "another program"])

@@ -12,6 +12,8 @@ READ_LEASE, WRITE_LEASE, _NO_LEASE = 0, 1, 2
 LEASE_SIGNAL = 23
 """SIGURG. It is ignored by default, unlike the usual SIGIO, which would end the process."""
 _MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
+_FAULT_AROUND_BYTES, _MOST_SPANS = 64 * 1024, 1024
+_TMPFS_MAGIC = 0x01021994
 _PR_SET_NAME = 15
 _PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
 _PAGEMAP_BYTES = 1 << 20
@@ -82,9 +84,31 @@ def set_readable(address: int, size: int, readable: bool) -> None:
 
 
 def populate(address: int, size: int) -> None:
-    """Maps the pages of a readable mapping. One that cannot be read stays a hole. Needs Linux 5.14."""
-    if libc.madvise(address, size, _MADV_POPULATE_READ) and ctypes.get_errno() == errno.EINVAL:
-        check("madvise", -1)
+    """Maps the pages of a readable mapping. One that cannot be read stays a hole. Needs Linux 5.14.
+
+    The advice alone would visit every page, which takes five times as long as the faults. So the kernel first
+    reads one byte for each fault, which unlike a read of ours cannot raise SIGBUS.
+    """
+    ends, spans = os.pipe(), (ctypes.c_size_t * (2 * _MOST_SPANS))()
+    try:
+        touches = range(address, address + size, _FAULT_AROUND_BYTES)
+        for batch in (touches[at : at + _MOST_SPANS] for at in range(0, len(touches), _MOST_SPANS)):
+            spans[: 2 * len(batch) : 2], spans[1::2] = batch, [1] * _MOST_SPANS
+            if libc.writev(ends[1], spans, len(batch)) > 0:
+                os.read(ends[0], _MOST_SPANS)
+    finally:
+        for end in ends:
+            os.close(end)
+    for start, stop in holes_in_mapping(address, size):
+        failed = libc.madvise(address + start, stop - start, _MADV_POPULATE_READ)
+        if failed and ctypes.get_errno() == errno.EINVAL:
+            check("madvise", -1)
+
+
+def is_on_tmpfs(descriptor: int) -> bool:
+    status = (ctypes.c_long * 32)()
+    check("fstatfs", libc.fstatfs(descriptor, status))
+    return bool(status[0] == _TMPFS_MAGIC)
 
 
 def holes_in_mapping(address: int, size: int) -> list[tuple[int, int]]:

@@ -26,7 +26,7 @@ _REQUEST_BYTES = 8192
 
 
 class _MappedFile:
-    """A leased file, mapped without any access, so that no page enters the mapping unasked.
+    """A leased file and its mapping, which nothing touches but `fill` and `populate`.
 
     It is unmapped with its last reference, so no thread can be left with an address that was reused.
     """
@@ -43,7 +43,10 @@ class _MappedFile:
         if lease == kernel.READ_LEASE:
             kernel.take_lease(descriptor, lease)
         self.status = os.fstat(descriptor)
-        self._address = kernel.map_file(descriptor, self.status.st_size)
+        self._readable, self._protecting = False, _thread.allocate_lock()
+        # A tmpfs has no disk beneath its pages, so the lease alone proves them.
+        if not kernel.is_on_tmpfs(descriptor):
+            self._address = kernel.map_file(descriptor, self.status.st_size)
 
     def __del__(self) -> None:
         if self._address:
@@ -62,15 +65,22 @@ class _MappedFile:
         kernel.drop_lease(self._descriptor)
 
     def fill(self, start: int, stop: int) -> None:
-        kernel.fill_mapping(self._address + start, stop - start)
+        if self._address:
+            self.set_readable(False)
+            kernel.fill_mapping(self._address + start, stop - start)
 
     def set_readable(self, readable: bool) -> None:
-        kernel.set_readable(self._address, self.status.st_size, readable)
+        """Of the whole mapping. After a fetch it stays readable until a `fill`, since a change takes time."""
+        with self._protecting:
+            if self._address and readable != self._readable:
+                kernel.set_readable(self._address, self.status.st_size, readable)
+                self._readable = readable
 
     def populate(self, start: int, stop: int) -> bool:
         """Of a file that is readable. Returns whether the pages were all in the cache."""
         before = kernel.blocks_read()
-        kernel.populate(self._address + start, stop - start)
+        if self._address:
+            kernel.populate(self._address + start, stop - start)
         return kernel.blocks_read() == before
 
     def admit_readers(self) -> bool:
@@ -82,7 +92,7 @@ class _MappedFile:
             return self.leased
 
     def holes(self, start: int, stop: int) -> list[tuple[int, int]] | None:
-        holes = kernel.holes_in_mapping(self._address + start, stop - start)
+        holes = kernel.holes_in_mapping(self._address + start, stop - start) if self._address else []
         return [(start + first, start + end) for first, end in holes] if self.leased else None
 
 
@@ -111,8 +121,7 @@ def _populate(number: int, start: int, stop: int) -> bool:
 
 
 def _seal(number: int) -> bool:
-    if file := _files.get(number):
-        file.set_readable(False)
+    file = _files.get(number)
     return file is not None and file.admit_readers()
 
 

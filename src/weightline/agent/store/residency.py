@@ -47,7 +47,7 @@ LOOK_BYTES = 512 * 1024 * 1024
 LOOKS_AT_ONCE = 4
 """The search for holes takes up to 4 ms a GB, so a large file is searched in parts."""
 POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, len(os.sched_getaffinity(0)))
-"""Mapping small pages takes 75 ms a GB, and a cold start waits for it."""
+"""Mapping small pages takes over 10 ms a GB, and a cold start waits for it."""
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -106,7 +106,11 @@ class _Mapper:
             if not self.alive:
                 raise OSError(errno.ECHILD, "the mapper has died")
             self._waiting[ticket := next(self._tickets)] = reply
-            socket.send_fds(self._requests, [marshal.dumps((ticket, *request))], descriptors)
+            try:
+                socket.send_fds(self._requests, [marshal.dumps((ticket, *request))], descriptors)
+            except ConnectionError:
+                self.alive = False
+                raise
         return reply
 
     def _await(self, reply: Future[tuple[int, Any]]) -> Any:
