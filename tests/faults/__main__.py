@@ -75,6 +75,8 @@ def run(
     local = (Hosts if hosts else Local)(folder, machines, controllers, link)
     if upgrade_from:
         local.begin_with(upgrade_from)
+    else:
+        local.scale_down_agents()
     if busy:
         spare_client()
     if busy or not priority:

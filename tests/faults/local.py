@@ -48,8 +48,10 @@ class Local:
 
     def shrink_catalog(self, quota_bytes: int) -> None:
         self.quota_bytes = quota_bytes
-        paths = [str(Path(__file__).with_name("small_quota")), *filter(None, [os.getenv("PYTHONPATH")])]
-        os.environ.update(PYTHONPATH=os.pathsep.join(paths), FAULT_QUOTA_BYTES=str(quota_bytes))
+        _scale_down(FAULT_QUOTA_BYTES=str(quota_bytes))
+
+    def scale_down_agents(self) -> None:
+        _scale_down(FAULT_RECORD=str(self.folder / "record"))
 
     async def up(self) -> None:
         await self._build_clock_library()
@@ -146,6 +148,11 @@ class Local:
         async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
             await until(is_verified)
             await until(copies_are_whole)
+
+
+def _scale_down(**variables: str) -> None:
+    paths = [str(Path(__file__).with_name("scaled_down")), *filter(None, [os.getenv("PYTHONPATH")])]
+    os.environ.update(PYTHONPATH=os.pathsep.join(paths), **variables)
 
 
 def flip_byte(path: Path, offset: int, quietly: bool) -> str:

@@ -57,15 +57,16 @@ def paths() -> list[str]:
 
 
 def read() -> None:
-    began, files = now(), {}
+    began, files, private = now(), {}, False
     for path in paths():
         try:
             with open(path, "rb") as file:
                 digest = hashlib.sha256(file.read()).hexdigest()[:16]
+                private |= os.fstat(file.fileno()).st_dev != os.stat(MODEL).st_dev
         except OSError as error:
             digest = str(error)
         files[os.path.relpath(path, MODEL)] = digest
-    note("read", began=began, files=files)
+    note("read", began=began, files=files, private=private)
 
 
 def vandalise() -> None:

@@ -207,6 +207,7 @@ BROKEN = [
     ("wrong_bytes", [BAD_READ]),
     ("wrong_bytes", [BAD_READ, damage(99, "flip", "m0")]),
     ("wrong_bytes", [BAD_READ, damage(30, "lie", "m0")]),
+    ("wrong_bytes", [BAD_READ, damage(99, "lie", "m0")]),
     ("wrong_bytes", [BAD_READ, damage(129, "lie", "m1")]),
     ("pinned_copy_changed", [server(135, "read", files={})]),
     ("launch_without_placement", [call(131, LIVE, start("queued"))]),
@@ -305,7 +306,8 @@ SOUND = [
     [fleet(50, "cordon"), fleet(90, "uncordon")],
     [fleet(49, "uncordon") | {"status": None}, fleet(50, "cordon"), fleet(51, "uncordon")],
     [LATER_BAD_READ, damage(130.2, "flip", "m0")],
-    [LATER_BAD_READ, damage(80, "lie", "m0")],
+    [LATER_BAD_READ, damage(130.2, "lie", "m0")],
+    [LATER_BAD_READ, damage(80, "lie", "m0"), {"kind": "old_release", "at": 0}],
     queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
     queued_for(20, lambda second: start("queued", progress={"done_bytes": second // 8})),
 ]

@@ -11,3 +11,5 @@ def test_no_promise_breaks_under_random_faults():
     # Something happened: more servers ran than convergence alone starts, and each lane drew a fault.
     assert int(coverage["servers"]) > 24
     assert {kind[0] for kind in json.loads(coverage["faults by kind"])} == {"c", "m", "o"}
+    assert int(coverage["servers that began before the write-back"]) > 0
+    assert int(coverage["runs of several chunks from peers"]) > 0

@@ -71,6 +71,10 @@ def _coverage(history: History) -> Entry:
         "starts in doubt after a loss": len(history.doubtful),
         "servers adopted after a loss": sum(len(one["adopted"]) for one in history.of["adoption"]),
         "servers": len(history.launches),
+        "servers that began before the write-back": sum(
+            bool(reads[0].get("private")) for reads in history.reads.values() if reads
+        ),
+        "runs of several chunks from peers": len(history.of["long_run"]),
         "servers that snooped": len(history.of["snoop"]),
         "servers that fell ill": len(history.of["unwell"]),
         "stuck rolls, by whether the count was seen kept": Counter(

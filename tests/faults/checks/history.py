@@ -13,7 +13,7 @@ STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
 ENDED = 4
 # Hosts' clocks differ by less than this. It is applied only between a server's clock and a client's.
 CLOCK_ERROR_S = 0.2
-# Hashing within this time counts as verified; a launch may trail its last check a little.
+# For so long, an agent before 0.5.0 trusts a hash. Rot may also take that long to come to light.
 TRUSTED_FOR_S = 60 + 2
 RESTARTS = {"kill", "crash", "wipe", "old_disk", "upgrade"}
 UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk", "loss", "slow-link"}

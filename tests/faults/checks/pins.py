@@ -48,7 +48,8 @@ def _could_not_be_known(history: History, launch: Entry, damage: Entry) -> bool:
     queued = [one for one in history.sightings.get(launch["start"], []) if one.state == "queued"]
     # A deployment's replica may be seen only in events, which can lag.
     checked_after = max((one.sent for one in queued if one.sent > 0), default=launch["at"] - 2)
-    return damage["at"] >= checked_after - (TRUSTED_FOR_S if damage["how"] == "lie" else 0)
+    trusted = damage["how"] == "lie" and history.of["old_release"]
+    return damage["at"] >= checked_after - (TRUSTED_FOR_S if trusted else 0)
 
 
 def saw_other_copy(history: History) -> Iterator[Violation]:
