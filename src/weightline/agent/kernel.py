@@ -93,7 +93,7 @@ def populate(address: int, size: int) -> None:
     try:
         touches = range(address, address + size, _FAULT_AROUND_BYTES)
         for batch in (touches[at : at + _MOST_SPANS] for at in range(0, len(touches), _MOST_SPANS)):
-            spans[: 2 * len(batch) : 2], spans[1::2] = batch, [1] * _MOST_SPANS
+            spans[: 2 * len(batch) : 2], spans[1::2] = [*batch], [1] * _MOST_SPANS
             if libc.writev(ends[1], spans, len(batch)) > 0:
                 os.read(ends[0], _MOST_SPANS)
     finally:
