@@ -11,9 +11,15 @@ from collections.abc import Callable
 from contextlib import suppress
 
 HANDSHAKES_A_TURN = 8
-"""Each costs over a millisecond, and heartbeats must be answered in between."""
+"""The handshakes begun in one turn of the loop.
+
+Each costs over a millisecond, and heartbeats must be answered in between.
+"""
 MAX_UNFINISHED = 100
-"""The callers' replies can all arrive in one turn, and each costs another millisecond."""
+"""The most handshakes under way.
+
+The callers' replies can all arrive in one turn, and each costs another millisecond.
+"""
 UNFINISHED_COUNTS_S = 1.0
 """An unfinished handshake counts only for this long, so that stuck callers cannot block others."""
 FULL_POLL_S = 0.002
