@@ -15,11 +15,12 @@ import json
 import re
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
+from statistics import fmean
 
 import uvloop
 from blake3 import blake3
@@ -67,7 +68,7 @@ class Player:
     ) -> None:
         self.waits: list[float] = []
         self.origin_bytes: list[int] = []
-        self.steering: Counter[str] = Counter()
+        self.waits_by_gate: dict[str, list[float]] = defaultdict(list)
         self.wrong = self.missing = 0
         self._workload = workload
         self._models = {model.version: model for model in workload.models}
@@ -194,7 +195,8 @@ class Player:
         ends_at = time.monotonic() + event.hold_s
         if event.at_s >= self._workload.measure_from_s:
             self.waits.append(wait_s)
-            self.steering.update(each.reason for each in mounted.status.conditions if each.type == GATE)
+            reasons = (each.reason for each in mounted.status.conditions if each.type == GATE)
+            self.waits_by_gate[next(reasons, "NoGate")].append(wait_s)
         found = await asyncio.get_running_loop().run_in_executor(self._checkers, digest_of, folder)
         self.wrong += found != self._digests[event.version]
         if delete:
@@ -224,7 +226,7 @@ async def measure(
             await player.play(kubelets, meters)
         moved = sum("where Kubernetes put" in client.explain(s.id).decisions[-1] for s in _sample(client))
     waits, floor = sorted(player.waits), floor_s(workload)
-    mean = sum(waits) / len(waits)
+    mean = fmean(waits)
     return {
         "workload": workload.name,
         "gated": gated,
@@ -233,7 +235,9 @@ async def measure(
         "wrong_bytes": player.wrong,
         "failed_calls": len(kubelets.failures),
         "first_failure": kubelets.failures[:1],
-        "gates": dict(player.steering),
+        "count_and_mean_s_by_gate": {
+            reason: (len(some), round(fmean(some), 3)) for reason, some in player.waits_by_gate.items()
+        },
         "on_another_node_of_100": moved,
         "origin_copies": round(meters.origin_bytes / workload.models[-1].bytes, 2),
         "origin_mb_by_period": [round((b - a) / 1e6) for a, b in pairwise([0, *player.origin_bytes[:20]])],
