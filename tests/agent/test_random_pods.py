@@ -47,6 +47,17 @@ class Node:
                 if target not in self.scene.agent.mounts:
                     self.scene.agent.tell(events.VolumeAsked(target, Owner("ns", uid, uid), spec))
 
+    def sweep(self) -> None:
+        """As the driver does for a Pod whose volumes are all mounted, if the agent lacks any of them."""
+        agent = self.scene.agent
+        for uid, (main, *more) in self.pods.items():
+            targets = {f"{uid}/{version}" for version in (main, *more)}
+            if targets <= agent.mounts.keys() and not targets <= set(agent.state.holdings.pods.targets):
+                self.count += 1
+                spec = StartSpec(main, with_versions={version[0]: version for version in more}, machine="m0")
+                start = Start(f"s{self.count}", spec, State.PLACED, 0, "m0", 1, owner=Owner("ns", uid, uid))
+                agent.tell(events.PodsFound((events.PodPin(start, tuple(sorted(targets))),), frozenset()))
+
     def mount(self) -> None:
         agent = self.scene.agent
         while agent.volume_answers:
@@ -115,13 +126,16 @@ class Node:
                 self.mount()
 
     def wait(self) -> None:
-        self.scene.wait(self.rng.choice((0.5, 2, 20)))
+        self.scene.wait(seconds := self.rng.choice((0.5, 2, 20)))
+        if seconds > 5:
+            self.sweep()
 
     def calm_down(self) -> None:
         while self.lingering:
             self.end_container()
         for _ in range(12):
             self.scene.wait(4)
+            self.sweep()
             self.schedule()
             self.scene.settle()
             self.mount()
@@ -142,6 +156,7 @@ def test_mounted_copies_stay_every_pod_that_fits_starts_and_no_pin_is_left(seed:
         wanted = {f"{uid}/{version}" for uid, versions in node.pods.items() for version in versions}
         if len({version for versions in node.pods.values() for version in versions}) <= 2:
             assert scene.agent.mounts.keys() == wanted
+            assert {start.owner.uid for start in scene.starts.values()} >= node.pods.keys()
         node.delete_pod()
     node.calm_down()
     assert (scene.starts, scene.agent.pod_pins, scene.agent.state.holdings.pinned()) == ({}, {}, {})
