@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo demo-kubernetes test test-vllm lint lock
+.PHONY: setup demo demo-kubernetes test test-vllm test-image lint lock
 
 setup: .venv/installed
 
@@ -25,6 +25,11 @@ test: setup
 test-vllm: setup
 	$(BIN)/python -m tests.vllm.install
 	$(BIN)/pytest tests/vllm
+
+# It needs root, buildah and mmdebstrap.
+test-image: setup
+	tests/kubernetes/build_image.sh .venv/image.tar
+	WEIGHTLINE_TEST_IMAGE=.venv/image.tar $(BIN)/pytest tests/kubernetes/test_real_kubelet.py tests/kubernetes/test_controller_pods.py
 
 lint: setup
 	$(BIN)/ruff check .

@@ -38,6 +38,7 @@ def main() -> None:
         sys.exit("run this as root, which it needs in order to confine the kubelet in a user namespace")
     print("Starting Weightline and Kubernetes, and installing the chart. A first run downloads tools.")
     with installed_chart({"link": "20MB/s"}, {"default": ["llama:*"]}, 2 * SIZE) as site:
+        site.plane.kubectl("rollout", "status", "daemonset/weightline-node", "--namespace=weightline")
         print(site.plane.kubectl("get", "pods", "--namespace=weightline"))
         hashes = site.publish(VERSION, SIZE)
         print(f"Published {VERSION}, 200 MB. A Pod names it in a volume, on a node with a link of 20 MB/s:")

@@ -6,7 +6,7 @@ import socket
 import subprocess
 import tempfile
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -39,9 +39,11 @@ def helm_program() -> Path:
 
 
 class _Cluster(RealCluster):
-    """Its hosts have addresses that Pods can reach."""
+    """Its hosts have addresses that Pods can reach. With several controllers, those are Pods themselves."""
 
     def host(self, name: str) -> str:
+        if len(self.controllers) > 1 and name in self.controllers:
+            return f"weightline-controller-{name[1:]}.weightline-controller.weightline.svc"
         return self._hosts.setdefault(name, f"192.0.2.{len(self._hosts) + 1}")
 
 
@@ -59,6 +61,20 @@ class Installation:
         result = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True)
         assert result.returncode == 0, result.stderr
         return result.stdout
+
+    def install(self, **values: object) -> None:
+        """Returns once the node can mount."""
+        setup, kubectl = self.cluster.setup, self.plane.kubectl
+        for what, file in (
+            ("secret generic weightline-gate", "gate.token"),
+            ("configmap weightline-ca", "ca.pem"),
+        ):
+            kubectl("create", *what.split(), "--namespace=weightline", f"--from-file={setup / file}")
+        (setup / "values.json").write_text(json.dumps({"image": CHART_IMAGE} | values))
+        self.helm("install", "weightline", CHART, f"--values={setup / 'values.json'}")
+        eventually(
+            lambda: NOT_READY_TAINT not in kubectl("get", "node", NODE, "--output=jsonpath={.spec.taints}")
+        )
 
     def publish(self, version: str, size: int = 1_000_000) -> dict[str, str]:
         """Returns each file's SHA-256."""
@@ -111,7 +127,20 @@ def container_pod(
 def installed_chart(
     node_values: Mapping[str, object], allowed: Mapping[str, list[str]], store_bytes: int | None = None
 ) -> Iterator[Installation]:
-    """The caller is on the sandbox's network meanwhile. The store is a tmpfs if it has a size."""
+    """With one controller outside Kubernetes. The store is a tmpfs if it has a size."""
+    with empty_cluster(1, store_bytes) as site:
+        site.cluster.start("controller", "c0")
+        site.cluster.await_voters()
+        site.install(controllers=[site.cluster.host("c0")], allowedVersions=allowed, node=node_values)
+        site.cluster.await_ready(NODE)
+        yield site
+
+
+@contextmanager
+def empty_cluster(
+    controllers: int, store_bytes: int | None = None, managers: Sequence[str] = ()
+) -> Iterator[Installation]:
+    """Kubernetes, the origin and Weightline's keys. The caller is on the sandbox's network meanwhile."""
     tools = node_tools()
     find_etcd(None), helm_program(), kubectl_program(), server_program("kube-apiserver")
     with ExitStack() as stack:
@@ -124,21 +153,18 @@ def installed_chart(
         source = ("-t", "tmpfs", "-o", f"size={store_bytes}", "disk") if store_bytes else ("--bind", disk)
         box.run("mount", "--mkdir", *source, DISK)
         stack.enter_context(box.network())
-        cluster = _Cluster(folder, controllers=1)
+        cluster = _Cluster(folder, controllers)
         stack.callback(cluster.close)
         cluster.start("origin", "origin")
-        cluster.start("controller", "c0")
-        controllers = ("daemonset", "root-ca-certificate-publisher-controller", "disruption")
-        plane = stack.enter_context(control_plane(folder / "kubernetes", controllers=controllers))
+        managers = ("daemonset", "root-ca-certificate-publisher-controller", "disruption", *managers)
+        plane = stack.enter_context(control_plane(folder / "kubernetes", controllers=managers))
         stack.enter_context(_forwarding(_API_SERVICE, ("127.0.0.1", plane.port)))
         node = stack.enter_context(
             kubelet(box, plane, f"--register-with-taints={NOT_READY_TAINT}:NoSchedule")
         )
-        cluster.await_voters()
+        plane.kubectl("create", "namespace", "weightline")
         site = Installation(cluster, stack.enter_context(cluster.client()), plane, plane.client(), node)
         try:
-            values = {"image": CHART_IMAGE, "controllers": [cluster.host("c0")], "allowedVersions": allowed}
-            _install(site, values | {"node": node_values})
             yield site
         except BaseException:
             print(report(site))
@@ -149,21 +175,9 @@ def report(site: Installation) -> str:
     """What helps to explain a failure."""
     pods = site.plane.kubectl("get", "pods,events", "--all-namespaces", check=False)
     kubelet_log = (site.plane.folder / "kubelet.log").read_text()
-    logs = site.node.container_logs("weightline-"), kubelet_log[-3000:], site.cluster.log("c0")[-3000:]
+    outside = site.cluster.log("c0")[-3000:] if "c0" in site.cluster.processes else ""
+    logs = site.node.container_logs("weightline-"), kubelet_log[-3000:], outside
     return "\n---\n".join((pods, *logs))
-
-
-def _install(site: Installation, values: dict[str, object]) -> None:
-    setup, kubectl = site.cluster.setup, site.plane.kubectl
-    kubectl("create", "namespace", "weightline")
-    for what, file in ("secret generic weightline-gate", "gate.token"), ("configmap weightline-ca", "ca.pem"):
-        kubectl("create", *what.split(), "--namespace=weightline", f"--from-file={setup / file}")
-    (setup / "values.json").write_text(json.dumps(values))
-    site.helm("install", "weightline", CHART, f"--values={setup / 'values.json'}")
-    site.cluster.await_ready(NODE)
-    eventually(
-        lambda: NOT_READY_TAINT not in kubectl("get", "node", NODE, "--output=jsonpath={.spec.taints}")
-    )
 
 
 @contextmanager

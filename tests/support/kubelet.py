@@ -23,7 +23,7 @@ from tests.support.clusters import eventually
 from tests.support.kubernetes import RELEASE, ControlPlane
 from tests.support.sandbox import Sandbox
 from tests.support.stores import installed
-from weightline.etcd.supervisor.binary import install_once
+from weightline.etcd.supervisor.binary import find_etcd, install_once
 
 NODE = "gpu-1"
 NODE_ADDRESS = "192.0.2.100"
@@ -33,10 +33,11 @@ BUILT_ARCHIVE = os.environ.get("WEIGHTLINE_TEST_IMAGE")
 CHART_IMAGE = "localhost/weightline:built" if BUILT_ARCHIVE else IMAGE
 
 _PACKAGES = "containerd runc containernetworking-plugins busybox-static"
+_SOURCE = Path(weightline.__file__).parents[1]
 _BORROWED = {
     "python": Path(sys.base_prefix),
     "venv": Path(sys.prefix),
-    "source": Path(weightline.__file__).parents[1],
+    "source": _SOURCE,
     "usr": Path("/usr"),
     "ssl": Path("/etc/ssl"),
 }
@@ -73,6 +74,8 @@ _KUBELET = {
     "containerRuntimeEndpoint": "unix:///run/containerd/containerd.sock",
     "authentication": {"anonymous": {"enabled": True}, "webhook": {"enabled": False}},
     "authorization": {"mode": "AlwaysAllow"},
+    "clusterDNS": [NODE_ADDRESS],
+    "clusterDomain": "cluster.local",
     "syncFrequency": "5s",
     "cgroupsPerQOS": False,
     "enforceNodeAllocatable": [],
@@ -93,7 +96,11 @@ def node_tools() -> dict[str, Path]:
     download = f"apt-get download {_PACKAGES} || (apt-get update && apt-get download {_PACKAGES})"
     debian = installed("containerd", f'{download}; for d in *.deb; do dpkg -x "$d" .; rm "$d"; done')
     kubelet = install_once(f"kubernetes-node {RELEASE}.*", "kubelet").parents[1]
-    return {"debian": debian, "kubelet": kubelet, **_BORROWED}
+    return {"debian": debian, "kubelet": kubelet, **_borrowed()}
+
+
+def _borrowed() -> dict[str, Path]:
+    return _BORROWED | {"etcd": find_etcd(None).resolve().parent}
 
 
 class Kubelet:
@@ -139,7 +146,7 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
     node, ctr = Kubelet(box, plane.folder), "/mnt/debian/usr/bin/ctr"
     spec = json.loads(box.run(ctr, "oci", "spec"))
     del spec["process"]["rlimits"]
-    for name, folder in () if BUILT_ARCHIVE else _BORROWED.items():
+    for name, folder in () if BUILT_ARCHIVE else _borrowed().items():
         bind = {"type": "bind", "source": f"/mnt/{name}", "options": ["rbind", "ro"]}
         spec["mounts"].append(bind | {"destination": str(folder)})
     files = {
@@ -163,8 +170,9 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
 
 
 def _image(busybox: bytes) -> bytes:
-    command = f'#!/bin/sh\nexec {sys.executable} -m weightline "$@"\n'.encode()
+    command = f'#!/bin/sh\nPYTHONPATH={_SOURCE} exec {sys.executable} -m weightline "$@"\n'.encode()
     links = {f"bin/{tool}": "busybox" for tool in ("sh", "sleep", "test", "touch", "find", "sha256sum")}
+    links["bin/etcd"] = str(find_etcd(None).resolve())
     layer = _tar(
         {"bin/busybox": busybox, "bin/weightline": command, **links, "lib": "usr/lib", "lib64": "usr/lib64"}
     )

@@ -2,13 +2,31 @@
 image: ""
 imagePullSecrets: []
 
-# HOST[:PORT] of Weightline's controllers, as given to `weightline init`.
+# HOST[:PORT] of controllers that run outside Kubernetes. Give these, or `controller.replicas`.
 controllers: []
 # A ConfigMap with the key ca.pem.
 authority: weightline-ca
 
 # The versions that each namespace may mount, such as {serving: ["llama-3:*"]}. A * stands for any text.
 allowedVersions: {}
+
+controller:
+  # How many controllers the chart runs: as many as `weightline init` was given. Five is right for production.
+  replicas: 0
+  # A Secret with the key setup.tar.
+  secret: weightline-setup
+  # Secrets whose keys become environment variables, such as the credentials for the bucket.
+  environmentSecrets: []
+  # The catalog needs a disk with fast syncs. Default: the cluster's default class.
+  storageClass: ""
+  storage: 32Gi
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+  # No two controllers share a value of this label. Empty lets them share a node, for a trial.
+  spreadOver: kubernetes.io/hostname
+  selector: {}
+  tolerations: []
+  serviceAccountAnnotations: {}
 
 node:
   # Secrets whose keys become environment variables of the agent, such as the credentials for a bucket.

@@ -1,4 +1,4 @@
-"""The command that runs the Kubernetes gate controller."""
+"""The controllers that the chart runs: the gate controller, and Weightline's own."""
 
 from pathlib import Path
 
@@ -36,3 +36,17 @@ def gate(
     ]
     client = Client(urls, token, ca_file=str(ca_file) if ca_file else None)
     run_until_stopped("gate", GateController(client, settings, lease_namespace).run)
+
+
+def pod_controller(*, host: str, setup: Path, dir: Path) -> None:
+    """Run a controller in a Pod of a StatefulSet.
+
+    Args:
+        host: This Pod's host name, as it was given to `weightline init`.
+        setup: A tar archive of the folder that `init` made, without its `authorities`.
+        dir: This Pod's persistent volume.
+    """
+    from weightline.cli.nodes import controller
+    from weightline.kubernetes.controller import unpack
+
+    controller(dir=unpack(setup, host, dir))

@@ -5,7 +5,7 @@ import gc
 
 from weightline.common.config import ControllerConfig
 from weightline.common.node import announce_ready, run_until_stopped
-from weightline.controller import api, console
+from weightline.controller import api, console, readiness
 from weightline.controller.core import Core
 from weightline.controller.sessions import enrolment
 from weightline.controller.surroundings import Surroundings
@@ -26,6 +26,6 @@ def run(config: ControllerConfig, amend: Amendment | None = None, network: Netwo
 
 async def _serve(config: ControllerConfig, amend: Amendment | None, network: Network) -> None:
     core = Core(config, Surroundings.real(config, network), amend)
-    async with api.serve(core, [*enrolment.routes(core), *console.routes(core)]):
+    async with api.serve(core, [*enrolment.routes(core), *console.routes(core), *readiness.routes(core)]):
         announce_ready()
         await core.run()

@@ -90,7 +90,7 @@ spec:
           command:
             - weightline
             - gate
-            {{- range .Values.controllers }}
+            {{- range include "weightline.controllers" . | fromJsonArray }}
             - {{ printf "--controller=%s" . | quote }}
             {{- end }}
             - --token-file=/etc/weightline/token/gate.token

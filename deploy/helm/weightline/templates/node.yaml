@@ -1,5 +1,4 @@
 {{- $image := required "set `image` to the image that you built from deploy/Containerfile" .Values.image }}
-{{- if not .Values.controllers }}{{ fail "set `controllers` to the hosts that you gave to `weightline init`" }}{{ end }}
 {{- $name := printf "%s-node" .Release.Name }}
 {{- $node := .Values.node }}
 apiVersion: v1
@@ -68,7 +67,7 @@ spec:
             - {{ printf "--store=%s" $node.storePath | quote }}
             - --socket=/run/weightline/agent.sock
             - --ca-file=/etc/weightline/ca.pem
-            {{- range .Values.controllers }}
+            {{- range include "weightline.controllers" . | fromJsonArray }}
             - {{ printf "--join=%s" . | quote }}
             {{- end }}
             {{- range $option, $value := dict "disk" $node.disk "memory" $node.memory "link" $node.link "rack-label" $node.rackLabel }}

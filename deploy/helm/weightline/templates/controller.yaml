@@ -1,0 +1,131 @@
+{{- $name := printf "%s-controller" .Release.Name }}
+{{- $controller := .Values.controller }}
+{{- if $controller.replicas }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+  annotations: {{ toJson $controller.serviceAccountAnnotations }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+rules:
+  # To record, once, that it has had its right to found an empty catalog.
+  - {apiGroups: [""], resources: [configmaps], verbs: [create]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  clusterIP: None
+  # Controllers must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: {{ $name }}}
+  ports:
+    - {name: https, port: 7401}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  replicas: {{ $controller.replicas }}
+  serviceName: {{ $name }}
+  # A closed catalog opens only once every controller runs. Updates still go one at a time.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app.kubernetes.io/name: {{ $name }}}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: {{ $name }}}
+    spec:
+      serviceAccountName: {{ $name }}
+      priorityClassName: system-cluster-critical
+      nodeSelector: {{ toJson $controller.selector }}
+      # No node loses this taint until the controllers run.
+      tolerations: {{ append $controller.tolerations (dict "key" "weightline/not-ready" "operator" "Exists") | toJson }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      {{- if $controller.spreadOver }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: {{ quote $controller.spreadOver }}
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: {{ $name }}}
+      {{- end }}
+      securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
+      containers:
+        - name: controller
+          image: {{ quote .Values.image }}
+          command:
+            - weightline
+            - pod-controller
+            - --host=$(POD).{{ $name }}.{{ .Release.Namespace }}.svc
+            - --setup=/etc/weightline/setup.tar
+            - --dir=/var/lib/weightline
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # For commands under `kubectl exec`.
+            - {name: HOME, value: /scratch}
+            - {name: TMPDIR, value: /scratch}
+            - {name: WEIGHTLINE_CLUSTER, value: /var/lib/weightline/cluster.json}
+          envFrom:
+            {{- range $controller.environmentSecrets }}
+            - secretRef: {name: {{ quote . }}}
+            {{- end }}
+          resources: {{ toJson $controller.resources }}
+          # Ready means voting, so an update or a drain takes the next one only when this one is back.
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: 7401, path: /readyz}
+            periodSeconds: 2
+            timeoutSeconds: 2
+          securityContext:
+            runAsNonRoot: true
+            runAsUser: 65532
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/weightline}
+            - {name: setup, mountPath: /etc/weightline, readOnly: true}
+            - {name: tmp, mountPath: /scratch}
+      volumes:
+        - {name: setup, secret: {secretName: {{ quote $controller.secret }}}}
+        - {name: tmp, emptyDir: {}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $controller.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ quote $controller.storage }}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  namespace: {{ .Release.Namespace }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: {{ $name }}}
+{{- end }}

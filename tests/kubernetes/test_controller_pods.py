@@ -1,0 +1,140 @@
+"""The chart's own controllers, as a StatefulSet on a real kubelet, with CoreDNS and local volumes."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from lightkube.resources.core_v1 import PersistentVolume, Pod
+
+from tests.support.clusters import eventually, sha256_of_files, write_model
+from tests.support.installed_chart import DISK, Installation, empty_cluster, report
+from tests.support.kubelet import NODE, NODE_ADDRESS
+from weightline.etcd.supervisor.binary import install_once
+from weightline.kubernetes.controller import unpack
+from weightline.records.reasons import WeightlineError
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
+
+CONTROLLERS = 3
+STATEFUL_SET = "statefulset/weightline-controller"
+VERSION = "model:1"
+COREFILE = f""".:53 {{
+    bind {NODE_ADDRESS}
+    kubernetes cluster.local {{
+        kubeconfig kubeconfig local
+    }}
+}}"""
+
+
+@pytest.fixture(scope="module")
+def installation() -> Iterator[Installation]:
+    coredns = install_once("coredns 1.*", "coredns")
+    with empty_cluster(
+        CONTROLLERS, managers=("statefulset", "endpointslice", "persistentvolume-binder")
+    ) as site:
+        plane, cluster = site.plane, site.cluster
+        (plane.folder / "Corefile").write_text(COREFILE)
+        plane.run(coredns)
+        for index, name in enumerate(cluster.controllers):
+            (cluster.root / name).rename(cluster.setup / name)
+            add_volume(site, f"{DISK}/volume-{index}")
+        upload_setup(site)
+        controller = {"replicas": CONTROLLERS, "spreadOver": "", "storage": "1Gi", "resources": None}
+        site.install(controller=controller, allowedVersions={"default": ["*"]})
+        write_model(site.node.box.path(volume_of(site, 0)) / "source", {"a.bin": 100_000}, VERSION)
+        inside(site, 0, "publish", VERSION, "/var/lib/weightline/source")
+        yield site
+
+
+@pytest.fixture
+def site(installation: Installation) -> Iterator[Installation]:
+    yield installation
+    print(report(installation))
+
+
+def add_volume(site: Installation, path: str) -> None:
+    site.node.box.run("mkdir", path)
+    here = {"matchExpressions": [{"key": "kubernetes.io/hostname", "operator": "In", "values": [NODE]}]}
+    spec = {"capacity": {"storage": "1Gi"}, "accessModes": ["ReadWriteOnce"], "local": {"path": path}}
+    spec["nodeAffinity"] = {"required": {"nodeSelectorTerms": [here]}}
+    site.api.create(PersistentVolume.from_dict({"metadata": {"name": Path(path).name}, "spec": spec}))
+
+
+def volume_of(site: Installation, index: int) -> str:
+    claim = f"pvc/data-weightline-controller-{index}"
+    return f"{DISK}/{kubectl(site, 'get', claim, '--output=jsonpath={.spec.volumeName}')}"
+
+
+def kubectl(site: Installation, *words: object, **options: object) -> str:
+    return site.plane.kubectl("--namespace=weightline", *words, **options)
+
+
+def upload_setup(site: Installation) -> None:
+    archive = site.cluster.root / "setup.tar"
+    subprocess.run(
+        ["tar", "-C", site.cluster.setup, "--exclude=authorities", "-cf", archive, "."], check=True
+    )
+    kubectl(site, "delete", "secret", "weightline-setup", "--ignore-not-found")
+    kubectl(site, "create", "secret", "generic", "weightline-setup", f"--from-file={archive}")
+
+
+def inside(site: Installation, index: int, *words: str, check: bool = True) -> str:
+    return kubectl(site, "exec", f"weightline-controller-{index}", "--", "weightline", *words, check=check)
+
+
+def ready(site: Installation) -> int:
+    pods = site.api.list(
+        Pod, namespace="weightline", labels={"app.kubernetes.io/name": "weightline-controller"}
+    )
+    return sum(each.ready for pod in pods for each in pod.status.containerStatuses or ())
+
+
+def lose_volumes(site: Installation, *indexes: int) -> None:
+    names = [f"weightline-controller-{index}" for index in indexes]
+    victims = [p for p in site.node.processes("pod-controller") if p.environ()["POD"] in names]
+    for process in [each for victim in victims for each in (victim, *victim.children(recursive=True))]:
+        process.suspend()
+    for index in indexes:
+        site.node.box.run("rm", "-r", f"{volume_of(site, index)}/controller")
+    kubectl(site, "delete", "pod", "--grace-period=1", *names)
+
+
+def run_pod(site: Installation, name: str) -> None:
+    hashes = sha256_of_files(site.node.box.path(volume_of(site, 0)) / "source")
+    site.create(name, VERSION, gated=True)
+    assert site.checked(name) == {f"v0/{path}": digest for path, digest in hashes.items()}
+
+
+def test_a_rolling_restart_takes_new_tokens_and_the_catalog_stays_open(site: Installation) -> None:
+    run_pod(site, "before")
+    for tokens in site.cluster.setup.glob("c?/tokens.toml"):
+        tokens.write_text(tokens.read_text().replace("read = [", f'read = ["{"7" * 48}", '))
+    upload_setup(site)
+    kubectl(site, "rollout", "restart", STATEFUL_SET)
+    kubectl(site, "rollout", "status", STATEFUL_SET)
+
+    run_pod(site, "after")
+    for index in range(CONTROLLERS):
+        assert "7" * 48 in site.node.box.path(f"{volume_of(site, index)}/controller/tokens.toml").read_text()
+    assert site.node.container_logs("weightline-controller").count("Bootstrap(") == 0
+
+
+def test_one_lost_volume_is_refilled_but_a_majority_waits_for_an_operator(site: Installation) -> None:
+    lose_volumes(site, 1)
+    eventually(lambda: ready(site) == CONTROLLERS)
+    assert VERSION in inside(site, 1, "versions")
+
+    lose_volumes(site, 1, 2)
+    eventually(
+        lambda: "accept-loss" in inside(site, 0, "catalog", "status", check=False) and ready(site) == 0
+    )
+    inside(site, 0, "catalog", "accept-loss", "c1", "c2")
+    eventually(lambda: ready(site) == CONTROLLERS)
+    run_pod(site, "survivor")
+
+
+def test_a_controller_names_the_host_that_init_was_not_given(site: Installation, tmp_path: Path) -> None:
+    with pytest.raises(WeightlineError, match=r"give `weightline init` the host other-0\.svc"):
+        unpack(site.cluster.root / "setup.tar", "other-0.svc", tmp_path)
