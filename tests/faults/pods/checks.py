@@ -131,8 +131,11 @@ def running_unpinned(history: PodHistory) -> Iterator[Violation]:
             # Adoption follows once the node has been heard again.
             recently = call["sent"] - ADOPTION_S, call["at"]
             if not (
-                history.suffered(node, mounted["began"], call["at"], {"reboot", "lose_pin_files"})
-                or _could_not_write_pin(history, mounted, call["at"])
+                history.suffered(node, mounted["began"], call["at"], {"reboot"})
+                or (
+                    _lost_pin_file(history, mounted, call["at"])
+                    and _driver_cannot_help(history, mounted, recently)
+                )
                 or history.may_be_dead(node, *recently)
                 or history.lost_writes(*recently)
             ):
@@ -140,8 +143,17 @@ def running_unpinned(history: PodHistory) -> Iterator[Violation]:
                 break
 
 
-def _could_not_write_pin(history: PodHistory, mounted: Entry, at: float) -> bool:
+def _driver_cannot_help(history: PodHistory, mounted: Entry, recently: Span) -> bool:
+    """It stands in for a lost pin file, unless it has forgotten the mount or has had no chance yet."""
+    node, delays = mounted["node"], UNHEARD | {"lose_pin_files", "pause_driver"}
+    forgot = history.suffered(node, mounted["began"], recently[1], {"crash_driver"})
+    return forgot or history.suffered(node, *recently, delays)
+
+
+def _lost_pin_file(history: PodHistory, mounted: Entry, at: float) -> bool:
     node = mounted["node"]
+    if history.suffered(node, mounted["began"], at, {"lose_pin_files"}):
+        return True
     full = history.suffered(node, mounted["began"], mounted["at"], {"full_disk"})
     return full and history.suffered(node, mounted["began"], at, {"kill", "crash"})
 

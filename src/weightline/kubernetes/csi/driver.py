@@ -61,7 +61,6 @@ class Driver:
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
                 raise
-            self._mounted[target] = call
         self._progress.pinned(owner, call.spec.versions)
 
     async def unpublish(self, target: str) -> None:
@@ -135,7 +134,9 @@ class Driver:
             cause = error.strerror or str(error) or "no answer"
             self._explain(call.owner, f"the Weightline agent of this node is away: {cause}", "agent_away")
         finally:
-            if not confirmed:
+            if confirmed:
+                self._mounted[call.target] = call
+            else:
                 binding.unbind(target)
         return confirmed
 
