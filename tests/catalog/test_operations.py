@@ -170,3 +170,20 @@ async def test_a_restore_onto_empty_disks_knows_who_was_replaced(replicas: Repli
     await until(lambda: "catalog restore" in (catalog.replica.trouble() or ""))
     await operations.restore(catalog, backup, None, ())
     assert (await replicas.notes("n0"), catalog.replica.barred) == ({"w"}, ("c0",))
+
+
+async def test_a_controller_that_never_returns_after_a_restore_can_still_be_revoked(
+    replicas: Replicas,
+) -> None:
+    serial = replicas.catalogs["c0"].replica.describe().serial
+    await until(lambda: len(replicas.catalogs["c1"].replica.member.header.serials) == 3)
+    backup, generation = await back_up(replicas), replicas.catalogs["c1"].generation
+    await replicas.kill(*replicas.names)
+    replicas.start("c1", "c2")
+    catalog = replicas.catalogs["c1"]
+    await until(lambda: catalog.replica.waiting_for == ("c0",))
+    await operations.restore(catalog, backup, generation, ("c0",), ())
+    new = replicas.new_member("n0")
+    await retried(lambda: operations.replace_controller(catalog, "c0", new))
+    await until(lambda: "c0" in catalog.replica.describe().membership.replaced)
+    assert catalog.replica.describe().membership.replaced["c0"] == serial

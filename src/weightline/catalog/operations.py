@@ -27,7 +27,7 @@ async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
     etcd = catalog.connection()
     revision = await staging.finish(etcd)
     header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
-    info = BackupInfo(header.format, header.generation, revision, time(), header.cluster)
+    info = BackupInfo(header.format, header.generation, revision, time(), header.cluster, header.serials)
     return write_backup(info, _pages(etcd, info.revision))
 
 
@@ -59,7 +59,7 @@ async def restore(
             f"the replicas hold generation {current}, and a restore undoes all since the backup; "
             f"to go ahead, add --discard {current}",
         )
-    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster))
+    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster), info.serials)
     try:
         after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))

@@ -28,6 +28,8 @@ class BackupInfo(Data):
     taken_at: float
     cluster: str = ""
     """Backups of release 0.3.0 name none."""
+    serials: dict[str, str] = {}
+    """Of the controllers' etcd certificates, so that one which never returns can still be revoked."""
 
 
 async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:

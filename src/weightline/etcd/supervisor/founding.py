@@ -30,10 +30,11 @@ from weightline.records.versions import Version
 class Restoration:
     backup: Path
     lasting: Lasting
+    serials: dict[str, str]
 
 
 async def found(
-    etcd: Etcd, rejoin: Rejoin, founding: Bootstrap, backup: Path | None, lasting: Lasting
+    etcd: Etcd, rejoin: Rejoin, founding: Bootstrap, restoration: Restoration | None, lasting: Lasting
 ) -> None:
     """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
     await make_room(etcd)
@@ -43,10 +44,11 @@ async def found(
     elif founding.term is not None:
         raise codec.DamagedError(codec.HEADER_KEY)
     else:
-        cluster = (backup and lasting.cluster) or new_cluster_id()
+        cluster = (restoration and lasting.cluster) or new_cluster_id()
         header = codec.Header(CATALOG_FORMAT, 0, rejoin.own.membership, 0, cluster=cluster)
-    if backup:
-        await _write(etcd, (pair for pairs in read_backup(backup) for pair in pairs))
+    if restoration:
+        header = replace(header, serials=restoration.serials)
+        await _write(etcd, (pair for pairs in read_backup(restoration.backup) for pair in pairs))
     async for _ in etcd.checked_pairs(0):
         pass
     await staging.finish(etcd)

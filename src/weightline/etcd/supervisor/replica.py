@@ -348,11 +348,11 @@ class Replica:
     async def _supervise(
         self, process: EtcdProcess, member: MemberSupervisor, founding: Bootstrap | None
     ) -> str:
-        backup, facts = None, lasting.Lasting()
+        restoration, facts = None, lasting.Lasting()
         if founding and founding.restore:
             if self.restoration is None:
                 return "the restore was given up"
-            backup, facts = self.restoration.backup, self.restoration.lasting
+            restoration, facts = self.restoration, self.restoration.lasting
         elif founding and founding.after_loss:
             facts = await asyncio.to_thread(lasting.recall, self.config)
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
@@ -362,7 +362,7 @@ class Replica:
             began, changed = monotonic(), False
             try:
                 if founding:
-                    await found(member.etcd, self.rejoin, founding, backup, facts)
+                    await found(member.etcd, self.rejoin, founding, restoration, facts)
                     founding = None
                 await member.look()
                 silent_s = 0.0
