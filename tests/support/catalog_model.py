@@ -1,6 +1,6 @@
 """The real rejoin and roster decisions on a toy Raft, with late news, partitions, pauses and bad disks."""
 
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import count
 from random import Random
@@ -65,6 +65,8 @@ class Node:
     disk: Etcd | None = None
     promised: int = 0
     old_disks: list[tuple[Etcd | None, int]] = field(default_factory=lambda: [(None, 0)])
+    history: deque[tuple[Etcd | None, int]] = field(default_factory=lambda: deque(maxlen=12))
+    """Its disk and its promise at each of the last ticks."""
     may_bootstrap: bool = True
     rejoin: Rejoin | None = None
     etcd: Etcd | None = None
@@ -86,6 +88,8 @@ class Model:
         self.membership = Membership(0, tuple(members))
         self.needed = roster.voters_needed(size)
         self.unreliable = self.rng.sample(self.nodes, (size - 1) // 2)
+        self.fault_rate, self.late_share = self.rng.choice([(0.1, 0.15), (0.03, 0.15), (0.05, 0.01)])
+        """In calmer runs the catalog opens more often, so more outages end in a resumption."""
         self.cuts: set[tuple[str, str]] = set()
         self.news: list[tuple[float, Node, str, ReplicaNews]] = []
         self.acknowledged: set[int] = set()
@@ -98,7 +102,7 @@ class Model:
     def run(self, ticks: int, faults: bool) -> None:
         for _ in range(ticks):
             self.now += TICK_S
-            if faults and self.rng.random() < 0.1:
+            if faults and self.rng.random() < self.fault_rate:
                 self._fault()
             for node in self.unreliable if faults else ():
                 # The worst moment to lose a disk: nobody else has seen its founding yet.
@@ -107,6 +111,7 @@ class Model:
             self._deliver()
             for node in self.rng.sample(self.nodes, len(self.nodes)):
                 if node.rejoin and not node.paused:
+                    node.history.append((node.disk and node.disk.as_stored(), node.promised))
                     self._raft(node, faults)
                     self._supervise(node, node.rejoin)
                     self._broadcast(node, node.rejoin, faults)
@@ -152,13 +157,17 @@ class Model:
         if node in self.unreliable and self.rng.random() < 0.7:
             old, node.promised = self.rng.choice(node.old_disks)
             node.disk = old and old.as_stored()
+        if node in self.unreliable and node.history and self.rng.random() < 0.5:
+            # A disk that is only moments old is the hardest to tell from a sound one.
+            old, node.promised = self.rng.choice(node.history)
+            node.disk = old and old.as_stored()
         if self.rng.random() < 0.6:
             self._boot(node)
 
     def _broadcast(self, node: Node, rejoin: Rejoin, faults: bool) -> None:
         for other in self.nodes:
             if other is not node and (node.name, other.name) not in self.cuts:
-                late = faults and self.rng.random() < 0.15
+                late = faults and self.rng.random() < self.late_share
                 delay = self.rng.uniform(0, 8) if late else 0.0
                 self.news.append((self.now + delay, other, node.name, rejoin.own))
 
