@@ -1,4 +1,4 @@
-"""What one agent costs: a small warm start, idling, and a restart with 50 copies.
+"""What one agent costs: a small warm start, idling, a restart with 50 copies, and its memory after a fetch.
 
 python -m bench.agent_costs [--starts 200] [--idle 20]
 """
@@ -18,6 +18,7 @@ from weightline.client import Client
 from weightline.lab.cluster import LocalCluster
 
 COPIES = 50
+FETCHED_BYTES = 1_000_000_000
 
 
 def spread(seconds: list[float]) -> str:
@@ -60,6 +61,13 @@ def measure(cluster: LocalCluster, client: Client, source: Path, starts: int, id
     share = (sum(map(cpu_s, family)) - before) / idle_s
     print(f"idle, {len(family)} processes: {share:.3%} of a core, {sum(map(anonymous_mb, family)):.1f} MB")
 
+    (source / "weights.bin").write_bytes(os.urandom(FETCHED_BYTES))
+    client.publish("large:1", source, warm=0)
+    timed_start(client, "large:1", "pin")
+    for _ in range(3):
+        time.sleep(5)
+        print(f"5 s further on from a fetch: {sum(map(anonymous_mb, [agent, *agent.children()])):.1f} MB")
+
 
 def anonymous_mb(process: psutil.Process) -> float:
     memory = process.memory_info()
@@ -83,7 +91,7 @@ def main() -> None:
         serial = {"command": COMMANDS["serial"], "ready": {"stdout": "ready"}}
         (home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"serial": serial}}))
         cluster = LocalCluster(home / "cluster")
-        cluster.up(machines=1, runtimes=str(home / "runtimes.toml"))
+        cluster.up(machines=1, disk_bytes=2 * FETCHED_BYTES, runtimes=str(home / "runtimes.toml"))
         try:
             with cluster.client() as client:
                 measure(cluster, client, home / "source", options.starts, options.idle)

@@ -25,7 +25,7 @@ from weightline.agent.store.sharing import SharedCap
 from weightline.agent.store.storage import Storage
 from weightline.common.config import AgentConfig
 from weightline.common.node import announce_ready, run_until_stopped
-from weightline.common.threads import in_thread
+from weightline.common.threads import in_thread, poll
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
@@ -255,9 +255,11 @@ class Agent:
 
     async def _watch_disk(self) -> None:
         while True:
-            await asyncio.sleep(LOOK_AT_DISK_EVERY_S)
+            await poll(
+                "disk", LOOK_AT_DISK_EVERY_S, lambda: self._cap.moved() or self._storage.was_replaced()
+            )
             await self._storage.check_directory()
-            if self._cap.may_move and await in_thread("disk", self._cap.moved):
+            if self._cap.bytes != self._state.settings.disk_cap_bytes:
                 self._emit(events.CapChanged(self._cap.bytes))
                 self._link.set_spec(self._spec())
 

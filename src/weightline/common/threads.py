@@ -39,6 +39,20 @@ async def in_thread(name: str, work: Callable[..., T], *arguments: object) -> T:
     return await asyncio.wrap_future(outcome)
 
 
+async def poll(name: str, every_s: float, look: Callable[[], object]) -> None:
+    """Returns once a blocking `look` is true. One thread does them all, which keeps an idle node quiet."""
+    ended = threading.Event()
+
+    def work() -> None:
+        while not ended.wait(every_s) and not look():
+            pass
+
+    try:
+        await in_thread(name, work)
+    finally:
+        ended.set()
+
+
 def _settle(outcome: Future[T], work: Callable[[], T]) -> None:
     if outcome.set_running_or_notify_cancel():
         try:

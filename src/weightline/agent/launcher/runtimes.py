@@ -1,6 +1,5 @@
 """The server commands that a machine offers."""
 
-import asyncio
 import hashlib
 import logging
 import os
@@ -14,7 +13,7 @@ from msgspec import Meta, field, json
 from msgspec.structs import replace
 
 from weightline.common.config import Config, FilePath, Size, load
-from weightline.common.threads import in_thread
+from weightline.common.threads import poll
 from weightline.policy.agent.events import Loading
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_seconds
@@ -254,9 +253,8 @@ class RuntimesWatcher:
         return before is not self._announced
 
     async def watch(self) -> None:
-        while self._path:
-            await asyncio.sleep(_LOOK_EVERY_S)
-            await in_thread("runtimes", self._reload)
+        if self._path:
+            await poll("runtimes", _LOOK_EVERY_S, self._reload)
 
     def _reload(self) -> None:
         """Reads the file again if it has changed. A bad file leaves the last good runtimes in force."""

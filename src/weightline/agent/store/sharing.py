@@ -26,8 +26,6 @@ LEAST_BYTES = 16 * 1024 * 1024
 class SharedCap:
     """Keeps the file system within `fill` of its size, as a Kubernetes node must to avoid disk pressure."""
 
-    may_move = True
-
     def __init__(self, root: Path, wanted_bytes: int, fill: float) -> None:
         self._root = root
         self._wanted_bytes = wanted_bytes

@@ -97,15 +97,14 @@ class Storage:
         if reading := self._inspections.get(job):
             reading.cancel()
 
+    def was_replaced(self) -> bool:
+        """Call it from a thread every second or so. It also finds a disk that has stopped answering."""
+        with suppress(OSError), self._disk.delays.timing():
+            return self._surveyed and self._disk.directory.was_replaced()
+        return False
+
     async def check_directory(self) -> None:
-        """Call it every second or so. It also finds a disk that has stopped answering while idle."""
-
-        def look() -> bool:
-            with suppress(OSError), self._disk.delays.timing():
-                return self._disk.directory.was_replaced()
-            return False
-
-        if self._surveyed and await in_thread("disk", look) and self._surveyed:
+        if await in_thread("disk", self.was_replaced) and self._surveyed:
             log.warning("%s was emptied, or another disk was mounted on it; taking stock", self._disk.root)
             self._emit(events.StoreReplaced())
 
