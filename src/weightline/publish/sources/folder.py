@@ -1,9 +1,11 @@
 """A folder, or one file, on this machine."""
 
 import asyncio
+import mmap
 import os
 import stat
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -15,6 +17,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
+_HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _SAMPLES = 4
 _SAMPLE_BYTES = 4096
 
@@ -88,15 +91,26 @@ class Folder(Source):
         samples = await asyncio.to_thread(lambda: [self._read(file, e - _SAMPLE_BYTES, e) for e in ends])
         return f"samples {file.bytes} {blake3(b''.join(samples)).hexdigest()}"
 
-    def _read(self, file: SourceFile, start: int, end: int) -> bytes:
+    def _read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        data = _new_buffer(end - start)
         try:
             with open(f"{self._root}/{file.path}", "rb", buffering=0) as opened:
-                data = os.pread(opened.fileno(), end - start, start)
+                count = os.preadv(opened.fileno(), [data], start)
         except OSError as error:
             raise bad_file(file.path, f"cannot be read: {error.strerror}") from None
-        if len(data) != end - start:
+        if count != end - start:
             raise changed(file.path)
         return data
+
+
+def _new_buffer(size: int) -> memoryview:
+    """A large one is in huge pages if possible, since faulting in small ones outweighs the read."""
+    if size < _HUGE_PAGE_BYTES:
+        return memoryview(bytearray(size))
+    pages = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with suppress(AttributeError, OSError):
+        pages.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(pages)
 
 
 def _is_hub_cache(folder: Path) -> bool:
