@@ -63,6 +63,12 @@ async def test_small_requests_earn_no_repeat_of_a_large_one():
     assert len(asked) == 1
 
 
+async def test_the_first_range_of_a_large_object_can_be_repeated():
+    attempts = iter([asyncio.Future(), asyncio.sleep(0, "repeat")])
+    first = Hedger(1, 0.001, 0.001).first(lambda: next(attempts), 8 * 2**20, object_bytes=2**30)
+    assert await asyncio.wait_for(first, 30) == "repeat"
+
+
 async def test_a_shared_call_outlives_one_caller_but_not_the_last():
     calls = []
 

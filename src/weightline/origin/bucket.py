@@ -90,9 +90,13 @@ class Bucket:
         """What has been asked for again because no head had come."""
         return self._hedger.repeated_bytes
 
-    async def hedged(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
+    async def hedged(
+        self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0, object_bytes: int = 0
+    ) -> T:
         """For a request that changes nothing. A node repeats it if it is late."""
-        return await (request() if self._network is None else self._hedger.first(request, reply_bytes))
+        return await (
+            request() if self._network is None else self._hedger.first(request, reply_bytes, object_bytes)
+        )
 
     async def get(self, key: str) -> bytes:
         async def get() -> bytes:
@@ -133,7 +137,7 @@ class Bucket:
             options["version"] = version
         try:
             with self._errors():
-                reply = await self._request(key, options)
+                reply = await self._request(key, options, size)
         except WeightlineError as error:
             if "416 Range Not Satisfiable" in str(error):
                 raise Gone("was cut short") from None
@@ -234,10 +238,10 @@ class Bucket:
                     raise
             await asyncio.sleep(0.1 * 2**attempt)
 
-    async def _request(self, key: str, options: "GetOptions") -> "GetResult":
+    async def _request(self, key: str, options: "GetOptions", object_bytes: int = 0) -> "GetResult":
         store = await self._open()
         start, end = asked if isinstance(asked := options.get("range"), tuple) else (0, 0)
-        return await self.hedged(lambda: store.get_async(key, options=options), end - start)
+        return await self.hedged(lambda: store.get_async(key, options=options), end - start, object_bytes)
 
     async def _route(self) -> None:
         try:

@@ -20,7 +20,12 @@ LEAST_BYTES = 64 * 1024
 """What a smaller request counts as."""
 FIRST_CREDIT_BYTES = 8 * LEAST_BYTES
 MOST_CREDIT_BYTES = 80 * 1024 * 1024
+ADVANCE_SHARE = 0.01
+MOST_ADVANCE_BYTES = 24 * 1024 * 1024
+"""So much of a large object may be repeated before it is earned, or a slow answer could hold up the start."""
 MOST_ATTEMPTS = 3
+PATIENCE_STEP, MOST_PATIENCE = 1.15, 2.5
+"""Each repeat that loses makes later requests wait longer, and each that wins takes a little of that back."""
 _TICK_S = 0.01
 _SAMPLES = 100
 _LEAST_SAMPLES = 30
@@ -38,25 +43,29 @@ class Hedger:
         self.repeated_bytes = 0
         self._margin = margin
         self._least_s = least_s
+        self._patience = 1.0
         self._took_s: deque[float] = deque(maxlen=_SAMPLES)
         self._answered = 0
         self._credit_bytes: float = FIRST_CREDIT_BYTES
         self._alarms: dict[tuple[object, int], asyncio.Future[Any]] = {}
 
-    async def first(self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0) -> T:
+    async def first(
+        self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0, object_bytes: int = 0
+    ) -> T:
         """The first attempt to end decides, also if it fails. The others are cancelled."""
+        advance_bytes = min(ADVANCE_SHARE * object_bytes, MOST_ADVANCE_BYTES)
         cost = max(reply_bytes, LEAST_BYTES)
         self._credit_bytes = min(self._credit_bytes + EXTRA_SHARE * cost, MOST_CREDIT_BYTES)
         attempts = [asyncio.create_task(self._timed(request))]
         try:
             while True:
-                late_s = max(self._margin * self.usual_s, self._least_s)
+                late_s = max(self._margin * self.usual_s, self._least_s) * self._patience
                 await asyncio.wait([*attempts, self._alarm(late_s)], return_when=asyncio.FIRST_COMPLETED)
                 if ended := [attempt for attempt in attempts if attempt.done()]:
-                    futile = len(attempts) - 1 - attempts.index(ended[0])
-                    self._credit_bytes -= futile * (FUTILE_COST - 1) * cost
+                    if len(attempts) > 1:
+                        self._settle(len(attempts) - 1 - attempts.index(ended[0]), cost)
                     return ended[0].result()
-                if len(attempts) < MOST_ATTEMPTS and self._credit_bytes >= cost:
+                if len(attempts) < MOST_ATTEMPTS and self._credit_bytes + advance_bytes >= cost:
                     self._credit_bytes -= cost
                     self.repeated_bytes += reply_bytes
                     attempts.append(asyncio.create_task(self._timed(request)))
@@ -64,6 +73,11 @@ class Hedger:
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()  # Or asyncio would log it as overlooked.
+
+    def _settle(self, futile_repeats: int, cost: int) -> None:
+        self._credit_bytes -= futile_repeats * (FUTILE_COST - 1) * cost
+        step = PATIENCE_STEP if futile_repeats else PATIENCE_STEP**-0.5
+        self._patience = min(max(self._patience * step, 1.0), MOST_PATIENCE)
 
     def _alarm(self, after_s: float) -> asyncio.Future[Any]:
         """Requests that are due in the same tick share a timer. uvloop takes the GIL to close each one."""
