@@ -272,12 +272,15 @@ def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again
         text = urllib.request.urlopen(f"http://{config_of(cluster).metrics_address}/metrics").read().decode()
         return dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
 
-    publish(cluster, version := f"{version}-large", 6_000_000, warm=0)
-    before = scrape()
-    (start,) = run_replicas(cluster, version)
-    values, reread = scrape(), "weightline_agent_reread_bytes_total"
-    client.stop(start.id)
-    # Its small file is read, and the kernel may move a few pages at any time.
-    assert float(values[reread]) - float(before[reread]) < 3_000_000
+    # The kernel may move a file's pages at any time, which rightly costs a read, so it has three chances.
+    for attempt in range(3):
+        publish(cluster, large := f"{version}-{attempt}", 6_000_000, warm=0)
+        before = scrape()
+        (start,) = run_replicas(cluster, large)
+        values, reread = scrape(), "weightline_agent_reread_bytes_total"
+        client.stop(start.id)
+        if (read_bytes := float(values[reread]) - float(before[reread])) < 1000:
+            break
+    assert read_bytes < 1000, "more than its small file was read"
     assert float(values['weightline_agent_starts{phase="ready"}']) >= 1
     assert float(values["weightline_agent_fetched_bytes_total"]) >= 1_000_000

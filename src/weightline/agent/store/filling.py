@@ -99,7 +99,7 @@ class Filling:
         log.info("fetched %s", self.order.manifest.version)
         unwritten_bytes, disk_bytes_per_s = fetch.backlog()
         behind = unwritten_bytes >= max(EARLY_PIN_BACKLOG[0], EARLY_PIN_BACKLOG[1] * disk_bytes_per_s)
-        stamps, resident = await self._in_thread(partial(self._finish, chunk_lists))
+        stamps, resident = await self._in_thread(partial(self._finish, chunk_lists, behind))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
@@ -172,13 +172,16 @@ class Filling:
                 if sizes[path] >= MIN_ALLOCATED_BYTES:
                     kernel.allocate(lease.fileno(), sizes[path])
 
-    def _finish(self, chunk_lists: dict[str, bytes]) -> tuple[Stamps, tuple[int, ...]]:
+    def _finish(self, chunk_lists: dict[str, bytes], behind: bool) -> tuple[Stamps, tuple[int, ...]]:
         for digest, path in self._paths.items():
             if stored_list_bytes(self._firsts[digest]):
                 files.save_chunk_list(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
             if lease := self._leases.get(path):
                 with lease.reading() as descriptor:
                     files.settle_mode(descriptor)
+                if digest in self._mapped and not behind:
+                    # The disk takes the rest while the pages are mapped.
+                    kernel.write_back(lease.fileno(), 0, 0, kernel.START_WRITING)
             else:
                 with files.open_file(self._disk.path(path)) as file:
                     files.settle_mode(file.fileno())

@@ -23,6 +23,7 @@ else:
 
 PROCESS_NAME = "weightline-map"
 _REQUEST_BYTES = 8192
+_MOST_IDLE_THREADS = 16
 
 
 class _MappedFile:
@@ -157,6 +158,26 @@ def _answer(ticket: int, call: str, *arguments: "Any") -> None:
         sys.stdout.buffer.flush()
 
 
+def _serve(requests: _socket.socket, idle: list[None]) -> None:
+    """One of the threads that answer requests. `idle` has an item for each that is waiting for one.
+
+    They stay, because starting a thread takes the address space for itself, and so waits for all the others.
+    """
+    try:
+        while True:
+            request, attached, *_ = requests.recvmsg(_REQUEST_BYTES, _socket.CMSG_SPACE(4))
+            idle.pop()
+            if not idle:
+                idle.append(None)
+                _thread.start_new_thread(_serve, (requests, idle))
+            _answer(*marshal.loads(request), *(int.from_bytes(data, sys.byteorder) for *_, data in attached))
+            if len(idle) >= _MOST_IDLE_THREADS:
+                return
+            idle.append(None)
+    except BaseException:
+        os._exit(0)
+
+
 def _admit_writers() -> None:
     """Drops the leases on files that another program is opening for writing.
 
@@ -181,12 +202,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     signal.pthread_sigmask(signal.SIG_BLOCK, [kernel.LEASE_SIGNAL])
     try:
-        _thread.start_new_thread(_admit_writers, ())
-        requests = _socket.socket(fileno=0)
-        while True:
-            request, attached, *_ = requests.recvmsg(_REQUEST_BYTES, _socket.CMSG_SPACE(4))
-            descriptors = (int.from_bytes(data, sys.byteorder) for *_, data in attached)
-            arguments: Any = *marshal.loads(request), *descriptors
-            _thread.start_new_thread(_answer, arguments)
+        _thread.start_new_thread(_serve, (_socket.socket(fileno=0), [None]))
+        _admit_writers()
     finally:
         os._exit(0)
