@@ -174,7 +174,7 @@ class Leadership:
         rivals = [
             m.name
             for m in self._catalog.members
-            if mesh.hears(m.name) and not (fence and m.name == fence.leader)
+            if mesh.is_in_touch_with(m.name) and not (fence and m.name == fence.leader)
         ]
         return STAGGER_S * sum(name < mesh.name for name in rivals)
 
@@ -184,8 +184,8 @@ class Leadership:
             return PATIENCE_IF_GONE_S
         # After a restart the fence names a controller that has no term, and perhaps no mirror yet.
         pulse = mesh.pulses.get(fence.leader)
-        if (fence.leader == mesh.name and not self._terms_began_s) or (pulse and not pulse.revision):
-            return PATIENCE_IF_GONE_S
+        if not self._terms_began_s and (fence.leader == mesh.name or (pulse and not pulse.revision)):
+            return 0.0
         recent_terms = sum(self._clock.awake_s - began_s < RECENT_S for began_s in self._terms_began_s)
         if mesh.is_in_touch_with(fence.leader):
             ousted = sum(self._clock.awake_s - ousted_s < REMEMBER_OUSTING_S for ousted_s in self._ousted_s)
