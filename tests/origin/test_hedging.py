@@ -32,22 +32,17 @@ async def test_an_origin_that_is_slow_for_everybody_gets_few_repeats():
     assert hedger.usual_s > 0.04
 
 
-async def test_repeats_that_lose_soon_stop_as_on_a_link_whose_queue_makes_answers_late():
-    hedger, asked = Hedger(0, 0.001, 0.001), []
+async def test_repeats_that_lose_stop_as_on_a_link_whose_queue_makes_answers_late():
+    hedger = Hedger(0, 0.1, 0.1)
 
     async def ask():
-        replies = []
+        attempts = iter([0.2, 60, 60])
+        await hedger.first(lambda: asyncio.sleep(next(attempts)), 2**20)
 
-        async def request():
-            asked.append(None)
-            replies.append(None)
-            await asyncio.sleep(0.03 if len(replies) == 1 else 60)
-
-        await hedger.first(request, 2**20)
-
-    for _ in range(20):
-        await asyncio.gather(*(ask() for _ in range(50)))
-    assert len(asked) <= 1000 * 1.02
+    await asyncio.gather(*(ask() for _ in range(300)))
+    repeated_at_first = hedger.repeated_bytes
+    await asyncio.gather(*(ask() for _ in range(100)))
+    assert 0 < repeated_at_first == hedger.repeated_bytes
 
 
 async def test_small_requests_earn_no_repeat_of_a_large_one():

@@ -14,8 +14,6 @@ T = TypeVar("T")
 
 EXTRA_SHARE = 0.04
 """Of the bytes asked for, so many may be asked for again. An origin that is slow for all gets little more."""
-FUTILE_COST = 4
-"""A repeat that loses costs this many times its bytes. The origin has then usually sent both answers."""
 LEAST_BYTES = 64 * 1024
 """What a smaller request counts as."""
 FIRST_CREDIT_BYTES = 8 * LEAST_BYTES
@@ -24,8 +22,11 @@ ADVANCE_SHARE = 0.01
 MOST_ADVANCE_BYTES = 24 * 1024 * 1024
 """So much of a large object may be repeated before it is earned, or a slow answer could hold up the start."""
 MOST_ATTEMPTS = 3
-PATIENCE_STEP, MOST_PATIENCE = 1.15, 2.5
-"""Each repeat that loses makes later requests wait longer, and each that wins takes a little of that back."""
+PATIENCE_STEP, MOST_PATIENCE = 1.15, 3.0
+"""Each repeat that loses makes later requests wait longer, and each that wins takes a little of that back.
+
+An answer that only waited in a queue is sent twice for nothing, and uses up the allowance for slow ones.
+"""
 _TICK_S = 0.01
 _SAMPLES = 100
 _LEAST_SAMPLES = 30
@@ -63,7 +64,7 @@ class Hedger:
                 await asyncio.wait([*attempts, self._alarm(late_s)], return_when=asyncio.FIRST_COMPLETED)
                 if ended := [attempt for attempt in attempts if attempt.done()]:
                     if len(attempts) > 1:
-                        self._settle(len(attempts) - 1 - attempts.index(ended[0]), cost)
+                        self._learn(repeat_won=ended[0] is not attempts[0])
                     return ended[0].result()
                 if len(attempts) < MOST_ATTEMPTS and self._credit_bytes + advance_bytes >= cost:
                     self._credit_bytes -= cost
@@ -74,9 +75,8 @@ class Hedger:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()  # Or asyncio would log it as overlooked.
 
-    def _settle(self, futile_repeats: int, cost: int) -> None:
-        self._credit_bytes -= futile_repeats * (FUTILE_COST - 1) * cost
-        step = PATIENCE_STEP if futile_repeats else PATIENCE_STEP**-0.5
+    def _learn(self, repeat_won: bool) -> None:
+        step = PATIENCE_STEP**-0.5 if repeat_won else PATIENCE_STEP
         self._patience = min(max(self._patience * step, 1.0), MOST_PATIENCE)
 
     def _alarm(self, after_s: float) -> asyncio.Future[Any]:
