@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.clusters import eventually, run_replicas, weightline, weightline_json
+from tests.support.clusters import eventually, publish, run_replicas, weightline, weightline_json
 from tests.support.origin import noise, read_all, save, write_folder
 from tests.support.transfer import transfer_rig
 from weightline.origin.examiner import Examiner
@@ -107,6 +107,20 @@ def test_a_last_copy_is_not_evicted_although_nobody_has_seen_the_damage(up, tmp_
         run_replicas(cluster, "new:1")
         assert {copy.version for copy in client.copies()} == {"lost:1", "new:1"}
         eventually(lambda: "'w' of lost:1" in notices(cluster))
+
+
+def test_a_start_says_so_while_a_last_copy_waits_for_an_origin_that_is_away(up):
+    cluster = up(machines=1, disk_bytes=32_000_000)
+    publish(cluster, "old:1", 20_000_000, warm=1)
+    publish(cluster, "new:1", 20_000_000, warm=0)
+    with cluster.client() as client:
+        eventually(lambda: holders(client, "old:1"))
+        cluster.fault("pause", "origin")
+        (start,) = client.start("new:1")
+        eventually(lambda: (reason := client.get_start(start.id).reason) and reason.cause == "last_copy")
+        assert holders(client, "old:1")
+        cluster.fault("resume", "origin")
+        eventually(lambda: client.get_start(start.id).state == "running")
 
 
 async def test_a_machine_that_met_rot_finds_the_repair_at_once(tmp_path, monkeypatch):
