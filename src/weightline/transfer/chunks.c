@@ -17,7 +17,6 @@
 
 enum {
     HASH_BYTES = 32,
-    RECEIVE_MS = 10,  // A run waits no longer for more, since none of its chunks is forwarded before it ends.
     SEND_MS = 20,     // A peer that takes nothing for so long is waited for with no file open.
     LEAST_GAIN = 50,  // A chunk must shrink by one part in so many. Less does not pay for unpacking it.
 };
@@ -98,11 +97,11 @@ static int64_t store_next(Run *run, Span chunk, const uint8_t *hashes, Hasher *h
     return error;
 }
 
-// Stores the chunks that have `arrived`, and then any that `flow` brings. A machine that is behind its source
-// finds them waiting, so its runs grow and cost less.
+// Stores the chunks that have `arrived`, and then any that `flow` brings. It waits for none after `wait_ms`, but a
+// machine that is behind its source finds them waiting, so its runs grow and cost less.
 int64_t chunks_store(Run *run, const uint8_t *hashes, Hasher *hash_any_size, const Span *arrived, int64_t count,
-                     Flow *flow) {
-    int64_t error = 0, deadline_ns = pump_clock_ns(CLOCK_MONOTONIC) + RECEIVE_MS * 1000000;
+                     Flow *flow, int64_t wait_ms) {
+    int64_t error = 0, deadline_ns = pump_clock_ns(CLOCK_MONOTONIC) + wait_ms * 1000000;
     while (!error && !run->is_wrong && run->offset < run->end) {
         if (run->chunks < count) {
             error = store_next(run, arrived[run->chunks], hashes, hash_any_size);

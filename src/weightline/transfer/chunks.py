@@ -35,6 +35,8 @@ class Run(ctypes.Structure):
     waited_ns: int
     thread_ns: int
     starved_s: float
+    wait_ms = 0
+    """How long `store` may wait for more chunks."""
 
     def __init__(
         self, entry: FileEntry, first: int, count: int, instructions: Instructions, scratch: Room | None
@@ -59,7 +61,7 @@ class Run(ctypes.Structure):
         spans = (ctypes.c_int64 * (2 * len(arrived)))()
         spans[::2], spans[1::2] = [*map(pointer, arrived)], [*map(len, arrived)]
         self.file = descriptor
-        source = spans, len(arrived), flow and flow.address
+        source = spans, len(arrived), flow and flow.address, self.wait_ms
         _check(library().chunks_store(ctypes.addressof(self), hashes, _hash_any_size, *source))
 
     def send(self, file: int | str, flow: Flow) -> None:

@@ -15,6 +15,10 @@ from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST
 
+MOST_RUNS_PER_S = 800
+LEAST_WAIT_MS = 10
+"""No chunk of a run is forwarded before the run ends. So it waits for more only as long as it takes to keep
+all stripes together to MOST_RUNS_PER_S, which the interpreter can manage."""
 SHORT_SLEEP_S = 0.1
 """A shorter pause is not worth making interruptible."""
 
@@ -68,6 +72,7 @@ class Mover:
     ) -> None:
         file, began_at, total_bytes = first.file, time.monotonic(), flow.total_bytes if flow else 0
         run = Run(file.entry, first.chunk, count, fastest(), self._scratch)
+        run.wait_ms = max(LEAST_WAIT_MS, len(self._context.inbound.readers) * 1000 // MOST_RUNS_PER_S)
         self._copy.store(file, run, arrived, flow)
         tally.waited_s += (waited_s := run.waited_ns / 1e9)
         tally.disk_s += time.monotonic() - began_at - waited_s

@@ -18,7 +18,7 @@ _ARGUMENTS = {
     "pump_send": [c_void_p, c_int64],
     "pump_queue": [c_void_p, c_int64, c_int64, c_float],
     "pump_can_seal": [],
-    "chunks_store": [c_void_p, c_char_p, c_void_p, c_void_p, c_int64, c_void_p],
+    "chunks_store": [c_void_p, c_char_p, c_void_p, c_void_p, c_int64, c_void_p, c_int64],
     "chunks_send": [c_void_p, c_char_p, c_void_p],
     "codec_fastest": [],
     "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
