@@ -36,7 +36,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [slow-sources](slow-sources.md) | Leaving a source that trickles or cannot be reached | |
 | [codec](codec.md) | Packing floating-point weights | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
-| [relay](relay.md) | Forwarding from memory, and the limit on cores | |
+| [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | |
+| [relay](relay.md) | Forwarding from memory, and the limit on cores | By native-runs, but for the limit |
 | [fast-tls](fast-tls.md) | A native loop for TLS | By peer-frames and relay |
 
 ## The agent

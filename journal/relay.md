@@ -1,5 +1,7 @@
 # The relay: a ring, joined frames and a limit on cores
 
+The ring, the pool and joined frames were replaced by the design in [native-runs.md](native-runs.md). The limit on cores stays.
+
 ## The problem
 
 After `peer-frames.md`, a relay wrote each chunk, read it back for each peer, and would have packed it again for each. It took seven
