@@ -24,11 +24,10 @@ from pathlib import Path
 
 import tomli_w
 
-from bench.agent_costs import agent_process
 from bench.memory import touch_free_memory
+from bench.slow_disks import slow_down
 from bench.warm_start import MAPPING_SERVER, timed_start
 from tests.support.clusters import eventually
-from tests.support.loop_disk import loop_disk, own_cgroup
 from weightline.client import Client
 from weightline.lab.cluster import LocalCluster
 from weightline.records.units import parse_bytes, parse_rate
@@ -61,7 +60,7 @@ def resident(cluster: LocalCluster, client: Client, source: Path, options: argpa
     publish(client, "m:1", source, options)
     timed_start(client, "m:1", "pin")
     for origin in ("fetched", "re-read"):
-        time.sleep(STALE_S + 10 * (origin == "fetched"))
+        time.sleep(options.idle)
         first, *later = (timed_start(client, "m:1", "pin") * 1e3 for _ in range(21))
         print(
             f"{origin}: first pin {first:.0f} ms; 20 more, median {statistics.median(later):.0f} ms",
@@ -78,13 +77,17 @@ def cold(cluster: LocalCluster, client: Client, source: Path, options: argparse.
     for run in range(options.runs):
         publish(client, version := f"m:{run}", source, options)
         touch_free_memory(options.size)
+        eventually(lambda: client.get_machine("m0").state == "ready")
         began, seconds = time.time(), timed_start(client, version, "mapping")
-        tail_s = logged_at(cluster, "launched") - logged_at(cluster, "fetched")
+        fetched, launched, ready = (
+            logged_at(cluster, step) for step in ("fetched", "launched", ".* is ready")
+        )
         eventually(lambda: list(client.copies(version=version)), 600)
         listed_s = time.time() - began
         floor = f", {seconds * options.link / options.size:.2f}x the link's time" if options.link else ""
+        steps = f"last byte at {fetched - began:.2f} s, launch +{launched - fetched:.3f} s"
         print(
-            f"ready in {seconds:.2f} s{floor}; last byte to launch {tail_s * 1e3:.0f} ms; stopped and listed"
+            f"ready in {seconds:.2f} s{floor}; {steps}, ready +{ready - launched:.3f} s; stopped and listed"
             f" by {listed_s:.1f} s; a warm start {timed_start(client, version, 'mapping'):.2f} s",
             flush=True,
         )
@@ -97,6 +100,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=8)
     parser.add_argument("--link", type=parse_rate)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--idle", type=float, default=STALE_S, help="seconds before the timed pins")
     options = parser.parse_args()
     options.size = options.size or {"resident": 8, "slow-disk": 6, "tail": 4}[options.case] * 10**9
     if slow := options.case == "slow-disk":
@@ -105,22 +109,18 @@ def main() -> None:
     with ExitStack() as cleanup:
         home = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="agent-bench-", dir="/dev/shm")))
         disk = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="agent-bench-")))
-        if slow:
-            cleanup.enter_context(loop_disk(disk, disk_bytes * 5 // 4))
-            group, device = cleanup.enter_context(own_cgroup("blkio")), disk.stat().st_dev
-            rule = f"{os.major(device)}:{os.minor(device)} {options.link // 4}"
-            (group / "blkio.throttle.write_bps_device").write_text(rule)
         mapping = {"command": [sys.executable, "-ISc", MAPPING_SERVER], "ready": {"stdout": "ready"}}
         (runtimes := home / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"mapping": mapping}}))
         cluster = LocalCluster(home / "cluster")
         cluster.up(machines=1, disk_bytes=disk_bytes, link_bytes_per_s=options.link, runtimes=str(runtimes))
         cleanup.callback(cluster.down)
-        cluster.fault("kill", "m0")
-        config = cluster.layout.config("m0")
-        config.write_text(config.read_text().replace(f'"{cluster.layout.disk("m0")}"', f'"{disk}/store"'))
-        cluster.fault("restart", "m0")
         if slow:
-            (group / "cgroup.procs").write_text(str(agent_process(cluster).pid))
+            slow_down(cluster, "m0", disk_bytes * 5 // 4, options.link // 4, cleanup)
+        else:
+            cluster.fault("kill", "m0")
+            config = cluster.layout.config("m0")
+            config.write_text(config.read_text().replace(f'"{cluster.layout.disk("m0")}"', f'"{disk}/store"'))
+            cluster.fault("restart", "m0")
         measure = resident if options.case == "resident" else cold
         measure(cluster, cleanup.enter_context(cluster.client()), home / "source", options)
 

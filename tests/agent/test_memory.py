@@ -95,9 +95,9 @@ def test_the_least_recently_used_makes_room_unless_the_scheduler_or_a_pin_says_o
     assert scene.report.resident == (kept, "m:d")
 
 
-def test_a_copy_larger_than_the_memory_displaces_nothing_and_is_read_as_before(scene):
-    load(scene, large := manifest_of("large:1", x=250 * MB, y=250 * MB))
-    scene.wait(60)
+def test_a_copy_larger_than_the_memory_displaces_nothing_and_is_read_for_each_start_but_the_first(scene):
+    scene.cache(large := manifest_of("large:1", x=250 * MB, y=250 * MB))
+    assert (scene.report.resident, scene.agent.hashed) == (("m:1",), [])
     scene.run(large)
     assert (scene.report.resident, scene.agent.hashed) == (("m:1",), ["x", "y"])
 

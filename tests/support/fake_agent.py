@@ -11,6 +11,7 @@ from random import Random
 
 from tests.support.fake_disk import FakeDisk, File, Weights
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
+from weightline.policy.agent.holdings import UNLAUNCHED
 from weightline.policy.footprint import Room, stored_list_bytes
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
@@ -296,7 +297,13 @@ class FakeAgent:
         assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
             "deleted but mapped"
         )
-        assert sum(f.entry.bytes for f in self.state.store.usage.mapped.values()) <= self.memory_bytes
+        waiting = self.state.holdings.versions(UNLAUNCHED)
+        kept = (
+            f
+            for f in self.state.store.usage.mapped.values()
+            if all(c.version not in waiting for c in f.holders)
+        )
+        assert max(sum(f.entry.bytes for f in kept), self.state.memory.used_bytes) <= self.memory_bytes
         for server in self.servers.values():
             assert self._files_of(server.start) == server.files, "pin broken"
         for version, files in self.mounts.values():

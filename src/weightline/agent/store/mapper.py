@@ -24,6 +24,8 @@ else:
 PROCESS_NAME = "weightline-map"
 _REQUEST_BYTES = 8192
 _MOST_IDLE_THREADS = 16
+_POPULATE_BYTES = 64 * 1024 * 1024
+"""The most that a thread reads from the disk before it finds that a file has left memory."""
 
 
 class _MappedFile:
@@ -80,9 +82,11 @@ class _MappedFile:
     def populate(self, start: int, stop: int) -> bool:
         """Of a file that is readable. Returns whether the pages were all in the cache."""
         before = kernel.blocks_read()
-        if self._address:
-            kernel.populate(self._address + start, stop - start)
-        return kernel.blocks_read() == before
+        for at in range(start, stop, _POPULATE_BYTES) if self._address else ():
+            kernel.populate(self._address + at, min(_POPULATE_BYTES, stop - at))
+            if kernel.blocks_read() != before:
+                return False
+        return True
 
     def admit_readers(self) -> bool:
         """Turns the write lease into a read lease. Returns whether it has held throughout."""

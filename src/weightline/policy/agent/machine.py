@@ -214,6 +214,7 @@ class AgentState:
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)
             self._reject_hopeless()
+        self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:

@@ -27,10 +27,12 @@ class Memory:
         self.priorities = Priorities()
         self._store = store
         self._actions_due = actions_due
+        self._borrowed: set[int] = set()
+        """The numbers of files that are mapped beyond the capacity, from their fetch to their launch."""
 
     @property
     def used_bytes(self) -> int:
-        return _bytes(self._store.usage.mapped.values())
+        return _bytes(self._kept())
 
     def admit(self, copies: Sequence[Copy], files: Iterable[HeldFile], spared: Collection[str]) -> None:
         """Maps these files of the copies, which are about to be hashed, if the copies can be kept whole."""
@@ -50,9 +52,37 @@ class Memory:
         in_use = [file for file in victims if any(c.version in self.priorities.pinned for c in file.holders)]
         self._store.unmap(in_use)
         self._store.unmap(victims, uncache=True)
-        for file in newcomers:
+        self._number(newcomers)
+
+    def borrow(self, files: Iterable[HeldFile]) -> None:
+        """Maps files that were not admitted, which spares their first starts a second hash.
+
+        It takes nothing from other copies, since a fetch puts its pages in the cache anyway.
+        """
+        newcomers = [file for file in dict.fromkeys(files) if file.mappable and not file.mapping]
+        if self.capacity_bytes and len(self._store.usage.mapped) + len(newcomers) <= MAX_MAPPED_FILES:
+            self._number(newcomers)
+            self._borrowed.update(file.mapping for file in newcomers)
+
+    def give_back(self, unlaunched: Collection[str]) -> None:
+        """Unmaps borrowed files that no start is waiting for, or that their fetch could not prove."""
+        mapped = self._store.usage.mapped
+        self._borrowed = {number for number in self._borrowed if number in mapped}
+        self._store.unmap(
+            [
+                file
+                for file in map(mapped.__getitem__, sorted(self._borrowed))
+                if file.whole != file.resident or not any(c.version in unlaunched for c in file.holders)
+            ]
+        )
+
+    def _number(self, files: Iterable[HeldFile]) -> None:
+        for file in files:
             file.mapping = self._actions_due.new_job()
-            mapped[file.mapping] = file
+            self._store.usage.mapped[file.mapping] = file
+
+    def _kept(self) -> Iterator[HeldFile]:
+        return (file for number, file in self._store.usage.mapped.items() if number not in self._borrowed)
 
     def _in_order_of_leaving(self, spared: Collection[str]) -> Iterator[list[HeldFile]]:
         """A copy's files at a time. A shared file leaves with the last copy that has it."""
@@ -63,7 +93,7 @@ class Memory:
             return copy.version in pinned, ranks.get(copy.version, len(ranks)), copy.used_at, copy.version
 
         groups: dict[Copy, list[HeldFile]] = {}
-        for file in self._store.usage.mapped.values():
+        for file in self._kept():
             if not any(copy.version in spared for copy in file.holders):
                 groups.setdefault(max(file.holders, key=worth), []).append(file)
         return (groups[copy] for copy in sorted(groups, key=worth))

@@ -92,6 +92,8 @@ class Verifier:
         """Expected copies give up their memory only to a fetch that a start waits for."""
         spared = () if copy.version in awaited else expected
         self._memory.admit([copy], files, {*awaited, *spared, *self._in_use()})
+        if copy.version in awaited:
+            self._memory.borrow(files)
 
     def lost(self, numbers: Collection[int], now: float) -> None:
         mapped = self._store.usage.mapped
