@@ -17,7 +17,7 @@ from weightline.transfer.stripe_events import Observed
 
 Ask = Callable[[LinkShare, Sequence[StripeState], float], float]
 PEER: Ask = LinkShare.from_peer
-ORIGIN: Ask = lambda share, stripes, _: share.from_origin(stripes)  # noqa: E731
+ORIGIN: Ask = lambda share, stripes, _: share.from_origin(stripes, 1.0)  # noqa: E731
 
 
 class Link:
@@ -56,8 +56,8 @@ def test_a_rate_over_a_short_span_is_used_but_not_remembered() -> None:
     ("ask", "own", "other", "waited_for", "lean"),
     [
         (PEER, 1000, 10, False, 1),
-        (PEER, 930, 1000, False, 1),
-        (PEER, 930, 1000, True, FORWARDING),
+        (PEER, 960, 1000, False, 1),
+        (PEER, 960, 1000, True, FORWARDING),
         (PEER, 10, 10, False, MOST_FROM_PEER),
         (ORIGIN, 1000, 1000, False, MOST_FROM_ORIGIN),
         (ORIGIN, 1000, 1000, True, MOST_FROM_ORIGIN),
@@ -75,8 +75,21 @@ def test_a_feed_that_has_caught_up_goes_back_to_its_share() -> None:
     assert link.run(1000, 1000, times=15) == 1000
 
 
+def test_a_feed_whose_source_has_nothing_to_send_gets_no_larger_window() -> None:
+    share = LinkShare(0)
+    stripes = [StripeState(10**9, "a", 500, 0.5, 0.8), StripeState(10**9, "b", 1500, 0.0, 0.8)]
+    assert {share.from_peer(stripes, tick / 10) for tick in range(100)} == {1000}
+
+
+def test_a_reader_keeps_up_with_peers_that_take_packed_chunks() -> None:
+    share, stripes = LinkShare(0), [StripeState(10**9, "a", 1000, 0.0, 0.8)] * 2
+    share.kept(True, 0.0)
+    share.kept(False, 0.1)
+    assert min(share.from_origin(stripes, 0.5) for _ in range(100)) == 2000
+
+
 def test_a_reader_begins_above_its_share_and_a_fast_one_is_left_alone() -> None:
-    assert Link(ORIGIN).run(1000, 1000, waited_for=True) > 1500
+    assert Link(ORIGIN).run(1000, 1000, waited_for=True) > 1200
     assert Link(ORIGIN).run(10**9, 10**9) == math.inf
 
 
@@ -94,16 +107,20 @@ def test_a_reader_whose_peers_wait_does_not_ease_off_between_two_chunks() -> Non
 @pytest.mark.parametrize("stripes", [2, 4, 24])
 def test_a_spare_leaves_room_on_its_link_for_the_plain_bytes_of_the_origin(stripes: int) -> None:
     choices = [routing.ORIGIN, *[Peer("a", "r", "a:1")] * (stripes - 1)]
-    share, lacking, spare = LinkShare(1), [10**6] * stripes, Observed(choices=choices, spare=True)
+    share, lacking, spare = (
+        LinkShare(1),
+        [10**6] * stripes,
+        Observed(choices=choices, spare=True, packed_share=0.67),
+    )
     for _ in range(500):
-        while share.allowance(lacking, spare, True, 0.0) > 0:
+        while share.allowance(lacking, spare, 0.0) > 0:
             lacking[1] -= 100
         lacking[0] -= 1000
     from_origin, from_each_peer = 10**6 - lacking[0], 10**6 - lacking[1]
     packed = 0.67
     assert 0 < from_origin + (stripes - 1) * from_each_peer * packed <= stripes * from_origin * packed
 
-    assert share.allowance(lacking, Observed(choices=choices), True, 0.0) == math.inf
-    assert share.allowance(lacking, spare, False, 0.0) == math.inf
+    assert share.allowance(lacking, Observed(choices=choices, packed_share=0.67), 0.0) == math.inf
+    assert share.allowance(lacking, Observed(choices=choices, spare=True), 0.0) == math.inf
     share.kept(True, 0.0)
-    assert share.allowance(lacking, spare, True, 0.0) == math.inf
+    assert share.allowance(lacking, spare, 0.0) == math.inf

@@ -18,6 +18,9 @@ LOOK_UP_S = 12.0
 NEXT_ADDRESS_S = 0.25
 """How long one address has before the next is tried beside it, as in RFC 8305."""
 POLL_S = 0.05
+MAX_SEGMENT_BYTES = 32_767
+"""The greatest limit that Linux accepts."""
+_LOOPBACK = ("127.", "::1")
 
 
 def prefetch(address: str) -> None:
@@ -25,8 +28,13 @@ def prefetch(address: str) -> None:
     _look_up(split_address(address)[0])
 
 
-def dial(address: str, timeout_s: float, cancelled: Callable[[], bool]) -> socket.socket:
-    """The timeout begins once the name is resolved. Raises OSError."""
+def dial(
+    address: str, timeout_s: float, cancelled: Callable[[], bool], packet_bytes: int = 0
+) -> socket.socket:
+    """The timeout begins once the name is resolved. Raises OSError.
+
+    `packet_bytes` limits the packets of a connection that crosses a link, which is only possible beforehand.
+    """
     name, port = split_address(address)
     found, deadline = _look_up(name), time.monotonic() + LOOK_UP_S
     while not wait([found], POLL_S).done:
@@ -45,6 +53,8 @@ def dial(address: str, timeout_s: float, cancelled: Callable[[], bool]) -> socke
                         socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
                     )
                     attempt.setblocking(False)
+                    if 0 < packet_bytes <= MAX_SEGMENT_BYTES and not host.startswith(_LOOPBACK):
+                        attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, packet_bytes)
                     with suppress(BlockingIOError):
                         attempt.connect((host, port))
                 except OSError as error:

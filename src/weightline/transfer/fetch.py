@@ -211,6 +211,8 @@ class Fetch:
     def _observe(self, now: float) -> Observed:
         """From the stripes' threads."""
         machines = [fetcher.machine for fetcher in self._fetchers]
+        rates = [machine.meter.read(now) for machine in machines if machine.reading != ORIGIN]
+        plain_bytes_per_s = sum(each.plain_bytes_per_s for each in rates)
         return Observed(
             [machine.state(now) for machine in machines],
             [machine.choice for machine in machines],
@@ -218,6 +220,7 @@ class Fetch:
             bool(self._context.config.link_bytes_per_s),
             self._rank < 2 and any(other._takes_link_from(self._rank, now) for other in tuple(self._others)),
             self._rank == 1,
+            sum(each.wire_bytes_per_s for each in rates) / plain_bytes_per_s if plain_bytes_per_s else 1.0,
         )
 
     def _takes_link_from(self, rank: int, now: float) -> bool:

@@ -9,6 +9,13 @@ LEAST_LINK_BYTES_PER_S = 1_250_000
 """Assumed of a link until it has shown more."""
 SAMPLE_S = 0.5
 PEAK_MEMORY_S = 600.0
+LONG_SAMPLE_S = 3.0
+"""Long enough that it matters little when chunks happen to end."""
+PACKET_S = 0.0013
+"""How long one packet may occupy the link. A stripe's window then holds over a dozen."""
+LEAST_PACKET_BYTES = 16_000
+"""Above Ethernet's jumbo frames, so only tunnels and the like are affected."""
+UNMEASURED_PACKET_BYTES = 32_000
 RUNS_PER_S = 100
 """For all of an agent's stripes together. A run costs as much of the interpreter whatever its length."""
 MAX_RUN_BYTES = 16 * 1024 * 1024
@@ -47,13 +54,26 @@ class Inbound(Direction):
         self.readers: set[object] = set()
         """The stripes, of all fetches, that have a source open."""
         self._configured_bytes_per_s = config.link_bytes_per_s
-        self._sample = -math.inf, 0
+        self._sample = self._long_sample = -math.inf, 0
+        self._sustained_bytes_per_s = 0.0
         self._peak = -math.inf, 0.0
 
     def run_bytes(self, bytes_per_s: float) -> int:
         """How much a stripe of that rate should take at a time."""
         readers = max(len(self.readers), 1)
         return min(int(bytes_per_s * readers / RUNS_PER_S), MAX_RUN_BYTES)
+
+    @property
+    def packet_bytes(self) -> int:
+        """The largest packet that a new connection should get.
+
+        A window of only four or five packets cannot be shared evenly, and leaves links idle between them.
+        Smaller packets cost more processor time, so their size follows the link's rate.
+        """
+        bytes_per_s = self._configured_bytes_per_s or self._sustained_bytes_per_s
+        return (
+            max(round(bytes_per_s * PACKET_S), LEAST_PACKET_BYTES) if bytes_per_s else UNMEASURED_PACKET_BYTES
+        )
 
     def share_bytes_per_s(self, now: float) -> float:
         """An even share of the configured rate, or else of the best that was seen lately. Call it often."""
@@ -63,5 +83,11 @@ class Inbound(Direction):
             bytes_per_s = (self.wire_bytes - wire_bytes) / (now - sampled_at)
             if bytes_per_s > self._peak[1] or now > self._peak[0] + PEAK_MEMORY_S:
                 self._peak = now, bytes_per_s
+        sampled_at, wire_bytes = self._long_sample
+        if now >= sampled_at + LONG_SAMPLE_S:
+            self._long_sample = now, self.wire_bytes
+            if now < sampled_at + LONG_SAMPLE_S + SAMPLE_S:  # Otherwise it spans a pause between fetches.
+                bytes_per_s = (self.wire_bytes - wire_bytes) / (now - sampled_at)
+                self._sustained_bytes_per_s = max(self._sustained_bytes_per_s, bytes_per_s)
         link_bytes_per_s = self._configured_bytes_per_s or max(self._peak[1], LEAST_LINK_BYTES_PER_S)
         return link_bytes_per_s / max(len(self.readers), 1)

@@ -37,7 +37,7 @@ class PeerSource:
         self._stripe = stripe
         self._inbound = context.inbound
         self._run_bytes = 0
-        self._stream = context.streams.connect(peer, timeout_s, cancelled)
+        self._stream = context.streams.connect(peer, timeout_s, cancelled, context.inbound.packet_bytes)
         try:
             if self._stream.peer.credential in context.revoked:
                 raise PermissionError("its credential is revoked")

@@ -17,28 +17,24 @@ SURE_S = 0.7
 
 Over less, a few chunks that end together look faster than the link.
 """
-STEP = 1.07
 FORWARDING_S = 3.0
 FORWARDING = 1.3
 """A stripe that peers wait for gets this much more, since a whole subtree is as slow as it is."""
-PEER_PACE = 0.9
-"""A stripe that gets less than this part of its share is given a larger window.
+PEER_PACE = 0.95
+"""A stripe that gets less than this part of its share, although its source has chunks, gets a larger window.
 
 If this were nearer to 1, every stripe on a full link would get one, and the link's queue would grow.
 """
-MOST_FROM_PEER = 1.4
-LEAST_FROM_ORIGIN = 0.65
-"""The least rate of a stripe from the origin, in even shares.
-
-It is under 1 because paced requests do not yield to a full queue, which slows the machines that this one
-feeds.
-"""
+STARVED = 0.03
+PEER_STEP = 1.02
+MOST_FROM_PEER = 1.3
+LEAST_FROM_ORIGIN = 1.0
+"""The least rate of a stripe from the origin, in even shares. With less, a reader would lose its lead."""
 MOST_FROM_ORIGIN = 2.0
-"""The greatest rate of a stripe from the origin, in even shares.
-
-BF16 needs 1.5, because the origin's bytes are plain and an even share is counted in packed ones.
-"""
+"""The greatest. Paced requests do not yield to a full queue, which slows the machines that this one feeds."""
 ORIGIN_STEP = 1.025
+PACKED_BELOW = 0.95
+"""Chunks count as packed if they take less than this part of their bytes on the link."""
 ROOM_FOR_ORIGIN = 0.8
 """In even shares. BF16 needs 0.5, and the rest keeps the queue short."""
 FAST_BYTES_PER_S = 100e6
@@ -62,7 +58,7 @@ class LinkShare:
         self._part = 1.0
         """Of the pace of the origin's stripe, while this one yields to it."""
         self._gain = 1.0
-        self._origin_gain = 1.5
+        self._origin_gain = 1.2
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
@@ -73,28 +69,33 @@ class LinkShare:
             self._waited_for_at = now
 
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
-        even = self._even(stripes) * self._part
-        late = stripes[self._stripe].bytes_per_s < PEER_PACE * even
-        self._gain = min(max(self._gain * (STEP if late else 1 / STEP), 1), MOST_FROM_PEER)
+        even, own = self._even(stripes) * self._part, stripes[self._stripe]
+        is_late = own.bytes_per_s < PEER_PACE * even and own.starved < STARVED
+        self._gain = min(max(self._gain * (PEER_STEP if is_late else 1 / PEER_STEP), 1), MOST_FROM_PEER)
         return even * self._gain * (FORWARDING if self._forwards(now) else 1)
 
-    def from_origin(self, stripes: Sequence[StripeState]) -> float:
-        """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead."""
+    def from_origin(self, stripes: Sequence[StripeState], packed_share: float) -> float:
+        """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead.
+
+        The origin sends plain bytes, which must keep up with peers that take `packed_share` of them.
+        """
         even = self._even(stripes)
         # With no peer to go by, it takes all that it may.
         is_late = self._is_waited_for or self._waited_for_at == -math.inf
+        if not is_late and self._link_bytes_per_s:  # Stripes that do not flow yet will need their shares too.
+            even = self._link_bytes_per_s / max(sum(each.lacking_bytes > 0 for each in stripes), 1)
         gain = self._origin_gain * (ORIGIN_STEP if is_late else 1 / ORIGIN_STEP)
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
-        return even * self._origin_gain if even < FAST_BYTES_PER_S else math.inf
+        return even * self._origin_gain / packed_share if even < FAST_BYTES_PER_S else math.inf
 
-    def allowance(self, lacking: Sequence[int], around: Observed, packed: bool, now: float) -> float:
+    def allowance(self, lacking: Sequence[int], around: Observed, now: float) -> float:
         """How many bytes the stripe may have asked for. It is limited only on a spare that reads the origin.
 
         The origin sends plain bytes, which take more of a link than packed ones, and a whole tree is as slow
         as its reader. So there the stripes that nobody waits for fall behind, to leave room for that one.
         With plain chunks they do not, since deaths may yet make the burst need its spares.
         """
-        may_yield = packed and around.spare and ORIGIN in around.choices
+        may_yield = around.packed_share < PACKED_BELOW and around.spare and ORIGIN in around.choices
         first = around.choices.index(ORIGIN) if may_yield else self._stripe
         if first == self._stripe or around.choices[self._stripe] == ORIGIN or self._forwards(now):
             self._yielding_since, self._part = None, 1.0

@@ -166,10 +166,16 @@ class Streams:
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._network = network
 
-    def connect(self, peer: Peer, timeout_s: float, cancelled: Callable[[], bool] = lambda: False) -> Stream:
+    def connect(
+        self,
+        peer: Peer,
+        timeout_s: float,
+        cancelled: Callable[[], bool] = lambda: False,
+        packet_bytes: int = 0,
+    ) -> Stream:
         """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
         try:
-            connection = dial(peer.address, timeout_s, cancelled)
+            connection = dial(peer.address, timeout_s, cancelled, packet_bytes)
         except OSError as error:
             if cancelled() or is_shortage(error):
                 raise

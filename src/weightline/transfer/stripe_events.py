@@ -30,6 +30,8 @@ class Observed:
     """A more pressing fetch is using the link."""
     spare: bool = False
     """Starts on other machines wait for what this one forwards, but none waits here."""
+    packed_share: float = 1.0
+    """The part of their plain size that chunks from peers take on the link."""
 
 
 @dataclass(slots=True)

@@ -20,8 +20,6 @@ IDLE_S = 0.1
 ADVANCING_S = 1.0
 FINISH_PIECE_S = 1.0
 """A source that the plan has replaced may finish its piece: on a slow link, every one could be wasted."""
-PACKED_BELOW = 0.95
-"""A stripe counts as packed if it takes less than this part of its bytes on the link."""
 MAX_ORIGIN_BACK_OFF_S = 4.0
 ORIGIN_TRIES = 3
 TOO_SLOW = 1 / 16
@@ -148,10 +146,9 @@ class StripeMachine:
             if choice != self._lagging:
                 self._lagging, self._source_lag = choice, Lag()
             return events.Open(choice, self._connect_timeout_s(now))
-        wire_bytes_per_s, bytes_per_s, *_ = self.meter.read(now)
-        packed = wire_bytes_per_s < PACKED_BELOW * bytes_per_s
+        bytes_per_s = self.meter.read(now).plain_bytes_per_s
         may_help = self.reading != ORIGIN
-        limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, packed, now)
+        limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, now)
         new, window = self._requests.top_up(
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
@@ -179,7 +176,7 @@ class StripeMachine:
         if self.reading != ORIGIN:
             share = self._share.from_peer(around.stripes, now)
         elif any(isinstance(choice, Peer) for choice in around.choices):
-            share = self._share.from_origin(around.stripes)
+            share = self._share.from_origin(around.stripes, around.packed_share)
         else:
             share = math.inf
         self._actions.append(events.Pace(share))
