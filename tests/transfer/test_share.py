@@ -9,6 +9,7 @@ from weightline.transfer import routing
 from weightline.transfer.share import (
     FORWARDING,
     LEAST_FROM_ORIGIN,
+    LEAST_FROM_PEER,
     MOST_FROM_ORIGIN,
     MOST_FROM_PEER,
     LinkShare,
@@ -58,6 +59,8 @@ def test_a_rate_over_a_short_span_is_used_but_not_remembered() -> None:
         (PEER, 1000, 10, False, 1),
         (PEER, 960, 1000, False, 1),
         (PEER, 960, 1000, True, FORWARDING),
+        (PEER, 1100, 900, True, FORWARDING * LEAST_FROM_PEER),
+        (PEER, 1100, 900, False, 1),
         (PEER, 10, 10, False, MOST_FROM_PEER),
         (ORIGIN, 1000, 1000, False, MOST_FROM_ORIGIN),
         (ORIGIN, 1000, 1000, True, MOST_FROM_ORIGIN),

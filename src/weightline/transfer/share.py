@@ -25,8 +25,11 @@ PEER_PACE = 0.95
 
 If this were nearer to 1, every stripe on a full link would get one, and the link's queue would grow.
 """
+AHEAD_PACE = 1.0
+"""A forwarded stripe that gets more than this gives its advantage up, since its siblings have subtrees too."""
 STARVED = 0.03
 PEER_STEP = 1.02
+LEAST_FROM_PEER = 0.7
 MOST_FROM_PEER = 1.3
 LEAST_FROM_ORIGIN = 1.0
 """The least rate of a stripe from the origin, in even shares. With less, a reader would lose its lead."""
@@ -70,9 +73,13 @@ class LinkShare:
 
     def from_peer(self, stripes: Sequence[StripeState], now: float) -> float:
         even, own = self._even(stripes) * self._part, stripes[self._stripe]
-        is_late = own.bytes_per_s < PEER_PACE * even and own.starved < STARVED
-        self._gain = min(max(self._gain * (PEER_STEP if is_late else 1 / PEER_STEP), 1), MOST_FROM_PEER)
-        return even * self._gain * (FORWARDING if self._forwards(now) else 1)
+        forwards, aim = self._forwards(now), 1.0
+        if own.starved < STARVED and own.bytes_per_s < PEER_PACE * even:
+            aim = MOST_FROM_PEER
+        elif own.starved < STARVED and own.bytes_per_s > AHEAD_PACE * even and forwards:
+            aim = LEAST_FROM_PEER
+        self._gain = min(max(aim, self._gain / PEER_STEP), self._gain * PEER_STEP)
+        return even * self._gain * (FORWARDING if forwards else 1)
 
     def from_origin(self, stripes: Sequence[StripeState], packed_share: float) -> float:
         """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead.
