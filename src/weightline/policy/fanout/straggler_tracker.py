@@ -4,10 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
-from functools import partial
 
 from weightline.policy.fanout.members import Member
-from weightline.policy.fanout.stragglers import STARVED, History, Shortfall, StragglerDetector
+from weightline.policy.fanout.stragglers import STARVED, Kind, Shortfall, Traffic
 from weightline.records.plans import StripeState
 
 MIN_MEASURED_S = 0.3
@@ -84,7 +83,8 @@ class StragglerTracker:
         self.strained = False
         """Most feeds are well below that of a healthy link."""
         self._stripes, self._chunk_bytes = stripes, chunk_bytes
-        self._history = History()
+        self._proven: set[str] = set()
+        """Machines seen at full speed."""
         self._measured_since: dict[str, float] = {}
         self._rotate_at = self._judged_at = 0.0
 
@@ -109,9 +109,7 @@ class StragglerTracker:
         self.link_bytes_per_s = min(usual, full) * self._stripes
 
         racks = {member.peer.name: member.peer.rack for member in members}
-        blame_at = partial(
-            StragglerDetector, feeds, racks, self.receivers.guilty, self._history, self._stripes
-        )
+        traffic = Traffic(feeds, racks, self.receivers.guilty, self._stripes)
         # If many machines fall short of a pace, that pace is too strict, so the next lower one is tried.
         standards = (
             (full, FULL_PACE, 1 / 3) if usual >= FULL_PACE * full else (full, UNSTEADY_PACE, 1 / 5),
@@ -119,9 +117,15 @@ class StragglerTracker:
             (min(usual, full), STRAINED_PACE, 1.0),
         )
         for rate, bar, most in standards:
-            blame = blame_at(rate, bar)
-            if len(blame.receivers | blame.sources) <= max(1, most * len(feeds)):
+            blamed = traffic.slow_links(rate, bar, self._proven)
+            if len({owner for _, owner in blamed}) <= max(1, most * len(feeds)):
                 break
+        senders, receivers = dict[str, Shortfall](), dict[str, Shortfall]()
+        for (kind, owner), shortfall in blamed.items():
+            is_rack = kind in (Kind.RACK_IN, Kind.RACK_OUT)
+            behind = [name for name in racks if racks[name] == owner] if is_rack else [owner]
+            slow = receivers if kind in (Kind.RECEIVER, Kind.RACK_IN) else senders
+            slow |= dict.fromkeys(behind, shortfall)
         # A slow disk leaves its machine's feeds healthy until the kernel will take no more unwritten pages.
         disks = {m.peer.name: m.disk_bytes_per_s / self.link_bytes_per_s for m in members if not m.holder}
         slow_disks = {name: Shortfall(pace, 0.5) for name, pace in disks.items() if 0 < pace < STRAINED_PACE}
@@ -132,11 +136,11 @@ class StragglerTracker:
             if total >= UNSTEADY_PACE * rate * self._stripes:
                 self._trust_s[name] = min(self._trust_s.get(name, 0.0) + earned_s, MAX_TRUST_S)
             if total >= FULL_PACE * rate * self._stripes:
-                self._history.proven.add(name)
+                self._proven.add(name)
                 if bar != STRAINED_PACE and name not in slow_disks:
                     self.receivers.guilty.pop(name, None)
-        self.receivers.update(blame.receivers | slow_disks, bar, now)
-        self.sources.update(blame.sources | blame.rack_senders | _deserted(members), bar, now)
+        self.receivers.update(receivers | slow_disks, bar, now)
+        self.sources.update(senders | _deserted(members), bar, now)
 
     def _steady_feeds(
         self, members: Collection[Member], nominal_bytes_per_s: float, now: float
