@@ -137,6 +137,24 @@ def test_machines_that_cannot_read_the_origin_are_fed_by_others(count: int) -> N
     assert world.time_for(set(everyone)) < 1.2
 
 
+@pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
+def test_a_machine_that_reads_the_origin_slowly_is_replaced(stripes: int) -> None:
+    world = World(version=version_of(SIZE_BY_STRIPES[stripes]))
+    everyone = world.add(50)
+    world.plan()
+    reader = next(child for parent, child in world.edges() if parent is None)
+    world.reads = {reader: LINK / stripes / 2}
+    assert world.time_for(set(everyone)) < 1.15
+
+
+def test_a_slow_origin_is_held_against_no_reader() -> None:
+    world = World()
+    world.reads = dict.fromkeys(world.add(50), LINK / 8)
+    first = world.plan()
+    world.run(10)
+    assert world.plans == first
+
+
 def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
     world = World()
     world.down = world.up = dict.fromkeys(world.add(60), LINK / 3)
@@ -147,18 +165,24 @@ def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
 
 
 @pytest.mark.parametrize("failover", [False, True])
-def test_deaths_move_few_connections_and_add_little_depth(failover: bool) -> None:
-    world = World()
-    everyone = world.add(200)
-    world.run(5)
-    before, depth = set(world.edges()), world.check()
-    world.remove(Random(2).sample(everyone, 10))
-    if failover:
-        world.fanout = Fanout(LINK)
-    assert world.plan().keys() <= world.lacking.keys()
-    assert world.check() <= depth + 2
-    # Each death leaves as many orphans as there are stripes. Keeping the depth moves half as many again.
-    assert len(set(world.edges()) - before) <= 10 * world.stripes * 1.5
+@pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
+def test_deaths_move_few_connections_and_add_little_depth(stripes: int, failover: bool) -> None:
+    """Each death leaves as many orphans as there are stripes. One with a tall subtree also displaces another."""
+    moved = []
+    for seed in range(40):
+        world = World(version=version_of(SIZE_BY_STRIPES[stripes]))
+        everyone = world.add(200)
+        world.step()
+        world.skip(0.25)
+        before, depth = set(world.edges()), world.check()
+        world.remove(Random(seed).sample(everyone, 10))
+        if failover:
+            world.fanout = Fanout(LINK)
+        assert world.plan().keys() <= world.lacking.keys()
+        assert world.check() <= depth + 2
+        moved.append(len(set(world.edges()) - before) / (10 * stripes))
+    assert max(moved) <= 1.5
+    assert sum(moved) / len(moved) <= 1.25
     assert world.time_for(set(world.lacking)) < 1.05
 
 

@@ -64,3 +64,15 @@ def test_machines_that_trickle_in_make_shallow_trees_and_are_moved_only_a_few_ti
         changes += world.changes_since(before)
         assert world.check() <= 2 * COLD_DEPTH[1_000] + 4
     assert changes <= 5 * STRIPES * len(world.lacking)
+
+
+@pytest.mark.parametrize("floors", [0.1, 0.5, 1, 3])
+def test_machines_that_join_one_by_one_make_a_bounded_chain_even_for_a_huge_version(floors: float) -> None:
+    """Later machines cannot feed earlier ones, so only merging those that join close together shortens it."""
+    world = World(10, version_of(140 * 10**9), Fanout(LINK, stripes_for=lambda *_: STRIPES), STRIPES)
+    for _ in range(200):
+        world.add(1)
+        world.plan()
+        world.advance(floors / 200)
+    world.plan()
+    assert world.check() <= 80

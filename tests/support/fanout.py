@@ -45,6 +45,8 @@ class World:
         self.down: dict[str, float] = {}
         self.up: dict[str, float] = {}
         self.locked_out: set[str] = set()
+        self.reads: dict[str, float] = {}
+        """How fast some machines can read a stripe from the origin."""
         self.uplinks: dict[str, float] = {}
         self.exits: dict[str, float] = {}
         self.lulls: dict[tuple[str, int], float] = {}
@@ -127,6 +129,8 @@ class World:
                 rate = self.down.get(name, LINK) / self.stripes
                 if parent:
                     rate = min(rate, self.up.get(parent, LINK) / max(loads[parent], 1))
+                else:
+                    rate = min(rate, self.reads.get(name, rate))
                 racks = {self.peers[each].rack for each in (name, parent) if each}
                 if len(racks) > 1 or parent is None:  # The origin is in no rack.
                     rate = min(rate, *(self.uplinks.get(rack, LINK) / self.stripes for rack in racks))
@@ -156,6 +160,19 @@ class World:
         self.lacking = {name: [each - gained for each in lacking] for name, lacking in self.lacking.items()}
         self.now += floors * self.version.manifest.bytes / LINK
         self.step()
+
+    def advance(self, floors: float) -> None:
+        """The same with no planning, and with reports of the full speed."""
+        gained, rate = self.version.manifest.bytes / self.stripes * floors, LINK // self.stripes
+        self.now += floors * self.version.manifest.bytes / LINK
+        for name, before in list(self.lacking.items()):
+            self.lacking[name] = lacking = [max(each - gained, 0) for each in before]
+            self.feeds[name] = tuple(
+                StripeState(round(each), self.parent(name, s), rate, 0, 0.8) for s, each in enumerate(lacking)
+            )
+            if not any(lacking):
+                self.remove([name])
+                self.holders[name] = self.peers[name]
 
     def time_for(self, names: set[str]) -> float:
         """In floors."""

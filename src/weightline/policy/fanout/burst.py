@@ -26,6 +26,8 @@ TIER_CHUNKS = 48
 """How far apart the machines of one tier may be: about twice what its trees hold in flight."""
 TIER_S = 0.6
 """The same as a time, for fast links: a little more than the age of a report."""
+MERGED_SHARE = 1 / 48
+"""Machines that join within this share of a fetch are merged, so that depth does not grow with the version."""
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken."""
 USUAL_UPLINK_LINKS = 4.0
@@ -138,7 +140,8 @@ class Burst:
 
     @property
     def _tier_bytes(self) -> float:
-        return max(TIER_CHUNKS * self._chunk_bytes, TIER_S * self.stragglers.link_bytes_per_s)
+        least = max(TIER_CHUNKS * self._chunk_bytes, MERGED_SHARE * self._bytes)
+        return max(least, TIER_S * self.stragglers.link_bytes_per_s)
 
     def _demotion(self, member: Member) -> int:
         return PAUSED if member.peer.name in self._paused else self.stragglers.demotion(member.peer.name)
@@ -217,9 +220,10 @@ class Burst:
             if member.tier.demotion == 0:
                 tiers.setdefault(member.tier, []).append(member)
         merged: list[Member] = []
+        most = max(self._tier_bytes / 4, MERGED_SHARE * self._bytes)
         for _, members in sorted(tiers.items(), reverse=True):
             progress = self._bytes - min(sum(member.lacking) for member in members)
-            if len(members) >= 2 * (joining + len(merged)) or progress > self._tier_bytes / 4:
+            if len(members) >= 2 * (joining + len(merged)) or progress > most:
                 break
             merged += members
         return merged
@@ -241,6 +245,9 @@ class Burst:
     def _build(self, members: list[Member], before: Tier | None = None) -> None:
         """Gives them new trees, after all the tiers of their fitness or else `before` one."""
         for member in members:
+            # A reader of the origin is ahead before it has reported so. A new one would read those bytes again.
+            for stripe, parent in enumerate(member.parents if member.is_placed else ()):
+                member.lacking[stripe] -= 0.5 * (parent is None and member.lacking[stripe] > 1)
             self._repair.forget(member)
             member.tier = NO_TIER
         for member in members:

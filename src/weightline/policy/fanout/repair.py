@@ -1,11 +1,12 @@
-"""Mending trees in place, so that a fault changes a few connections and leaves the depth as it was.
+"""Mending trees in place, so that a fault changes a few connections and adds a hop at most.
 
-When a machine leaves, one of its children takes its place and feeds the others. That child now has too many,
-so it hands its lightest to one of them, and so on down, as in a heap. Siblings are equally far along, so
-nobody waits. The leaves that are left over at the bottom take the slots that the machine freed.
+When a machine leaves, one of its children takes its place. The others take the slots that it freed at its own
+parents. Those are deep in the tree, so a child with a tall subtree goes to the heir instead, and displaces a
+smaller one.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 
 from weightline.policy.fanout.members import Edge, Member, Tier
 
@@ -20,15 +21,19 @@ def successors(parent: Member) -> dict[Edge, Member | None]:
     freed = [source for stripe, source in enumerate(parent.parents) if source and stripe not in stripes]
     for stripe in stripes:
         orphans = [child for child, each in parent.children if each == stripe]
-        heir = _heir(orphans, stripe, parent)
+        # It is in the parent's rack if it can be, so no more crosses an uplink.
+        heir = min(orphans, key=lambda each: (_rank((each, stripe)), each.peer.rack != parent.peer.rack))
         found[heir, stripe] = parent.parents[stripe]
-        orphans.remove(heir)
-        unfed = [child for child in orphans if child.tier > heir.tier or not child.feeds_in(stripe)]
-        for orphan in orphans:
-            source = None
-            if orphan in unfed:
-                source = next((each for each in freed if each not in unfed), None)
-                unfed.remove(orphan)
+        heights = {child: child.height(stripe) * (child.tier == heir.tier) for child in orphans}
+        deepest = parent.depth(stripe) + 2 + max(heights.values())
+        del heights[heir]
+        paths = {source: [source, *source.ancestors(stripe)] for source in freed}
+        depths = {source: len(path) for source, path in paths.items() if heights.keys().isdisjoint(path)}
+        for orphan, height in sorted(heights.items(), key=lambda item: item[1]):
+            fitting = (each for each in freed if each in depths)
+            source = next(
+                (each for each in fitting if not height or depths[each] + height <= deepest + 1), None
+            )
             if source:
                 freed.remove(source)
             found[orphan, stripe] = source or heir
@@ -104,7 +109,9 @@ class Repair:
                 if parent is None and readers[stripe]:
                     # The free slots all hang from it. Whoever it displaces may be able to use them.
                     hosts = (each for each in members if not self._placed.issuperset(each.children))
-                    parent = self._cheapest(edge, hosts, slack_bytes) or readers[stripe][0]
+                    parent = self._cheapest(edge, hosts, slack_bytes) or self._opened(
+                        readers[stripe][0], stripe
+                    )
                 del self._loose[edge]
                 self._placed.add(edge)
                 child.attach(stripe, parent)
@@ -112,6 +119,13 @@ class Repair:
                     self._shed(parent)
                 else:
                     readers[stripe] = [child]
+
+    def _opened(self, reader: Member, stripe: int) -> Member:
+        """A reader that feeds nobody in its stripe may move a child of a stripe in which it has several."""
+        if not reader.feeds_in(stripe):
+            counts = Counter(each for _, each in reader.children)
+            self._placed -= {*[edge for edge in reader.children if counts[edge[1]] > 1][-1:]}
+        return reader
 
     def _readers(self, stripe: int) -> list[Member]:
         """Those that read it from the origin, the one furthest ahead first."""
@@ -138,23 +152,12 @@ class Repair:
 
     def _shed(self, member: Member) -> None:
         """Takes away the children that it has no slots for: those of later tiers, and then the lightest."""
-        while (excess := len(member.children) - self._stripes) > 0:
+        if (excess := len(member.children) - self._stripes) > 0:
             movable = sorted(
                 (edge for edge in member.children if edge not in self._placed),
                 key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]), edge[0].lacking[edge[1]]),
-                reverse=True,
             )
-            if not movable:
-                break
-            child, stripe = movable[0]
-            siblings = [each for each, s in movable[: excess + 1] if s == stripe and each.tier == child.tier]
-            if len(siblings) > 1 and child.feeds_in(stripe):
-                self.touched, heir = True, _heir(siblings, stripe, member)
-                for sibling in siblings:
-                    sibling.attach(stripe, member if sibling is heir else heir)
-                self._shed(heir)
-            else:
-                self.cut(movable[:1])
+            self.cut(movable[-excess:])
         if len(member.children) >= self._stripes:
             self._free.pop(member, None)
 
@@ -202,8 +205,3 @@ def _rank(edge: Edge) -> tuple[Tier, bool]:
     """The lower, the more machines would wait for it."""
     child, stripe = edge
     return child.tier, not child.feeds_in(stripe)
-
-
-def _heir(siblings: Sequence[Member], stripe: int, parent: Member) -> Member:
-    """The one to feed the others. It is in the parent's rack if it can be, so no more crosses an uplink."""
-    return min(siblings, key=lambda each: (_rank((each, stripe)), each.peer.rack != parent.peer.rack))

@@ -10,6 +10,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
 from functools import partial
 from itertools import cycle, islice
+from operator import itemgetter
 from typing import TypeVar
 
 from weightline.policy.fanout.members import Member
@@ -17,6 +18,8 @@ from weightline.policy.fanout.members import Member
 T = TypeVar("T", bound=Hashable)
 Slot = Member | None
 """One stripe's worth of a machine's upload, or of the origin's."""
+LEAF_SHARE = 4
+"""One slot in so many of a relay is kept for a leaf, which yields when a subtree beside it falls behind."""
 
 
 def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int, uplink_slots: int) -> None:
@@ -110,11 +113,13 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
         for rack, members in racks.items()
     }
     for stripe, share in enumerate(shares):
-        slots, kept = deque(entries[stripe]), None
+        slots, kept = [(0, slot) for slot in entries[stripe]], None
         for number, rack in enumerate(share):
             head = next(member for member in racks[rack] if member.parents[stripe] is None)
-            head.attach(stripe, slots.popleft())
-            slots += exports[rack][stripe]
+            depth, slot = slots.pop(0)
+            below = [(depth + 1 + each.depth(stripe), each) for each in exports[rack][stripe] if each]
+            head.attach(stripe, slot)
+            slots = sorted(slots + below, key=itemgetter(0))  # Racks that feed others take the shallowest.
             if kept is None and number >= 2 and share[rack] and len(slots) > 1:
                 kept = slots.pop()
 
@@ -127,16 +132,18 @@ def _build_rack(
     shares = _share_out(
         members, needs, lambda member, stripe: (member.lacking[stripe], member.urgent == (stripe in spared))
     )
+    branches = len(entries) - len(entries) // LEAF_SHARE
     kept: list[list[Slot]] = []
     for stripe, share in enumerate(shares):
-        slots = deque(entries[stripe])
+        slots, for_leaves = deque(entries[stripe]), deque[Slot]()
         kept.append([])
         for member, count in share.items():
-            member.attach(stripe, slots.popleft())
-            slots += [member] * count
+            member.attach(stripe, (slots if slots and (count or not for_leaves) else for_leaves).popleft())
+            slots += [member] * min(count, branches)
+            for_leaves += [member] * (count - branches)
             while count and len(kept[stripe]) < exports[stripe] and len(slots) > 1:
                 kept[stripe].append(slots.popleft())
-        kept[stripe] += slots
+        kept[stripe] += slots + for_leaves
     return kept
 
 
