@@ -167,7 +167,7 @@ def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
 @pytest.mark.parametrize("failover", [False, True])
 @pytest.mark.parametrize("stripes", SIZE_BY_STRIPES)
 def test_deaths_move_few_connections_and_add_little_depth(stripes: int, failover: bool) -> None:
-    """Each death leaves as many orphans as there are stripes. One with a tall subtree also displaces another."""
+    """Each death leaves as many orphans as there are stripes. A tall one also displaces another feed."""
     moved = []
     for seed in range(40):
         world = World(version=version_of(SIZE_BY_STRIPES[stripes]))

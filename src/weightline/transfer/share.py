@@ -26,7 +26,7 @@ PEER_PACE = 0.95
 If this were nearer to 1, every stripe on a full link would get one, and the link's queue would grow.
 """
 AHEAD_PACE = 1.0
-"""A forwarded stripe that gets more than this gives its advantage up, since its siblings have subtrees too."""
+"""A forwarded stripe that gets more than this yields, since its siblings have subtrees too."""
 STARVED = 0.03
 PEER_STEP = 1.02
 LEAST_FROM_PEER = 0.7

@@ -27,7 +27,7 @@ TIER_CHUNKS = 48
 TIER_S = 0.6
 """The same as a time, for fast links: a little more than the age of a report."""
 MERGED_SHARE = 1 / 48
-"""Machines that join within this share of a fetch are merged, so that depth does not grow with the version."""
+"""Machines that join within this share of a fetch are merged, so a larger version is no deeper."""
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken."""
 USUAL_UPLINK_LINKS = 4.0
@@ -245,7 +245,7 @@ class Burst:
     def _build(self, members: list[Member], before: Tier | None = None) -> None:
         """Gives them new trees, after all the tiers of their fitness or else `before` one."""
         for member in members:
-            # A reader of the origin is ahead before it has reported so. A new one would read those bytes again.
+            # A reader of the origin wins ties, since a new one would read the same bytes again.
             for stripe, parent in enumerate(member.parents if member.is_placed else ()):
                 member.lacking[stripe] -= 0.5 * (parent is None and member.lacking[stripe] > 1)
             self._repair.forget(member)
