@@ -92,9 +92,7 @@ def run(
     async def live() -> None:
         try:
             await local.up()
-            await play(
-                local.cluster_file, folder, seed, faults, local.inspect, old_release=bool(upgrade_from)
-            )
+            await play(local.cluster_file, folder, seed, faults, local.inspect, local.old_release)
         finally:
             await local.down()
 
@@ -165,8 +163,9 @@ def host(
         port: For UDP between the hosts.
     """
     node = Host(name, list(command), data, record, seed)
+    node.prepare_disk(faults_from, faults_until, cluster)
     start_witness(record, port, name, hosts.split(","))
-    node.run(faults_from, faults_until, cluster)
+    node.run(faults_from, faults_until)
 
 
 @app.command

@@ -37,10 +37,12 @@ class Host:
         self._filler = data.with_name("filler")
         self._old_disk = data.with_name("old-disk")
 
-    def run(self, faults_from: float, faults_until: float, cluster: Path) -> None:
+    def prepare_disk(self, faults_from: float, faults_until: float, cluster: Path) -> None:
         self._filler.unlink(missing_ok=True)
         if faults_from < self.now() < faults_until and self.name != "origin":
             self._boot_with_any_disk(cluster)
+
+    def run(self, faults_from: float, faults_until: float) -> None:
         self._node = psutil.Popen(self.command)
         kinds = {"o": ORIGIN, "c": CONTROLLER, "m": AGENT}[self.name[0]]
         while True:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 import pytest
 
 from tests.faults.checks import judge
+from tests.faults.checks.history import History
+from tests.faults.checks.slowness import reopenings
 from tests.faults.checks.witnessed import interrupted_faults, witnessed_faults
 from tests.faults.record import Entry
 
@@ -354,6 +356,24 @@ def test_a_running_server_must_outlast_its_agent(action, excuses):
 )
 def test_only_a_long_silence_loses_a_start(faults, excuse):
     assert ("ended_without_cause" not in reported([LOST, *faults])) == excuse
+
+
+@pytest.mark.parametrize(
+    ("separate", "later_s", "excuses"), [(True, 0.03, True), (True, 0.3, False), (False, 0.03, False)]
+)
+def test_a_fault_may_seem_to_follow_its_effect_only_by_another_hosts_clock(separate, later_s, excuses):
+    boots = [{"kind": "boot", "node": "m0", "at": 1}] * separate
+    kill = fault(FAILED["at"] + later_s, 140, "kill_child")
+    assert ("ended_without_cause" not in reported([FAILED, kill, *boots])) == excuses
+
+
+@pytest.mark.parametrize(("last_pulse", "expected"), [(10.2, [7]), (21.5, [])])
+def test_a_reopening_is_timed_from_the_last_boot_if_all_were_down_at_once(last_pulse, expected):
+    record = [VOTING, call(30, LIVE)]
+    for node, pulse, boot in [("c0", 10, 20), ("c1", 10.1, 21), ("c2", last_pulse, 23)]:
+        record.append({"kind": "pulse", "node": node, "at": pulse, "heard": []})
+        record.append({"kind": "boot", "node": node, "at": boot})
+    assert list(reopenings(History(record))) == expected
 
 
 def test_a_fault_that_a_power_loss_cut_short_lasts_until_the_boot():

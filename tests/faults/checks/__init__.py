@@ -94,7 +94,7 @@ def _coverage(history: History) -> Entry:
         "longest wait beside a slow minority, s": round(max(beside_slow, default=0), 1),
         "longest wait of a Python client after a fault, s": round(max(returns, default=0), 1),
         "longest crawl of a fetch, s": round(max((one[0] for one in slowness.crawls(history)), default=0), 1),
-        "longest reopening, s": round(max(slowness.reopenings(history), default=0), 1),
+        "reopenings, s": [round(seconds, 1) for seconds in slowness.reopenings(history)],
         "longest stall of the client itself, s": round(max(stalls, default=0), 1),
         "longest recovery, s": round(max(recoveries, default=0), 1),
     }

@@ -67,15 +67,16 @@ def _may_fail(history: History, end: Sighting) -> bool:
     asked = name in history.stop_sent or history.suffered(machine, known_from, end.at, {"drain"})
     if name in history.doubtful and (asked or end.start["deployment"]):
         return True  # Its stop may have been carried out, and then forgotten.
+    ended_by = end.at + history.fault_clock_error_s
     if any(one.state == "running" for one in history.sightings[name]) and name in history.launches:
-        return history.suffered(machine, history.launches[name][0]["at"], end.at, RESTARTED)
+        return history.suffered(machine, history.launches[name][0]["at"], ended_by, RESTARTED)
     causes = RESTARTED | SPARE_SERVERS
     if _code(end) == "disk_error":
         causes |= {"flip"}
         # Rot lies hidden while the copy counts as verified, and may come to light before the launch.
         if history.suffered(machine, known_from - TRUSTED_FOR_S, end.at, {"lie"}):
             return True
-    return history.suffered(machine, known_from - SETTLING_S, end.at, causes)
+    return history.suffered(machine, known_from - SETTLING_S, ended_by, causes)
 
 
 def false_reason(history: History) -> Iterator[Violation]:

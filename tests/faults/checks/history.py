@@ -11,7 +11,7 @@ from tests.faults.record import Entry
 
 STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
 ENDED = 4
-# Hosts' clocks differ by less than this. It is applied only between a server's clock and a client's.
+# Hosts' clocks differ by less than this. It is applied only between a node's clock and a client's.
 CLOCK_ERROR_S = 0.2
 # For so long, an agent before 0.5.0 trusts a hash. Rot may also take that long to come to light.
 TRUSTED_FOR_S = 60 + 2
@@ -108,6 +108,8 @@ class History:
         """Raw HTTP calls, and those through the Python client, which tries any controller."""
         self.old_release = bool(self.of["old_release"])
         """Some nodes ran 0.3.0, which promised less."""
+        self.fault_clock_error_s = CLOCK_ERROR_S if self.of["boot"] else 0
+        """On separate machines a fault is noted by its own host's clock, and otherwise by the client's."""
         self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])
         self.faults += interrupted_faults(self.of["fault_began"], self.of["fault"], self.of["boot"])
         self.troubles: dict[str, list[Entry]] = defaultdict(list)

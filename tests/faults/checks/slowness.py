@@ -82,13 +82,22 @@ def slow_return(history: History) -> Iterator[Violation]:
 
 
 def reopenings(history: History) -> Iterator[float]:
-    """From the restart of the last controller, after all were killed, to the first answered read."""
+    """From the restart of the last controller, after all were down at once, to the first answered read."""
     reads = history.calls("GET /v1/starts", 200)
-    for fault in history.faults:
-        if fault["action"] == "kill" and len(history.controllers & {*fault["nodes"]}) == history.size > 1:
-            answered = next((call["at"] for call in reads if call["at"] > fault["at"]), math.inf)
-            if not any(one["began"] < answered and fault["began"] < one["at"] for one in history.of["loss"]):
-                yield answered - fault["at"]
+    kills = [
+        one for one in history.faults if one["action"] == "kill" and one["nodes"][0] in history.controllers
+    ]
+    for last in kills:
+        down = [one for one in kills if one["began"] <= last["began"] < _back_at(one)]
+        if len({node for one in down for node in one["nodes"]}) == history.size > 1:
+            back_at = max(map(_back_at, down))
+            answered = next((call["at"] for call in reads if call["at"] > back_at), math.inf)
+            if not any(one["began"] < answered and last["began"] < one["at"] for one in history.of["loss"]):
+                yield answered - back_at
+
+
+def _back_at(kill: Entry) -> float:
+    return kill.get("booted", kill["at"])
 
 
 def crawls(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:

@@ -29,7 +29,8 @@ def witnessed_faults(boots: list[Entry], pulses: list[Entry]) -> list[Entry]:
         for before, after in itertools.pairwise(life):
             if after["kind"] == "boot":
                 # The node itself takes a moment longer to start than its witness.
-                faults.append(_fault("kill", node, before["at"], after["at"] + 3) | _surely(before, after))
+                kill = _fault("kill", node, before["at"], after["at"] + 3)
+                faults.append(kill | _surely(before, after) | {"booted": after["at"]})
             elif after["at"] - before["at"] > GAP_S:
                 faults.append(_fault("pause", node, before["at"], after["at"]) | _surely(before, after))
         seconds = range(int(life[0]["at"]) + 2, int(life[-1]["at"]) - 2)
