@@ -17,7 +17,7 @@ from weightline.origin.server import StandIn
 from weightline.origin.store import Origin
 from weightline.records.plans import FetchPlan
 from weightline.transfer import stripe_machine
-from weightline.transfer.origin_source import LEAST_PART_BYTES, PART_S, OriginSource
+from weightline.transfer.origin_source import LEAST_PART_BYTES, PACED_AHEAD_S, PART_S, OriginSource
 
 
 @pytest.mark.parametrize("stage", ["_list", "_get", "_send"])
@@ -60,6 +60,27 @@ async def test_paced_reads_keep_to_their_rate_in_small_requests(
     assert max(length for *_, length in asked) <= 1.5 * max(bytes_per_s * PART_S, LEAST_PART_BYTES)
     own = [(at, length) for source, at, length in asked if source is asked[0][0]]
     assert own[-1][0] - began_at > 0.7 * sum(length for _, length in own) / bytes_per_s
+
+
+async def test_a_pace_that_the_link_cannot_keep_piles_up_no_requests(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.common.chunks.MIN_CHUNK_BYTES", 2**20)
+    monkeypatch.setattr("weightline.transfer.origin_source.PACED_AHEAD_ANSWERS", 0)
+    model = await rig.publish({"w": noise(4 * 2**20)})
+    expect, read_range, out, most = OriginSource.expect, OriginSource._read_range, [], []
+
+    async def held_up(source: OriginSource, *arguments: Any) -> Any:
+        out.append(source)
+        most.append(out.count(source))
+        await asyncio.sleep(0.8)
+        out.remove(source)
+        return await read_range(source, *arguments)
+
+    monkeypatch.setattr(OriginSource, "expect", lambda source, _: expect(source, 2e6))
+    monkeypatch.setattr(OriginSource, "_read_range", held_up)
+    await (await rig.machine()).get(model, FetchPlan())
+    assert max(most) <= PACED_AHEAD_S / PART_S + 1
 
 
 async def test_the_readers_processor_time_counts_against_the_limit_on_cores(

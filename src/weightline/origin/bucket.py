@@ -86,6 +86,11 @@ class Bucket:
         return self._hedger.usual_s
 
     @property
+    def quickest_answer_s(self) -> float:
+        """Of late. Unlike the usual time, it hardly grows when the node's own requests fill a queue."""
+        return self._hedger.quickest_s
+
+    @property
     def repeated_bytes(self) -> int:
         """What has been asked for again because no head had come."""
         return self._hedger.repeated_bytes

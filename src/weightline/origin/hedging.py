@@ -50,6 +50,10 @@ class Hedger:
         self._credit_bytes: float = FIRST_CREDIT_BYTES
         self._alarms: dict[tuple[object, int], asyncio.Future[Any]] = {}
 
+    @property
+    def quickest_s(self) -> float:
+        return min(self._took_s, default=self.usual_s)
+
     async def first(
         self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0, object_bytes: int = 0
     ) -> T:

@@ -38,6 +38,11 @@ PEAK_S = 1.0
 PART_S = 0.03
 LEAST_PART_BYTES = 64 * 1024
 """A paced request is for this much of the rate. Its answer comes in a burst, which has to fit in a queue."""
+PACED_AHEAD_S, PACED_AHEAD_ANSWERS = 0.3, 4
+"""Paced requests that are unanswered cover at most that time, or so many of the quickest answers.
+
+If the link gives less than the pace, each further request would open a connection and add to the losses.
+"""
 LONGEST_PAUSE_S = 0.5
 """A very low rate may come from a stall that waiting will not cure."""
 LOST_S = 30.0
@@ -76,6 +81,7 @@ class OriginSource:
         self._paced_bytes_per_s = math.inf
         self._next_request_at = 0.0
         self._line = asyncio.Lock()
+        self._parts_out: set[asyncio.Task[list[Buffer]]] = set()
         self._bytes_per_s = 0.0
         self._waited_at = -math.inf
         self._aborted = self._has_had_range = False
@@ -221,18 +227,26 @@ class OriginSource:
         try:
             async with self._line:
                 while length and not any(part.done() and part.exception() for part in parts):
+                    await self._await_room_for_part()
                     await asyncio.sleep(self._next_request_at - time.monotonic())
                     rate = self._paced_bytes_per_s
                     count = -(-length // max(round(length / max(rate * PART_S, LEAST_PART_BYTES)), 1))
                     began_at = max(self._next_request_at, time.monotonic() - PART_S / 2)
                     self._next_request_at = began_at + min(count / rate, LONGEST_PAUSE_S)
                     parts.append(asyncio.create_task(self._read_range(file, offset, count)))
+                    self._parts_out.add(parts[-1])
+                    parts[-1].add_done_callback(self._parts_out.discard)
                     offset, length = offset + count, length - count
             await together(*parts)
             return [*chain(*(part.result() for part in parts))]
         finally:
             for part in parts:
                 part.cancel()
+
+    async def _await_room_for_part(self) -> None:
+        ahead_s = max(PACED_AHEAD_S, PACED_AHEAD_ANSWERS * self._reader.origin.bucket.quickest_answer_s)
+        while len(self._parts_out) >= ahead_s / PART_S:
+            await asyncio.wait(self._parts_out, return_when=asyncio.FIRST_COMPLETED)
 
     async def _read_range(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
         return await self._reader.bodies.first(partial(self._request, file, offset, length), length)
