@@ -46,7 +46,7 @@ def test_a_new_machine_inherits_nothing_from_a_forgotten_one():
     bench.hold("m1", "kept:1")
     bench.step()
     work = (CopyWork("b:1", Phase.FETCHING, 9 * GB, 10 * GB),)
-    bench.planner.heard(Report("m0", 1, 1, 0, 0, work=work, fresh=("kept:1",), slow_disk=True), bench.now)
+    bench.planner.heard(Report("m0", 1, 1, 0, 0, work=work, resident=("kept:1",), slow_disk=True), bench.now)
     bench.apply(Deletion(Machine, "m0"))
     bench.apply(Deletion(Inventory, "m0"))
     bench.add_machine("new")

@@ -60,7 +60,7 @@ def test_a_start_does_not_pin_the_copy_that_an_earlier_start_must_evict():
     assert bench.start("old:1")[0].code is Code.NO_DISK_SPACE
 
 
-def test_a_fresh_copy_wins_only_where_rereading_takes_time():
+def test_a_resident_copy_wins_only_where_rereading_takes_time():
     for read_bytes_per_s, expected in ((2 * GB, "m1"), (1000 * GB, "m0")):
         bench = Bench(2)
         bench.publish("a:1", gpus=1)
@@ -69,7 +69,7 @@ def test_a_fresh_copy_wins_only_where_rereading_takes_time():
         bench.occupy("m0", "a:1", 2)
         bench.occupy("m1", "a:1", 1)
         bench.planner.heard(
-            Report("m1", 1, 1, 0, 0, fresh=("a:1",), read_bytes_per_s=read_bytes_per_s), bench.now
+            Report("m1", 1, 1, 0, 0, resident=("a:1",), read_bytes_per_s=read_bytes_per_s), bench.now
         )
         assert bench.start("a:1")[0].machine == expected
 
@@ -238,6 +238,22 @@ def test_an_explanation_counts_kept_copies_as_placement_does(lead):
         bench.step()
         assert bench.start("a:1")[0].code is Code.NO_DISK_SPACE
     assert "no disk room" in bench.planner.explain(StartSpec("a:1"), ["m0"], bench.now)["m0"]
+
+
+@pytest.mark.parametrize("kept_on", ["m0", "m1", "m2"])
+def test_a_standby_and_the_next_leader_keep_the_copies_that_the_leader_chose(kept_on):
+    bench = Bench(3, lead=False)
+    bench.publish("kept:1", 80 * GB, keep=1)
+    bench.publish("a:1", 50 * GB)
+    for name in bench.state.machines:
+        bench.hold(name, "kept:1")
+    bench.planner.notices(bench.now)
+    bench.planner.heard(Report(kept_on, 1, 1, 0, 0, protected=("kept:1",)), bench.now)
+    verdicts = bench.planner.explain(StartSpec("a:1"), bench.state.machines, bench.now)
+    assert [name for name, verdict in verdicts.items() if "no disk room" in verdict] == [kept_on]
+    bench.planner.lead(bench.now)
+    bench.step()
+    assert [name for name, wants in bench.wants.items() if wants.protect] == [kept_on]
 
 
 def test_small_files_take_the_room_that_the_agent_gives_them():

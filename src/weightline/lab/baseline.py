@@ -62,7 +62,7 @@ class NearestTier:
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         index = self._index
         read_s, fetch_s = index.rates.read_s(version), index.rates.fetch_s(version)
-        arriving = [(max(0.0, at - now), cohort) for at, cohort in version.cohorts]
+        arriving = [(fetch.remaining_s(now), host.bit) for host, fetch in version.fetches.items()]
         tiers = [
             (0.0, version.holders & version.verified),
             (read_s / 2, version.loading),
@@ -96,7 +96,7 @@ class KubernetesScores:
         ):
             if machines:
                 host = _best_fit(self._index, machines)
-                score += 1 - ((host.level or 0) - gpus) / max(1, host.spec.gpus if host.spec else 0)
+                score += 1 - ((host.level or 0) - gpus) / max(1, host.spec.gpus)
                 choices.append((score, Choice(host, seconds, f"has the highest score, {100 * score:.0f}")))
         return max(choices, key=lambda scored: scored[0])[1]
 

@@ -3,8 +3,9 @@
 from itertools import islice
 
 from weightline.policy.planner.caching.value import Values
-from weightline.policy.planner.index.copies import EFFORT_PER_CALL, CopyIndex
+from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry
+from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.records.guidance import Wants
 
 
@@ -33,14 +34,12 @@ class Advisor:
             # An agent evicts what is listed before anything else, so this puts asked-for copies last.
             evict |= dict.fromkeys([version for version in host.held if version not in values.asked])
         arriving = host.fetches or host.load or any(v.name not in host.report.resident for v in host.live)
-        unload = values.unload_order(host, now) if arriving and host.report.resident else []
-        # They count as gone already. Otherwise all the machines of a burst would give up the same version.
-        host.leaving = (*(values.memory_victims(host, unload) or () if unload else ()), *victims)
+        unload = values.unload_order(host, now) if arriving and values.enabled else []
         self._index.review_warm(host)
         return Wants(
             fetch=tuple([version.name for version in host.fetches]),
             reread=(host.load.name,) if host.load else (),
-            unload=tuple([version.name for version in unload]) if values.enabled else (),
+            unload=tuple([version.name for version in unload]),
             evict=tuple([version.name for version in evict if version not in host.protected]),
             evict_for_warming=for_warming,
             protect=tuple([version.name for version in host.protected]),

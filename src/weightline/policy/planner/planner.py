@@ -1,6 +1,5 @@
 """The planner's face to the scheduler and the simulator."""
 
-import heapq
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -14,9 +13,9 @@ from weightline.policy.planner.caching.demand import Histories
 from weightline.policy.planner.caching.requests import Requests
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.caching.warmer import Warmer
-from weightline.policy.planner.index.copies import EFFORT_PER_CALL, CopyIndex
+from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
-from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.planner.index.masks import members, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
@@ -72,8 +71,7 @@ class Planner:
         self._advisor = Advisor(index, values)
         self._state = state
         self._last_need: Need | None = None
-        self._reviews: list[tuple[float, str]] = []
-        self._scheduled: set[VersionState] = set()
+        self._review_at: dict[VersionState, float] = {}
         self._movable: dict[VersionState, None] = {}
 
     def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
@@ -112,8 +110,7 @@ class Planner:
         if host.record is None and not (host.held or host.live):
             self._advisor.sent.pop(host, None)
             self._requests.forget(host.bit)
-            for deployment in [name for name, held in self._fleet.held_back.items() if held is host]:
-                self._holding_back.release(deployment)
+            self._fleet.held_back = {name: h for name, h in self._fleet.held_back.items() if h is not host}
             self._index.forget(host, now)
 
     def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
@@ -216,7 +213,7 @@ class Planner:
         Call it again for as long as the replica waits. Returns the machine, if there is one.
         """
         if not isinstance(need := spec and self._need(spec, deployment), Need):
-            self._holding_back.release(deployment)
+            self._fleet.held_back.pop(deployment, None)
             return None
         host = self._holding_back.hold(deployment, need)
         return host.name if host else None
@@ -264,17 +261,15 @@ class Planner:
         index, dirty = self._index, self._index.dirty_versions
         index.effort = EFFORT_PER_CALL
         self._fleet.count_slots()
-        while self._reviews and self._reviews[0][0] <= now:
-            self._scheduled.remove(version := index.versions[heapq.heappop(self._reviews)[1]])
+        for version in [version for version, at in self._review_at.items() if at <= now]:
+            del self._review_at[version]
             dirty[version] = self._movable[version] = None
         for version in list(dirty):
             index.effort -= 1 + len(version.fetches) // 50
             self._warmer.call_off_hopeless(version, now)
-            unfinished = self._requests.steer(version, now) | self._bursts.steer(version, now)
-            if unfinished and version not in self._scheduled:
-                self._scheduled.add(version)
+            if self._requests.steer(version, now) | self._bursts.steer(version, now):
                 pause_s = 2 * NEGLIGIBLE_SHARE * max(1.0, index.rates.fetch_s(version))
-                heapq.heappush(self._reviews, (now + pause_s, version.name))
+                self._review_at.setdefault(version, now + pause_s)
             dirty.pop(version, None)
             if index.effort <= 0:
                 # It may have been cut short. It goes on at the next call, after the others.
@@ -288,7 +283,7 @@ class Planner:
         """When `moves` and `wants` next have work, if nothing happens meanwhile. For the simulator."""
         if self._index.dirty_versions or self._index.dirty_machines or self._movable:
             return -math.inf
-        return min(self._background.next_at(), self._reviews[0][0] if self._reviews else math.inf)
+        return min(self._background.next_at(), *self._review_at.values(), math.inf)
 
     def lead(self, now: float) -> None:
         """Fetches in reports were adopted as they were heard. All wants will now be sent again."""
@@ -307,7 +302,7 @@ class Planner:
         """Another controller leads now, so what was being warmed is known only from reports."""
         self._index.leading = False
         self._requests.asked_on.clear()
-        self._holding_back.release_all()
+        self._fleet.held_back.clear()
         for fetch in [fetch for version in self._index.in_flight for fetch in version.fetches.values()]:
             fetch.purpose = Purpose.ADOPTED
 

@@ -9,8 +9,7 @@ from weightline.policy.planner.index.fleet import Fleet
 _CREDIT_SHARE = 0.7
 _OVERDRAFT_SHARE = 0.3
 """A burst may overdraw by a copy for this share of the machines, and background warming by half as much."""
-_HALF_OVERDRAFT_VALUE = 20.0
-"""A copy of this value may use half of what background warming may overdraw."""
+_BG = 0.5
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 
@@ -54,13 +53,12 @@ class Budget:
     def _pay(self, size: float) -> None:
         self._credit, self._wear = self._credit + size, self._wear + size
 
-    def allows(self, size: int, now: float, worth: float = math.inf) -> bool:
-        """The more a copy is worth, the further it may overdraw. A burst under way is worth the most."""
+    def allows(self, size: int, now: float, in_burst: bool) -> bool:
         fleet = self._fleet
         daily = self._writes_per_day * max(fleet.disk_bytes, fleet.size * _LEAST_DRIVE_BYTES)
         days, self._at = min(1.0, max(0.0, now - self._at) / HOUR_S / 24), now
         self._wear = min(daily / 4, self._wear + daily * days)
         self._credit *= math.exp(-days) if self._credit > 0 else 1.0
         most = max(_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100)
-        share = 1.0 if worth == math.inf else worth / (worth + _HALF_OVERDRAFT_VALUE) / 2
+        share = 1.0 if in_burst else _BG
         return self._credit > -share * most and self._wear > -share * daily / 4

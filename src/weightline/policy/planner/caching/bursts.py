@@ -75,7 +75,7 @@ class BurstPrefetcher:
             usable = without(warmer.beside_gpus(version), version.warm | version.incoming | fleet.awaited)
             # Idle machines give the most slots for a copy.
             host = warmer.load(version, fleet.emptiest(without(usable & version.holders, index.reading)), now)
-            if host is None and warmer.budget.allows(version.bytes, now):
+            if host is None and warmer.budget.allows(version.bytes, now, in_burst=True):
                 host = warmer.fetch(
                     version, fleet.emptiest(usable & warmer.lacking(version)), Purpose.BURST, now
                 )
@@ -109,7 +109,7 @@ class BurstPrefetcher:
         """Ends the newest fetches that nothing needs now, unless they are nearly done."""
         done_soon_at = now + _NEARLY_DONE_SHARE * self._index.rates.fetch_s(version)
         for fetch in reversed(list(version.fetches.values())):
-            slots, for_burst = fetch.host.slots(version), fetch.purpose in (Purpose.START, Purpose.BURST)
+            slots, for_burst = fetch.host.slots(version), fetch.purpose is Purpose.BURST
             # A machine that is not usable may only be between controllers, and may be needed as a spare.
             unneeded = for_burst and not fetch.waiting and (fetch.host.usable or not version.spread)
             if unneeded and slots <= max(0, surplus) and fetch.ready_at > done_soon_at:

@@ -103,9 +103,8 @@ class Requests:
             self._index.dirty_machines |= {fleet.hosts[i]: None for i in members(version.holders)}
         if asked:
             self._asks[version].met |= held >= asked
-        rescued = (
-            min(last, fleet.staying.bit_count()) if version.startable and version.holders & fleet.alive else 0
-        )
+        rescuable = version.startable and version.holders & fleet.alive
+        rescued = min(last, fleet.staying.bit_count()) if rescuable else 0
         wanted = max(keep, asked if asked and not self._asks[version].met else 0, rescued)
         self._fetch(version, wanted - held - (version.incoming & fleet.staying).bit_count(), now)
         if not (keep or asked or last):
@@ -114,16 +113,15 @@ class Requests:
 
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
-        fleet, (keep, _, last), protected = self._fleet, self._counts(version), version.protected
+        fleet, (keep, _, last) = self._fleet, self._counts(version)
+        protected = version.protected if self._index.leading else version.reported_protected
         staying = version.holders & fleet.staying
         leaving = without(version.holders, staying) if last or not staying else 0
         groups = (staying, leaving & fleet.alive, without(leaving, fleet.alive))
         # Those that are protected already stay so.
         order = (part for group in groups for part in (group & protected, without(group, protected)))
-        chosen = sum(
-            1 << index for index in islice(chain.from_iterable(map(members, order)), max(keep, last))
-        )
-        for index in members(chosen ^ protected):
+        chosen = sum(1 << i for i in islice(chain.from_iterable(map(members, order)), max(keep, last)))
+        for index in members(chosen ^ version.protected):
             self._index.set_protected(fleet.hosts[index], version, bool(chosen >> index & 1))
 
     def _fetch(self, version: VersionState, missing: int, now: float) -> None:
@@ -133,16 +131,13 @@ class Requests:
         for fetch in idle[max(0, len(idle) + missing) :]:
             warmer.call_off(fetch, now)
         for _ in range(missing if missing > 0 and warmer.origin_has_room(version) else 0):
-            able = (
-                warmer.lacking(version)
-                & fleet.large_enough(version.room_bytes)
-                & fleet.not_known_cramped((version,))
-            )
+            roomy = fleet.large_enough(version.room_bytes) & fleet.not_known_cramped((version,))
+            able = warmer.lacking(version) & roomy
             best = fleet.emptiest(prefer(shun(able, fleet.slow_disks), warmer.suited(version)))
             if not best or self._index.effort <= 0:
                 return
             racks_used = racks_used if without(best, racks_used) else 0
             if host := warmer.fetch(version, without(best, racks_used), Purpose.OPERATOR, now):
-                racks_used |= fleet.rack(host.rack)
+                racks_used |= fleet.having("rack", host.spec.rack)
             else:
                 fleet.rule_out_cramped((version,), best)

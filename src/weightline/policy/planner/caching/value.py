@@ -14,8 +14,6 @@ _WAVE_SHARE = 0.25
 """Of the starts that are expected within a fetch time: how many will want a copy at the same moment."""
 _LEAST_VALUE = 0.01
 """Any copy is taken to be worth this much more than its forecast, so that trifles do not keep disks busy."""
-_BLOCKED_SHARE = 0.1
-"""What is left of a copy's value while its machine has too few free GPUs for it."""
 _STRANDED_S = 100.0
 """How long a version is taken to go without a copy that a start has left without GPUs."""
 
@@ -43,8 +41,8 @@ class Values:
         return rate * (wave / (wave + version.slots - own_slots)) ** 3
 
     def of_copy(self, host: MachineEntry, version: VersionState, now: float) -> float:
-        value = self.of_next(version, now, host.warm.get(version, 0))
-        return value if (host.level or 0) >= version.gpus else _BLOCKED_SHARE * value
+        """Of a copy that the machine has, given the version's other warm copies."""
+        return self.of_next(version, now, host.warm.get(version, 0))
 
     def stranded_s(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> float:
         """The wait that a start adds to later ones, by leaving other warm copies without GPUs."""
@@ -58,15 +56,7 @@ class Values:
     def unload_order(self, host: MachineEntry, now: float) -> list[VersionState]:
         """The copies in its memory that no server uses, the least valuable first."""
         idle = [v for v in map(self._index.version, host.report.resident) if v not in host.live]
-        return sorted(idle, key=lambda version: self.of_copy(host, version, now)) if self.enabled else idle
-
-    def memory_victims(
-        self, host: MachineEntry, order: list[VersionState], more_bytes: int = 0
-    ) -> list[VersionState] | None:
-        """What must leave its memory for the copies that are arriving, and for `more_bytes`."""
-        memory = self._index.memory_bytes(host)
-        used = sum([version.bytes for version in {*host.warm, *order} if version.bytes < memory])
-        return _first_to_free(order, used + more_bytes - memory) if memory > more_bytes else []
+        return sorted(idle, key=lambda version: self.of_copy(host, version, now))
 
     def disk_victims(
         self, host: MachineEntry, version: VersionState, now: float, forced: bool
@@ -79,10 +69,7 @@ class Values:
             return []
         spared = {*host.live, *host.protected, *(() if forced else self.asked)}
         idle = [other for other in host.held if other not in spared]
-        idle.sort(key=lambda other: self.starts_a_copy(other, now))
-        idle.sort(
-            key=lambda other: (other in self.asked, other in host.warm and self.of_copy(host, other, now))
-        )
+        idle.sort(key=lambda other: (other in self.asked, self.starts_a_copy(other, now)))
         return _first_to_free(idle, lack)
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:
@@ -93,7 +80,11 @@ class Values:
         self, host: MachineEntry, version: VersionState, evicted: list[VersionState], now: float
     ) -> float:
         """The value, for each byte of the version, that the machine gives up to make it warm."""
-        unloaded = self.memory_victims(host, self.unload_order(host, now), version.bytes)
+        memory = self._index.memory_bytes(host)
+        unloaded: list[VersionState] | None = []
+        if version.bytes < memory:
+            used = sum([other.bytes for other in host.warm if other.bytes < memory])
+            unloaded = _first_to_free(self.unload_order(host, now), used + version.bytes - memory)
         victims = dict.fromkeys(evicted + (unloaded or []))
         lost = sum([(self.of_copy(host, other, now) + _LEAST_VALUE) * other.bytes for other in victims])
         return math.inf if unloaded is None else lost / max(1, version.bytes)

@@ -4,6 +4,7 @@ import math
 from operator import itemgetter
 
 from weightline.policy.planner.caching.budget import Budget
+from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
@@ -14,6 +15,8 @@ PRICE = 1.0
 """The least value for which a copy is fetched in the background."""
 LEAST_LAG_S = 5.0
 """A shorter delay is within the noise of reports."""
+_DISK_SHARE = 0.25
+"""Loads use at most this share of a disk's time, even if the kernel keeps taking the memory back."""
 
 
 class Warmer:
@@ -25,7 +28,6 @@ class Warmer:
         self.latest_spec: dict[str, StartSpec] = {}
         """By model: its next starts probably need the same labels and runtime."""
         self.stalled: dict[VersionState, Mask] = {}
-        self._load_deadlines: dict[MachineEntry, float] = {}
 
     def suited(self, version: VersionState) -> Mask:
         spec = self.latest_spec.get(version.model)
@@ -47,12 +49,15 @@ class Warmer:
         self, version: VersionState, holders: Mask, now: float, worth: float = math.inf
     ) -> MachineEntry | None:
         """Has one of the holders read it into memory, in place of copies that are worth less."""
-        offers = [(self.values.loss(host, version, [], now), host) for host in self.index.some_of(holders)]
+        hosts = [host for host in self.index.some_of(holders) if not now < host.rested_at < now + HOUR_S]
+        offers = [(self.values.loss(host, version, [], now), host) for host in hosts]
         loss, host = min(offers, key=itemgetter(0), default=(math.inf, None))
         if host is None or loss >= worth:
             return None
+        read_s = self.index.rates.read_s(version)
+        host.rested_at = max(host.rested_at, now - HOUR_S) + read_s / _DISK_SHARE
         self.index.set_load(host, version)
-        self._load_deadlines[host] = now + 2 * (LEAST_LAG_S + self.index.rates.read_s(version))
+        host.load_deadline = now + 2 * (LEAST_LAG_S + read_s)
         return host
 
     def fetch(
@@ -91,17 +96,9 @@ class Warmer:
             stalled = now - fetch.advanced_at > stall_s
             if stalled:
                 self.stalled[version] = self.stalled.get(version, 0) | fetch.host.bit
-            slow = version.slow & fetch.host.bit and fetch.purpose in (Purpose.START, Purpose.BURST)
+            slow = version.slow & fetch.host.bit and fetch.purpose is Purpose.BURST
             if stalled or slow or not version.startable:
                 self.call_off(fetch, now)
-
-    def call_off_late_loads(self, now: float) -> None:
-        """An agent may be unable to keep a copy in memory, and so never report that it does."""
-        for host, deadline in list(self._load_deadlines.items()):
-            if host.load is None or now > deadline:
-                del self._load_deadlines[host]
-                if host.load:
-                    self.index.set_load(host, None)
 
     def make_way(self, host: MachineEntry, now: float) -> None:
         """Gives the whole link to something more pressing."""

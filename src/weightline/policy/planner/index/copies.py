@@ -1,14 +1,13 @@
 """What is where: copies, fetches and live starts, kept in step with the catalog and with reports."""
 
 import math
-from bisect import insort
 from collections import defaultdict
 from random import Random
+from zlib import crc32
 
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
-from weightline.policy.planner.index.fleet import Fleet
-from weightline.policy.planner.index.last_copies import review_last_holder
-from weightline.policy.planner.index.masks import Mask, assign, sample, without
+from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
+from weightline.policy.planner.index.masks import Mask, assign, members, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
@@ -17,11 +16,6 @@ from weightline.records.starts import Start, State
 from weightline.records.versions import Version
 
 COMPARED_MACHINES = 4
-EFFORT_PER_CALL = 400
-"""How many machines one call of the planner may compare or advise.
-
-It bounds how long the call holds up the leader, without reading a clock.
-"""
 _PRIOR_SHARE = 0.15
 """A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
 
@@ -65,13 +59,13 @@ class CopyIndex:
 
     def memory_bytes(self, host: MachineEntry) -> int:
         """Its memory for copies. 0 if re-reads take no time to speak of, since its disk is then as good."""
-        return host.spec.memory_bytes if host.spec and self.rates.reads_matter else 0
+        return host.spec.memory_bytes if self.rates.reads_matter else 0
 
     def review_warm(self, host: MachineEntry) -> None:
         """A copy is warm if it is in memory or on its way there. One too large for that is warm on disk."""
         memory, needed = self.memory_bytes(host), {*host.live, *host.reads}
         warm = [v for v in host.held if v.bytes >= memory or v in needed or v.verified & host.bit]
-        self.fleet.set_warm(host, [v for v in (*warm, *host.fetches) if v in needed or v not in host.leaving])
+        self.fleet.set_warm(host, [*warm, *host.fetches])
 
     def set_version(self, version: VersionState, record: Version | None) -> None:
         first, version.record, version.footprint = version.record is None, record, None
@@ -96,7 +90,25 @@ class CopyIndex:
         self.set_load(host, host.load if host.load in host.held else None)
 
     def review_last_holder(self, version: VersionState, changed: MachineEntry) -> None:
-        self.dirty_machines |= dict.fromkeys(review_last_holder(self.fleet, version, changed))
+        """Call it when `changed` has gained or lost the version, or holds it and has a new record.
+
+        The last holder asks the origin before it evicts its copy. If each machine asked only when it saw no
+        other holder, two could evict the last two copies at once. The choice depends on names alone
+        (rendezvous hashing), so a new leader makes the same one.
+        """
+        fleet, before = self.fleet, version.last_holder
+
+        def rank(host: MachineEntry) -> tuple[bool, bool, int, str]:
+            score = crc32(f"{host.name} {version.name}".encode()) * 0x9E3779B1 & 0xFFFFFFFF
+            return bool(fleet.staying & host.bit), bool(fleet.alive & host.bit), score, host.name
+
+        if before is None or before is changed:
+            rivals = [fleet.hosts[index] for index in members(version.holders)]
+        else:
+            rivals = [before, changed] if version in changed.held else [before]
+        version.last_holder = max(rivals, key=rank, default=None)
+        if version.last_holder is not before:
+            self.dirty_machines |= dict.fromkeys(filter(None, (before, version.last_holder)))
 
     def forget(self, host: MachineEntry, now: float) -> None:
         """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""
@@ -108,7 +120,6 @@ class CopyIndex:
         for version in self.in_flight:
             self.set_slow(version, without(version.slow, host.bit))
         self.dirty_machines.pop(host, None)
-        self.fleet.freed.pop(host, None)
         self.fleet.remove(host)
 
     def set_start(self, old: Start | None, new: Start | None, now: float, stays: bool) -> None:
@@ -148,12 +159,12 @@ class CopyIndex:
                 self.review_warm(host)
                 self.dirty_machines[host] = None
             spread = version.spread or Spread()
-            spread.count(host.rack, self.fleet.rack(host.rack), change)
+            spread.count(host.spec.rack, self.fleet.having("rack", host.spec.rack), change)
             version.spread = spread if spread.total else None
 
     def _await_copy(self, host: MachineEntry, version: VersionState, start: Start, now: float) -> None:
         if version not in host.held and start.state is State.QUEUED:
-            fetch = host.fetches.get(version) or self.begin_fetch(host, version, Purpose.START, now)
+            fetch = host.fetches.get(version) or self.begin_fetch(host, version, Purpose.BURST, now)
             if not fetch.waiting:
                 self.dirty_machines[host] = None
             fetch.waiting[start.name] = start
@@ -165,16 +176,10 @@ class CopyIndex:
         return version.bytes - max((size for other, size in relatives if other in host.held), default=0)
 
     def begin_fetch(self, host: MachineEntry, version: VersionState, purpose: Purpose, now: float) -> Fetch:
-        fetch_s = self.rates.fetch_s(version)
-        ready_at = now + fetch_s * self.missing_bytes(host, version) / max(1, version.bytes)
-        fetch = host.fetches[version] = version.fetches[host] = Fetch(
-            host, version, purpose, now, ready_at, now
-        )
+        fetch_s = self.rates.fetch_s(version) * self.missing_bytes(host, version) / max(1, version.bytes)
+        fetch = Fetch(host, version, purpose, began_at=now, ready_at=now + fetch_s, advanced_at=now)
+        host.fetches[version] = version.fetches[host] = fetch
         version.incoming |= host.bit
-        if version.cohorts and abs(version.cohorts[-1][0] - ready_at) <= NEGLIGIBLE_SHARE / 2 * fetch_s:
-            version.cohorts[-1] = version.cohorts[-1][0], version.cohorts[-1][1] | host.bit
-        else:
-            insort(version.cohorts, (ready_at, host.bit))
         self.in_flight[version] = None
         self._reindex_fetches(host)
         return fetch
@@ -183,7 +188,6 @@ class CopyIndex:
         host, version = fetch.host, fetch.version
         del host.fetches[version], version.fetches[host]
         version.incoming ^= host.bit
-        version.cohorts = [(at, left) for at, mask in version.cohorts if (left := mask & version.incoming)]
         if not version.fetches:
             del self.in_flight[version]
             self.set_slow(version, 0)
@@ -193,13 +197,12 @@ class CopyIndex:
 
     def _reindex_fetches(self, host: MachineEntry) -> None:
         self.fetching = assign(self.fetching, host.bit, bool(host.fetches))
-        self.fleet.awaited = assign(
-            self.fleet.awaited, host.bit, any(f.waiting for f in host.fetches.values())
-        )
+        awaited = any(fetch.waiting for fetch in host.fetches.values())
+        self.fleet.awaited = assign(self.fleet.awaited, host.bit, awaited)
         self.set_load(host, host.load)
 
     def set_load(self, host: MachineEntry, version: VersionState | None) -> None:
-        reads = {*map(self.version, host.verifying), *([version] if version else [])}
+        reads = {*map(self.version, _reads(host.report)), *([version] if version else [])}
         for changed in reads ^ host.reads:
             changed.loading ^= host.bit
         host.load, host.reads = version, reads
@@ -231,15 +234,14 @@ class CopyIndex:
                 self.dirty_machines |= dict.fromkeys(self.fleet.by_name.values())
         if report.caches != last.caches:
             for runtime, name in set(report.caches).symmetric_difference(last.caches):
-                default = host.spec is None or runtime == host.spec.default_runtime or not report.caches
+                default = host.record is None or runtime == host.spec.default_runtime or not report.caches
                 for key in ((runtime, name), (None, name))[: 1 + default]:
                     self.caches[key] = assign(self.caches[key], host.bit, (runtime, name) in report.caches)
-        if reread := (report.fresh, report.resident) != (last.fresh, last.resident):
-            for name in {*report.fresh, *report.resident} ^ {*last.fresh, *last.resident}:
-                self.version(name).verified ^= host.bit
-        verifying = tuple([work.version for work in report.work if work.phase is Phase.VERIFYING])
-        if reread or verifying != host.verifying:
-            host.verifying = verifying
+        for name in {*report.protected} ^ {*last.protected}:
+            self.version(name).reported_protected ^= host.bit
+        for name in {*report.resident} ^ {*last.resident}:
+            self.version(name).verified ^= host.bit
+        if report.resident != last.resident or _reads(report) != _reads(last):
             self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
         if report.work or host.fetches or host.called_off:
             self._hear_of_fetches(host, {work.version: work for work in report.work}, now)
@@ -248,11 +250,7 @@ class CopyIndex:
         fetching = [name for name, work in shown.items() if work.phase is Phase.FETCHING]
         host.called_off.intersection_update(fetching)
         for version in map(self.version, fetching):
-            if (
-                version not in host.fetches
-                and version not in host.held
-                and version.name not in host.called_off
-            ):
+            if not (version in host.fetches or version in host.held or version.name in host.called_off):
                 self.begin_fetch(host, version, Purpose.ADOPTED, now)
                 self.dirty_versions[version] = None
         for version, fetch in list(host.fetches.items()):
@@ -278,11 +276,8 @@ class CopyIndex:
             fetch.done_bytes, fetch.advanced_at = work.done_bytes, now
         fetch.blocked = work.reason is not None
         received, elapsed_s = max(0, work.done_bytes - fetch.first_done_bytes), max(0.0, now - fetch.began_at)
-        if (
-            work.bytes_per_s
-            and len(fetch.host.fetches) == 1
-            and received >= NEGLIGIBLE_SHARE * work.total_bytes
-        ):
+        alone = len(fetch.host.fetches) == 1
+        if work.bytes_per_s and alone and received >= NEGLIGIBLE_SHARE * work.total_bytes:
             self.rates.saw_fetch(fetch.host.name, work.bytes_per_s)
             if elapsed_s and received >= _PRIOR_SHARE * work.total_bytes:
                 sustained = min(work.bytes_per_s, received / elapsed_s)
@@ -291,3 +286,7 @@ class CopyIndex:
             elapsed_s + _PRIOR_SHARE * self.rates.fetch_s(version)
         )
         fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate
+
+
+def _reads(report: Report) -> list[str]:
+    return [work.version for work in report.work if work.phase is Phase.VERIFYING]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -14,13 +15,16 @@ from weightline.records.reports import Report
 from weightline.records.starts import Start
 from weightline.records.versions import Version
 
+UNREGISTERED = MachineSpec("", 0, 0, 0, "", {})
+REMEMBERED = 4_096
+"""The size of each cache of computed results."""
+
 
 class Purpose(Enum):
     """Why a fetch was begun."""
 
-    START = auto()
     BURST = auto()
-    """A spare, or ahead of starts that are expected within a fetch time."""
+    """For a start, as a spare, or ahead of starts that are expected within a fetch time."""
     BACKGROUND = auto()
     OPERATOR = auto()
     ROLL = auto()
@@ -59,8 +63,8 @@ class MachineEntry:
     name: str
     bit: Mask
     record: Machine | None = None
-    spec: MachineSpec | None = None
-    report: Report = field(default_factory=lambda: Report("", 0, 0, 0, 0))
+    spec: MachineSpec = UNREGISTERED
+    report: Report = Report("", 0, 0, 0, 0)
     usable: bool = False
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
@@ -78,26 +82,15 @@ class MachineEntry:
     protected: dict[VersionState, None] = field(default_factory=dict)
     warm: dict[VersionState, int] = field(default_factory=dict)
     """Copies that a start would not have to wait for, arriving ones too, with the starts that fit beside."""
-    leaving: tuple[VersionState, ...] = ()
-    """Warm copies that are expected to make way for arriving ones."""
+    rested_at: float = -math.inf
+    """When its disk will have had its rest after the loads so far."""
     load: VersionState | None = None
     """The copy that it has been asked to read into memory."""
-    verifying: tuple[str, ...] = ()
+    load_deadline: float = 0.0
+    """An agent may be unable to keep a copy in memory, and so never report that it does."""
     reads: set[VersionState] = field(default_factory=set)
     called_off: set[str] = field(default_factory=set)
     """Fetches that were ended here but may still show in its reports."""
-
-    @property
-    def disk_bytes(self) -> int:
-        return self.spec.disk_bytes if self.spec else 0
-
-    @property
-    def rack(self) -> str:
-        return self.spec.rack if self.spec else ""
-
-    @property
-    def gpus(self) -> int:
-        return self.spec.gpus if self.spec else 0
 
     def slots(self, version: VersionState) -> int:
         """How many more starts of the version its GPUs have room for."""
@@ -106,12 +99,13 @@ class MachineEntry:
     def free_bytes(self) -> int:
         # The sum counts shared files twice; the report counts them once, but logs too.
         stored = sum([version.room_bytes for version in self.held])
-        return self.disk_bytes - min(stored, self.report.used_bytes or stored)
+        return self.spec.disk_bytes - min(stored, self.report.used_bytes or stored)
 
     def has_room(self, wanted: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
         """Whether the versions fit beside what cannot be evicted. `pinned` replaces what is pinned now."""
         fixed = {*wanted, *(self.live if pinned is None else pinned), *self.protected}
-        return sum([v.room_bytes for v in fixed]) <= self.disk_bytes or room_for(fixed) <= self.disk_bytes
+        disk_bytes = self.spec.disk_bytes
+        return sum([v.room_bytes for v in fixed]) <= disk_bytes or room_for(fixed) <= disk_bytes
 
 
 class Spread:
@@ -169,11 +163,11 @@ class VersionState:
     """How many starts fit in the free GPUs beside its warm copies."""
     slow: Mask = 0
     protected: Mask = 0
+    reported_protected: Mask = 0
+    """As agents say. From this a standby knows the leader's choice."""
     last_holder: MachineEntry | None = None
     """The one that asks the origin before it evicts its copy."""
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
-    cohorts: list[tuple[float, Mask]] = field(default_factory=list)
-    """Incoming copies in groups, by the time at which they should be whole; earliest first."""
     spread: Spread | None = None
     """Its live starts by rack, if it has any."""
 

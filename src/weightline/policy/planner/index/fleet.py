@@ -1,12 +1,11 @@
 """Machines, indexed by what a start can ask of them."""
 
-import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
 from operator import and_, or_
 
-from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.entities import UNREGISTERED, MachineEntry, VersionState
 from weightline.policy.planner.index.gpus import free_gpus, largest_free_block
 from weightline.policy.planner.index.masks import Mask, assign, members, without
 from weightline.records.machines import Duty, Machine, MachineSpec
@@ -17,7 +16,11 @@ Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
 
 _REMEMBERED_VERSIONS = 64
-_MOST_UNCOUNTED = 400
+EFFORT_PER_CALL = 400
+"""How many machines one call of the planner may compare, count or advise.
+
+It bounds how long the call holds up the leader, without reading a clock.
+"""
 
 
 def _traits(spec: MachineSpec) -> Iterator[Trait]:
@@ -38,7 +41,8 @@ class Fleet:
     """Gives each machine a bit, and keeps the sets of machines that placement intersects."""
 
     def __init__(self) -> None:
-        self.hosts: list[MachineEntry] = []
+        self.hosts: dict[int, MachineEntry] = {}
+        """By the position of its bit."""
         self.by_name: dict[str, MachineEntry] = {}
         self.registered: Mask = 0
         self.alive: Mask = 0
@@ -68,20 +72,17 @@ class Fleet:
         """The machines that each group of Pods lists."""
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
         self._further_names: set[str] = set()
-        self._spare_indexes: list[int] = []
+        self._taken: Mask = 0
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
         self._uncounted: dict[MachineEntry, None] = {}
 
     def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
-        host = self.by_name.get(name)
-        if host is None:
-            if not self._spare_indexes:
-                self._spare_indexes.append(len(self.hosts))
-                self.hosts.append(MachineEntry(name, 0))
-            index = heapq.heappop(self._spare_indexes)
-            host = self.by_name[name] = self.hosts[index] = MachineEntry(name, 1 << index)
+        if (host := self.by_name.get(name)) is None:
+            bit = ~self._taken & (self._taken + 1)
+            host = self.by_name[name] = self.hosts[bit.bit_length() - 1] = MachineEntry(name, bit)
+            self._taken |= bit
         return host
 
     def mask(self, machines: Iterable[str]) -> Mask:
@@ -89,10 +90,9 @@ class Fleet:
 
     def remove(self, host: MachineEntry) -> None:
         """Frees the bit of a machine that nothing refers to any more."""
-        index = host.bit.bit_length() - 1
-        del self.by_name[host.name]
-        self.hosts[index] = MachineEntry(host.name, 0)
-        heapq.heappush(self._spare_indexes, index)
+        del self.by_name[host.name], self.hosts[host.bit.bit_length() - 1]
+        self._taken ^= host.bit
+        self.freed.pop(host, None)
         self.room_changed(host)
 
     def describe(self, host: MachineEntry, machine: Machine | None) -> None:
@@ -104,20 +104,17 @@ class Fleet:
                 self.alive ^= host.bit
                 self.size += sign
                 self.disk_bytes += sign * described.spec.disk_bytes
-        spec = machine.spec if machine else None
-        if spec == host.spec:
+        if old and machine and old.spec == machine.spec:
             return
-        for each in filter(None, (host.spec, spec)):
+        for spec in [described.spec for described in (old, machine) if described]:
             self.registered ^= host.bit
-            self.by_free_gpus += [0] * (each.gpus + 1 - len(self.by_free_gpus))
-            self._further_names.update(*each.runtime_versions.values())
-            for trait in set(_traits(each)):
+            self.by_free_gpus += [0] * (spec.gpus + 1 - len(self.by_free_gpus))
+            self._further_names.update(*spec.runtime_versions.values())
+            self._disk_digits = max(self._disk_digits, spec.disk_bytes.bit_length())
+            groups = [("label", group, "") for group, listed in self._groups.items() if host.name in listed]
+            for trait in (*set(_traits(spec)), *groups):
                 self._toggle(trait, host.bit)
-        for group, listed in self._groups.items() if None in (host.spec, spec) else ():
-            if host.name in listed:
-                self._toggle(("label", group, ""), host.bit)
-        host.spec = spec
-        self._disk_digits = max(self._disk_digits, host.disk_bytes.bit_length())
+        host.spec = machine.spec if machine else UNREGISTERED
         self.room_changed(host)
         self.reindex(host)
 
@@ -137,16 +134,16 @@ class Fleet:
     def reindex(self, host: MachineEntry) -> None:
         """After a change to its GPUs or to whether it is usable."""
         level, free_block = None, 0
-        if host.usable and host.spec:
+        if host.usable and host.record:
             free = free_gpus(host.spec, host.busy_gpus)
             level, free_block = len(free), largest_free_block(free)
         if free_block != host.free_block:
             for size in filter(None, (host.free_block, free_block)):
                 self._by_free_block[size] ^= host.bit
             host.free_block = free_block
-        if level == host.level and bool(self.idle & host.bit) == (level == host.gpus):
+        if level == host.level and bool(self.idle & host.bit) == (level == host.spec.gpus):
             return
-        self.idle = assign(self.idle, host.bit, level == host.gpus)
+        self.idle = assign(self.idle, host.bit, level == host.spec.gpus)
         self.usable = assign(self.usable, host.bit, level is not None)
         for entry in (host.level, level):
             if entry is not None:
@@ -155,67 +152,54 @@ class Fleet:
             self.freed[host] = None
         host.level = level
         self._uncounted[host] = None
-        if len(self._uncounted) > _MOST_UNCOUNTED:
+        if len(self._uncounted) > EFFORT_PER_CALL:
             self.count_slots()
+
+    def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
+        for version in host.warm.keys() ^ set(versions):
+            version.warm ^= host.bit
+        for version in [version for version in host.warm if not version.warm & host.bit]:
+            version.slots -= host.warm.pop(version)
+            self.thinned[version] = None
+        host.warm = dict.fromkeys(versions, 0) | host.warm
+        self._uncounted[host] = None
+        self.count_slots()
 
     def count_slots(self) -> None:
         """Brings each version's `slots` up to date. One batch of starts changes a machine many times."""
         while self._uncounted:
-            self._count_slots(self._uncounted.popitem()[0])
+            host = self._uncounted.popitem()[0]
+            for version, before in host.warm.items():
+                if (slots := (host.level or 0) // version.gpus) != before:
+                    host.warm[version] = slots
+                    version.slots += slots - before
+                    if slots < before:
+                        self.thinned[version] = None
 
-    def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
-        before, host.warm = host.warm, dict.fromkeys(versions, 0)
-        for version, slots in before.items():
-            if version in host.warm:
-                host.warm[version] = slots
-            else:
-                version.warm, version.slots = version.warm ^ host.bit, version.slots - slots
-                self.thinned[version] = None
-        for version in host.warm.keys() - before.keys():
-            version.warm |= host.bit
-        self._count_slots(host)
-
-    def _count_slots(self, host: MachineEntry) -> None:
-        warm, level = host.warm, host.level or 0
-        for version, before in warm.items():
-            if (slots := level // version.gpus) != before:
-                warm[version] = slots
-                version.slots += slots - before
-                if slots < before:
-                    self.thinned[version] = None
-
-    def rack(self, name: str) -> Mask:
-        return self._traits.get(("rack", name), 0)
+    def having(self, *trait: str | int | None) -> Mask:
+        """The machines with one of the traits that `_traits` lists."""
+        return self._traits.get(trait, 0)
 
     def labelled(self, spec: StartSpec) -> Mask:
         """With its labels, and with its machine's name if it gives one."""
         mask = self.registered & self.mask([spec.machine]) if spec.machine else self.registered
         for label in spec.labels.items():
-            mask &= self._traits.get(("label", *label), 0)
+            mask &= self.having("label", *label)
         return mask
-
-    def with_runtime(self, spec: StartSpec) -> Mask:
-        return self._traits.get(("runtime", spec.runtime), 0)
 
     def with_params(self, spec: StartSpec) -> Mask:
         mask = self.registered
         for param in spec.params:
-            mask &= self._traits.get(("param", spec.runtime, param), 0)
+            mask &= self.having("param", spec.runtime, param)
         return mask
 
     def lacking_versions(self, spec: StartSpec) -> dict[str, Mask]:
         """By each name that the start gives no version for: the machines whose runtime needs one."""
         names = sorted(self._further_names - spec.with_versions.keys())
-        return {name: mask for name in names if (mask := self._traits.get(("with", spec.runtime, name)))}
+        return {name: mask for name in names if (mask := self.having("with", spec.runtime, name))}
 
     def suited(self, spec: StartSpec) -> Mask:
-        return self.labelled(spec) & self.with_runtime(spec) & self.with_params(spec)
-
-    def with_agent_level(self, level: int) -> Mask:
-        return self._traits.get(("level", level), 0)
-
-    def with_gpus(self, gpus: int) -> Mask:
-        return self._traits.get(("gpus", gpus), 0)
+        return self.labelled(spec) & self.having("runtime", spec.runtime) & self.with_params(spec)
 
     def with_free_block(self, gpus: int) -> Mask:
         return sum([mask for size, mask in self._by_free_block.items() if size >= gpus])
@@ -235,7 +219,7 @@ class Fleet:
         """Compares every disk with `size` at once, one binary digit at a time from the highest."""
         larger, equal = 0, self.registered
         for digit in reversed(range(max(size.bit_length(), self._disk_digits))):
-            ones = equal & self._traits.get(("disk", digit), 0)
+            ones = equal & self.having("disk", digit)
             larger, equal = (larger, ones) if size >> digit & 1 else (larger | ones, equal ^ ones)
             if not equal:
                 break

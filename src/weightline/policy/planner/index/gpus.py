@@ -7,6 +7,7 @@ from aligned blocks, and from the fullest block that will do, as a buddy allocat
 from collections import Counter
 from functools import lru_cache
 
+from weightline.policy.planner.index.entities import REMEMBERED
 from weightline.records.machines import MachineSpec
 from weightline.records.starts import Start
 
@@ -24,13 +25,13 @@ def free_gpus(spec: MachineSpec, busy: int) -> FreeGpus:
     return _free_gpus(spec.gpus, spec.gpu_indexes, busy)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(REMEMBERED)
 def _free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
     numbered = enumerate(devices if len(devices) == count else range(count))
     return tuple([(index, device) for index, device in numbered if not busy >> index & 1])
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(REMEMBERED)
 def pick(free: FreeGpus, count: int) -> tuple[int, ...]:
     """The indexes for a start. There must be enough."""
     if count == 0:
@@ -45,7 +46,7 @@ def pick(free: FreeGpus, count: int) -> tuple[int, ...]:
     return tuple([index for index, device in free if device >> order == block][:count])
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(REMEMBERED)
 def largest_free_block(free: FreeGpus) -> int:
     """The size of the largest aligned block that is wholly free: a power of two, or 0."""
     size, blocks = 0, {device for _, device in free}

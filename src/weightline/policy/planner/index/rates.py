@@ -10,7 +10,7 @@ NEGLIGIBLE_SHARE = 0.05
 _LEAST_FETCH_S = 0.05
 """Even an empty file takes a few messages."""
 _ASSUMED_LINK_BYTES_PER_S = 1e9
-_SAMPLED_MACHINES = 64
+SAMPLED_MACHINES = 64
 _MACHINES_TO_OVERRULE = 5
 
 
@@ -54,6 +54,6 @@ class Rates:
 def _sampled(latest: dict[str, float], machine: str, rate: float) -> list[float]:
     latest.pop(machine, None)
     latest[machine] = rate
-    if len(latest) > _SAMPLED_MACHINES:
+    if len(latest) > SAMPLED_MACHINES:
         del latest[next(iter(latest))]
     return sorted(latest.values())

@@ -109,7 +109,9 @@ DISK_SIZE = Rule(
     Code.MODEL_TOO_LARGE,
     lambda fleet, need: fleet.large_enough(need.room_bytes),
     lambda fleet, need: f"{need.names} takes {need.size}, more than the disk of any {need.machine}",
-    lambda host, need: f"has a disk of {format_bytes(host.disk_bytes)}, and the version takes {need.size}",
+    lambda host, need: (
+        f"has a disk of {format_bytes(host.spec.disk_bytes)}, and the version takes {need.size}"
+    ),
 )
 LASTING = (
     Rule(
@@ -124,7 +126,7 @@ LASTING = (
     ),
     Rule(
         Code.UNKNOWN_RUNTIME,
-        lambda fleet, need: fleet.with_runtime(need.spec),
+        lambda fleet, need: fleet.having("runtime", need.spec.runtime),
         lambda fleet, need: (
             f"no {need.machine} has a {need.runtime}; name one that the agents' runtimes file defines"
         ),
@@ -151,7 +153,7 @@ LASTING = (
     ),
     Rule(
         Code.NO_CAPACITY,
-        lambda fleet, need: fleet.with_agent_level(need.spec.level),
+        lambda fleet, need: fleet.having("level", need.spec.level),
         lambda fleet, need: f"no {need.machine} has an agent that is new enough for this start; upgrade them",
         lambda host, need: "has an agent that is too old for this start",
         "upgrade_unfinished",
@@ -159,9 +161,9 @@ LASTING = (
     DISK_SIZE,
     Rule(
         Code.NO_CAPACITY,
-        lambda fleet, need: fleet.with_gpus(need.gpus),
+        lambda fleet, need: fleet.having("gpus", need.gpus),
         lambda fleet, need: f"a replica needs {need.gpus} GPUs, and no {need.machine} has that many",
-        lambda host, need: f"has {host.gpus} GPUs, and a replica needs {need.gpus}",
+        lambda host, need: f"has {host.spec.gpus} GPUs, and a replica needs {need.gpus}",
     ),
 )
 """Waiting does not help against these."""

@@ -104,5 +104,5 @@ class Placer:
 def assignment(need: Need, choice: Choice) -> Assignment:
     host = choice.host
     why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
-    gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus) if host.spec else ()
+    gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus)
     return Assignment(host.name, gpus, any(version not in host.held for version in need.versions), why)

@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
-from weightline.policy.planner.index.masks import Mask, prefer, shun, without
+from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 
 _LAST_IDLE_MACHINES = 3
@@ -43,14 +43,12 @@ class SoonestReady:
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         """Chooses among candidates that all have enough free GPUs. There must be at least one."""
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
-        best, least = [], (math.inf, 0.0)
+        best, least, begun = [], (math.inf, 0.0), version.holders | version.incoming
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
-            cost_s = seconds + (
-                0 if machines & (version.holders | version.incoming) else _FETCH_TOLL * fetch_s
-            )
+            cost_s = seconds + (0 if machines & begun else _FETCH_TOLL * fetch_s)
             for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
                 harm_s = self._values.stranded_s(host, version, gpus, now)
-                if idle & host.bit and gpus < host.gpus:
+                if idle & host.bit and gpus < host.spec.gpus:
                     left, reserve = idle.bit_count(), _LAST_IDLE_SHARE * self._fleet.size
                     harm_s += fetch_s * max(_LAST_IDLE_MACHINES / left, (reserve / left) ** 2)
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
@@ -86,11 +84,10 @@ class SoonestReady:
             yield read_s / 2, unread & version.loading, "holds a copy, which it is verifying"
             yield read_s, without(unread, index.pinning), "holds a copy"
             yield 2 * read_s, unread, "holds a copy, although its disk is busy"
-        arriving = without(candidates & version.incoming, version.slow)
-        for ready_at, cohort in version.cohorts if arriving else ():
-            if cohort & arriving:
-                yield min(max(0.0, ready_at - now), fetch_s), cohort & arriving, "is already fetching it"
-                break
+        if arriving := without(candidates & version.incoming, version.slow):
+            fetches = [version.fetches[fleet.hosts[i]] for i in members(arriving)]
+            first = min(fetches, key=lambda fetch: fetch.remaining_s(now))
+            yield min(first.remaining_s(now), fetch_s), first.host.bit, "is already fetching it"
         clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
         for other, shared in index.shared_files.relatives(version) if clear and not verified else ():
             share = shared / version.bytes

@@ -34,9 +34,11 @@ class Spreading:
             release = _release(start.deployment, start.spec)
             by_rack, by_machine = self._replicas.setdefault(release, (Spread(), Spread()))
             rack = (
-                self._racks.setdefault(start.name, host.rack) if change > 0 else self._racks.pop(start.name)
+                self._racks.setdefault(start.name, host.spec.rack)
+                if change > 0
+                else self._racks.pop(start.name)
             )
-            by_rack.count(rack, self._fleet.rack(rack), change)
+            by_rack.count(rack, self._fleet.having("rack", rack), change)
             by_machine.count(host.name, host.bit, change)
             if not by_machine.total:
                 del self._replicas[release]
