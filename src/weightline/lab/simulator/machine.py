@@ -154,6 +154,9 @@ class SimulatedMachine:
             self.index, order.manifest.version, size, partial(self._done, order)
         )
         self._world.network.begin(flow)
+        if self._world.verifies and self._world.fleet.disk_bytes_per_s:
+            # An agent gives a fetch its memory before the first byte arrives.
+            self.memory.make_room(size)
         self._report_while(flow, first=True)
 
     def _done(self, order: BeginFetch, flow: Flow) -> None:

@@ -3,7 +3,11 @@
 import math
 from collections.abc import Collection, Sequence
 
+from weightline.agent.store.rereading import BYTES_PER_WORKER, SPAN_BYTES, THREADS
 from weightline.lab.workloads.model import Fleet
+
+_WORKERS = 16
+"""The readers of an agent that has as many cores."""
 
 
 class Memory:
@@ -36,10 +40,13 @@ class Memory:
         return max(self.load(version, size, now), now + size / self._cache_rate)
 
     def call_off(self, version: str, now: float) -> None:
-        """Ends a load, unless it has finished or another is queued behind it."""
+        """Ends a load, unless it has finished or another is queued behind it. Reads under way finish."""
         size, loaded_at = self._cached.get(version, (0, now))
         if now < loaded_at == self._disk_free_at:
-            self._disk_free_at = max(now, loaded_at - size / self._disk_rate)
+            span = min(max(size // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
+            under_way_s = span * max(THREADS, min(_WORKERS, size // BYTES_PER_WORKER)) / self._disk_rate
+            began_at = loaded_at - size / self._disk_rate
+            self._disk_free_at = began_at if began_at > now else min(loaded_at, now + under_way_s)
             self.forget(version)
 
     def resident(self, now: float) -> tuple[str, ...]:
@@ -52,13 +59,16 @@ class Memory:
         self._cached.pop(version, None)
 
     def keep(self, version: str, size: int, loaded_at: float) -> None:
-        known = self._cached.pop(version, None)
-        excess = 0 if known else size + sum([n for n, _ in self._cached.values()]) - self.capacity
-        if excess > 0:
+        if self._cached.pop(version, None) or self.make_room(size):
+            self._cached[version] = size, loaded_at
+
+    def make_room(self, size: int) -> bool:
+        """False if a copy of this size can never stay, so that every reader goes to the disk."""
+        excess = size + sum([n for n, _ in self._cached.values()]) - self.capacity
+        if excess > 0 and size <= self.capacity:
             for other in sorted(
                 dict.fromkeys((*self.drop_first, *self._cached)), key=self.drop_last.__contains__
             ):
                 if excess > 0 and other in self._cached:
                     excess -= self._cached.pop(other)[0]
-        # The newest stays even if it is too large, which spares small fleets a special case.
-        self._cached[version] = size, loaded_at
+        return size <= self.capacity

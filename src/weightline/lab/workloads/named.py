@@ -65,6 +65,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
         machines=16,
         disk_bytes_per_s=12.5e6,
         page_cache_bytes=120 * 10**6,
+        page_cache_bytes_per_s=1e9,
         models=40,
         skew=0.6,
         days=2.0,

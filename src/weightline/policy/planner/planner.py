@@ -122,7 +122,10 @@ class Planner:
             spreading.count(old, -1)
             spreading.count(new, 1)
         if stays or not (new and new.machine):
-            return index.set_start(old, new, now, bool(stays))
+            index.set_start(old, new, now, bool(stays))
+            for name in old.spec.versions if old and old.running_at and not new else ():
+                self._histories.record_end(index.version(name), now)
+            return
         host = self._fleet.host(new.machine)
         for version in map(index.version, new.spec.versions) if index.leading else ():
             begun = version in host.held or version in host.fetches
@@ -132,7 +135,6 @@ class Planner:
         index.set_start(old, new, now, False)
         if host.fetches and self._fleet.awaited & host.bit:
             self._warmer.make_way(host, now)
-        return None
 
     def heard(self, report: Report, now: float) -> None:
         self._index.hear(report, now)
@@ -190,10 +192,8 @@ class Planner:
 
     def too_large(self, version: str) -> Reason | None:
         """Says so if there are machines, and no copy would fit on any of their disks."""
-        need = self._need(StartSpec(version))
-        if isinstance(need, Reason) or not self._fleet.registered:
-            return None
-        return filters.refusal(self._fleet, need, (filters.DISK_SIZE,))
+        need = self._fleet.registered and self._need(StartSpec(version))
+        return filters.refusal(self._fleet, need, (filters.DISK_SIZE,)) if isinstance(need, Need) else None
 
     def slots(self, spec: StartSpec, machine: str, leaving: Collection[Start] = ()) -> int:
         """How many starts of this spec the machine could take, once these of its starts had ended."""

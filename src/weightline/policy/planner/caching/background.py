@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from functools import partial
 from itertools import islice
 
 from weightline.policy.planner.caching.warmer import PRICE, Warmer
@@ -14,7 +15,6 @@ from weightline.policy.planner.settings import Feature, PlannerSettings
 _MARGIN = 1.5
 """A copy must be worth this many times what it displaces, so that the two do not swap back."""
 _PAUSE_S = 1.0
-_N = 1
 
 
 class BackgroundWarmer:
@@ -41,15 +41,14 @@ class BackgroundWarmer:
         for host in [fleet.hosts[i] for i in members(index.reading)]:
             if host.load and now > host.load_deadline:
                 index.set_load(host, None)
+        worth_of = partial(self._values.of_next, now=now)
         versions = dict.fromkeys(islice(self._unmet, COMPARED_MACHINES)) | fleet.thinned
         for host in list(islice(fleet.freed, EFFORT_PER_CALL)):
             del fleet.freed[host]
             if host.level and index.memory_bytes(host) and not (host.fetches or host.reads):
                 unread = [v for v in host.held if v not in host.warm and host.slots(v)]
-                versions |= dict.fromkeys(
-                    heapq.nlargest(_N, unread, key=lambda v: self._values.of_next(v, now))
-                )
-        offers = sorted((-self._values.of_next(version, now), version.name) for version in versions)
+                versions |= dict.fromkeys(heapq.nlargest(2, unread, key=worth_of))
+        offers = sorted((-worth_of(version), version.name) for version in versions)
         while offers and offers[0][0] and index.effort > 0:
             worth, version = -offers[0][0], index.versions[heapq.heappop(offers)[1]]
             self._unmet.pop(version, None)
@@ -58,7 +57,7 @@ class BackgroundWarmer:
             if self._warmer.load(version, cold, now, worth / _MARGIN) or self._fetch(
                 version, quiet, worth, now
             ):
-                heapq.heappush(offers, (-self._values.of_next(version, now), version.name))
+                heapq.heappush(offers, (-worth_of(version), version.name))
         fleet.thinned.clear()
 
     def _fetch(self, version: VersionState, quiet: Mask, worth: float, now: float) -> bool:

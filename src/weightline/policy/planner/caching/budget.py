@@ -6,10 +6,11 @@ from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import Fleet
 
-_CREDIT_SHARE = 0.7
+CREDIT_SHARE = 0.6
 _OVERDRAFT_SHARE = 0.3
-"""A burst may overdraw by a copy for this share of the machines, and background warming by half as much."""
-_BG = 0.5
+"""A burst may overdraw by a copy for this share of the machines."""
+_BACKGROUND_SHARE = 0.25
+"""Background warming may overdraw by this share of what a burst may."""
 _LEAST_DRIVE_BYTES = 10**12
 """A smaller cap is taken to be part of a drive of this size, which is what wears out."""
 
@@ -26,25 +27,24 @@ class Budget:
         self._fleet = fleet
         self._credit = self._wear = 0.0
         self._at = -math.inf
-        self._guesses: dict[tuple[MachineEntry, VersionState], int] = {}
+        self._guesses: dict[tuple[MachineEntry, VersionState], tuple[int, float]] = {}
 
-    def guessed(self, host: MachineEntry, version: VersionState, size: int, refundable: bool) -> None:
-        """Books a fetch that no start waits for.
+    def guessed(self, host: MachineEntry, version: VersionState, size: int, earns: float | None) -> None:
+        """Books a fetch that no start waits for. If a start uses it, it is refunded and `earns` a share.
 
-        It stays charged even if a start uses it, when a disk could have served or when it evicts a copy that
-        is in demand.
+        With None it stays charged.
         """
-        self._guesses[host, version] = size if refundable else 0
+        self._guesses[host, version] = (0, 0.0) if earns is None else (size, earns)
         self._pay(-size)
 
     def called_off(self, host: MachineEntry, version: VersionState, share_left: float) -> None:
-        self._pay(share_left * self._guesses.pop((host, version), 0))
+        self._pay(share_left * self._guesses.pop((host, version), (0, 0.0))[0])
 
     def used(self, host: MachineEntry, version: VersionState, missing_bytes: int) -> None:
         """A start has come to the machine, which must begin to fetch `missing_bytes` for it."""
-        refund = self._guesses.pop((host, version), 0)
+        refund, earns = self._guesses.pop((host, version), (0, 0.0))
         self._pay(0 if missing_bytes else refund)
-        self._credit += _CREDIT_SHARE * (missing_bytes or refund)
+        self._credit += CREDIT_SHARE * missing_bytes or earns * refund
 
     def forget(self) -> None:
         """Drops the guesses whose copies have gone."""
@@ -60,5 +60,5 @@ class Budget:
         self._wear = min(daily / 4, self._wear + daily * days)
         self._credit *= math.exp(-days) if self._credit > 0 else 1.0
         most = max(_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100)
-        share = 1.0 if in_burst else _BG
+        share = 1.0 if in_burst else _BACKGROUND_SHARE
         return self._credit > -share * most and self._wear > -share * daily / 4

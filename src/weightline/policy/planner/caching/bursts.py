@@ -5,7 +5,8 @@ from collections import defaultdict, deque
 
 from weightline.policy.planner.caching.warmer import LEAST_LAG_S, Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
-from weightline.policy.planner.index.masks import without
+from weightline.policy.planner.index.fleet import SCARCE_IDLE_SHARE
+from weightline.policy.planner.index.masks import shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.settings import Feature
 
@@ -73,7 +74,9 @@ class BurstPrefetcher:
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
         while supply < max(expected, late_spares) and not stuck and index.effort > 0:
             usable = without(warmer.beside_gpus(version), version.warm | version.incoming | fleet.awaited)
-            # Idle machines give the most slots for a copy.
+            # Idle machines give the most slots for a copy, but large replicas need the last of them.
+            if fleet.idle.bit_count() < SCARCE_IDLE_SHARE * fleet.size:
+                usable = shun(usable, fleet.idle)
             host = warmer.load(version, fleet.emptiest(without(usable & version.holders, index.reading)), now)
             if host is None and warmer.budget.allows(version.bytes, now, in_burst=True):
                 host = warmer.fetch(

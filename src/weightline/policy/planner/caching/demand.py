@@ -57,6 +57,12 @@ class Histories:
         history.day += count
         self._latest[version.model] = history
 
+    def record_end(self, version: VersionState, now: float) -> None:
+        """The end of its last replica counts as a start, since the next request will need one."""
+        if version.spread is None and (history := self.of.get(version)):
+            history.rate(now)
+            history.hour += 1
+
     def inherit(self, release: VersionState) -> None:
         """Gives a new release its model's demand.
 

@@ -14,7 +14,9 @@ _WAVE_SHARE = 0.25
 """Of the starts that are expected within a fetch time: how many will want a copy at the same moment."""
 _LEAST_VALUE = 0.01
 """Any copy is taken to be worth this much more than its forecast, so that trifles do not keep disks busy."""
-_STRANDED_S = 100.0
+_BLOCKED_SHARE = 0.1
+"""What is left of a copy's value while its machine has too few free GPUs for it."""
+_STRANDED_S = 200.0
 """How long a version is taken to go without a copy that a start has left without GPUs."""
 
 
@@ -42,7 +44,8 @@ class Values:
 
     def of_copy(self, host: MachineEntry, version: VersionState, now: float) -> float:
         """Of a copy that the machine has, given the version's other warm copies."""
-        return self.of_next(version, now, host.warm.get(version, 0))
+        value = self.of_next(version, now, host.warm.get(version, 0))
+        return value if host.slots(version) else _BLOCKED_SHARE * value
 
     def stranded_s(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> float:
         """The wait that a start adds to later ones, by leaving other warm copies without GPUs."""

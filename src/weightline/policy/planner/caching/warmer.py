@@ -3,7 +3,7 @@
 import math
 from operator import itemgetter
 
-from weightline.policy.planner.caching.budget import Budget
+from weightline.policy.planner.caching.budget import CREDIT_SHARE, Budget
 from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
@@ -77,11 +77,12 @@ class Warmer:
         index.begin_fetch(host, version, why, now).victims = tuple(victims)
         index.dirty_versions[version] = None
         if not asked:
-            refundable = why is Purpose.BURST or not (
-                without(version.holders, version.warm) & self.beside_gpus(version)
-                or any(self.values.starts_a_copy(victim, now) >= PRICE for victim in victims)
+            # A guess that a disk could have served, or that evicts a copy in demand, must not pay for more.
+            wasteful = without(version.holders, version.warm) & self.beside_gpus(version) or any(
+                self.values.starts_a_copy(victim, now) >= PRICE for victim in victims
             )
-            self.budget.guessed(host, version, index.missing_bytes(host, version), refundable)
+            earns = 1.0 if why is Purpose.BURST else None if wasteful else CREDIT_SHARE
+            self.budget.guessed(host, version, index.missing_bytes(host, version), earns)
         return host
 
     def call_off(self, fetch: Fetch, now: float) -> None:

@@ -64,7 +64,7 @@ class MachineEntry:
     bit: Mask
     record: Machine | None = None
     spec: MachineSpec = UNREGISTERED
-    report: Report = Report("", 0, 0, 0, 0)
+    report: Report = field(default_factory=lambda: Report("", 0, 0, 0, 0))
     usable: bool = False
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""

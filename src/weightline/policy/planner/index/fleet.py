@@ -15,6 +15,8 @@ Trait = tuple[str | int | None, ...]
 Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
 
+SCARCE_IDLE_SHARE = 0.14
+"""With a smaller share of the machines idle, large replicas may soon find none."""
 _REMEMBERED_VERSIONS = 64
 EFFORT_PER_CALL = 400
 """How many machines one call of the planner may compare, count or advise.

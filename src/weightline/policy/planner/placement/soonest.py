@@ -7,13 +7,13 @@ from typing import NamedTuple, Protocol
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.fleet import SCARCE_IDLE_SHARE
 from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 
-_LAST_IDLE_MACHINES = 3
-_LAST_IDLE_SHARE = 0.07
-"""With this many machines idle, or this share, breaking one up costs a fetch: large replicas need them."""
-_FETCH_TOLL = 0.25
+_LAST_IDLE_MACHINES = 5
+"""With this many idle, or half of the scarce share, breaking one up costs a fetch."""
+_FETCH_TOLL = 0.4
 """A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
 
 
@@ -49,7 +49,7 @@ class SoonestReady:
             for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
                 harm_s = self._values.stranded_s(host, version, gpus, now)
                 if idle & host.bit and gpus < host.spec.gpus:
-                    left, reserve = idle.bit_count(), _LAST_IDLE_SHARE * self._fleet.size
+                    left, reserve = idle.bit_count(), SCARCE_IDLE_SHARE / 2 * self._fleet.size
                     harm_s += fetch_s * max(_LAST_IDLE_MACHINES / left, (reserve / left) ** 2)
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
                 if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
