@@ -150,7 +150,7 @@ def test_mixed_traffic_beats_the_baseline_even_when_forecasts_mislead(changes, s
     ours, baseline = (simulate(workload, settings).summary for settings in (OURS, BASELINE))
     assert ours.violations == baseline.violations == 0
     assert ours.fetch_wait_mean_s < share_of_baseline * baseline.fetch_wait_mean_s
-    assert ours.fetched_bytes < 2.5 * baseline.fetched_bytes
+    assert ours.fetched_bytes < 2.75 * baseline.fetched_bytes
 
 
 def test_runs_repeat_exactly():

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable
 from random import Random
 
 from weightline.policy.planner.advice import Advisor
@@ -22,7 +22,7 @@ from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.holding_back import HoldingBack
-from weightline.policy.planner.placement.placer import Assignment, Avoid, Placer, assignment
+from weightline.policy.planner.placement.placer import Assignment, Moves, Placer, assignment
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
@@ -244,17 +244,18 @@ class Planner:
                 return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
             gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
             versions = tuple(map(self._index.version, spec.versions))
-            self._last_need = filters.need_of(self._fleet, versions, spec, gpus)
+            need = Need(versions, spec, gpus, self._fleet.registered)
+            self._last_need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
         if deployment or avoid:
             return self._last_need._replace(deployment=deployment, avoided=self._fleet.mask(avoid))
         return self._last_need
 
-    def moves(self, now: float, avoid: Avoid = lambda start: ()) -> Iterator[tuple[Start, Assignment]]:
+    def moves(self, now: float, avoid: Callable[[Start], Collection[str]] = lambda start: ()) -> Moves:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
         versions = [version for version in self._movable | self._index.dirty_versions if version.fetches]
         self._movable = {}
         for version in versions if self._by_seconds else ():
-            yield from self._placer.moves(version, avoid, now)
+            yield from self._placer.moves(version, lambda s: self._need(s.spec, s.deployment, avoid(s)), now)
 
     def wants(self, now: float) -> dict[str, Wants]:
         """What has changed since the last call."""

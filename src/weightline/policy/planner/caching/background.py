@@ -54,9 +54,8 @@ class BackgroundWarmer:
             self._unmet.pop(version, None)
             quiet = without(self._warmer.beside_gpus(version), index.reading | index.fetching)
             cold = without(quiet & version.holders, version.warm) if self._loads else 0
-            if self._warmer.load(version, cold, now, worth / _MARGIN) or self._fetch(
-                version, quiet, worth, now
-            ):
+            loads = self._warmer.load(version, cold, now, worth / _MARGIN)
+            if loads or self._fetch(version, quiet, worth, now):
                 heapq.heappush(offers, (-worth_of(version), version.name))
         fleet.thinned.clear()
 

@@ -1,7 +1,7 @@
 """Keeps a version's warm slots ahead of its burst: spare receivers, and loading and fetching ahead."""
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 
 from weightline.policy.planner.caching.warmer import LEAST_LAG_S, Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
@@ -27,13 +27,11 @@ class BurstPrefetcher:
     def __init__(self, warmer: Warmer, without: frozenset[Feature]) -> None:
         self._warmer, self._index = warmer, warmer.index
         self._without = without
-        self._clumps: defaultdict[VersionState, deque[tuple[float, int]]] = defaultdict(
-            lambda: deque(maxlen=48)
-        )
+        self._clumps: dict[VersionState, deque[tuple[float, int]]] = {}
         """Recent starts, by when each clump of them began. One clump shows no rate, however large it is."""
 
     def record(self, version: VersionState, count: int, now: float) -> None:
-        clumps = self._clumps[version]
+        clumps = self._clumps.setdefault(version, deque(maxlen=48))
         joins = clumps and now - clumps[-1][0] < NEGLIGIBLE_SHARE * self._index.rates.fetch_s(version)
         began_at, earlier = clumps.pop() if joins else (now, 0)
         clumps.append((began_at, earlier + count))
@@ -50,26 +48,20 @@ class BurstPrefetcher:
             if total - largest > 1 and 0 <= quiet_s * gaps < _QUIET_GAPS * (span_s - quiet_s):
                 at_this_rate = (total - largest) * _HORIZON_FETCH_TIMES * fetch_s / span_s
                 # Arrivals are about Poisson, so one standard deviation is added.
-                best = max(
-                    best,
-                    min(at_this_rate + math.sqrt(at_this_rate), _STARTS_PER_CLUMP * gaps + _GROWTH * total),
-                )
+                cap = _STARTS_PER_CLUMP * gaps + _GROWTH * total
+                best = max(best, min(at_this_rate + math.sqrt(at_this_rate), cap))
         return best
 
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether it must be steered again soon."""
         index, fleet, warmer = self._index, self._index.fleet, self._warmer
-        expected = (
-            round(self._forecast(version, now))
-            if version.startable and Feature.AHEAD not in self._without
-            else 0
-        )
+        ahead = version.startable and Feature.AHEAD not in self._without
+        expected = round(self._forecast(version, now)) if ahead else 0
         if not (expected or version.fetches):
             return False
         spares, late_spares = self._spares(version, now)
-        supply = fleet.slots(
-            without(version.warm | version.incoming, version.slow) & warmer.suited(version), version.gpus
-        )
+        coming = without(version.warm | version.incoming, version.slow)
+        supply = fleet.slots(coming & warmer.suited(version), version.gpus)
         # While no machine can get it, more receivers would only evict.
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
         while supply < max(expected, late_spares) and not stuck and index.effort > 0:
@@ -79,9 +71,8 @@ class BurstPrefetcher:
                 usable = shun(usable, fleet.idle)
             host = warmer.load(version, fleet.emptiest(without(usable & version.holders, index.reading)), now)
             if host is None and warmer.budget.allows(version.bytes, now, in_burst=True):
-                host = warmer.fetch(
-                    version, fleet.emptiest(usable & warmer.lacking(version)), Purpose.BURST, now
-                )
+                others = fleet.emptiest(usable & warmer.lacking(version))
+                host = warmer.fetch(version, others, Purpose.BURST, now)
             if host is None:
                 break
             supply += host.slots(version)

@@ -6,12 +6,11 @@ from dataclasses import dataclass
 from heapq import nlargest
 
 from weightline.policy.planner.index.copies import CopyIndex
-from weightline.policy.planner.index.entities import VersionState
+from weightline.policy.planner.index.entities import REMEMBERED, VersionState
 from weightline.records.demand import DEMAND_NAME, Demand
 
 HOUR_S = 3_600.0
 _MINUTE_WEIGHT = 10.0
-_SAVED_VERSIONS = 2_000
 
 
 @dataclass(slots=True)
@@ -74,7 +73,7 @@ class Histories:
             self._unstarted_releases += 1
 
     def save(self, now: float) -> Demand:
-        busiest = nlargest(_SAVED_VERSIONS, self.of.items(), key=lambda each: each[1].rate(now))
+        busiest = nlargest(REMEMBERED, self.of.items(), key=lambda each: each[1].rate(now))
         totals: Counter[str] = Counter()
         for version, history in busiest:
             totals[version.model] += math.ceil(history.day)

@@ -65,9 +65,8 @@ class Values:
         self, host: MachineEntry, version: VersionState, now: float, forced: bool
     ) -> list[VersionState] | None:
         """What a fetch that no start waits for should evict: the least started for each copy that it has."""
-        lack = (
-            version.room_bytes - version.bytes + self._index.missing_bytes(host, version) - host.free_bytes()
-        )
+        present = version.bytes - self._index.missing_bytes(host, version)
+        lack = version.room_bytes - present - host.free_bytes()
         if lack <= 0:
             return []
         spared = {*host.live, *host.protected, *(() if forced else self.asked)}

@@ -45,8 +45,7 @@ class CopyIndex:
         """Those whose fetches should be looked at again."""
 
     def version(self, name: str) -> VersionState:
-        version = self.versions.get(name)
-        if version is None:
+        if (version := self.versions.get(name)) is None:
             version = self.versions[name] = VersionState(name, name.rpartition(":")[0])
         return version
 
@@ -282,9 +281,8 @@ class CopyIndex:
             if elapsed_s and received >= _PRIOR_SHARE * work.total_bytes:
                 sustained = min(work.bytes_per_s, received / elapsed_s)
                 version.fetch_bytes_per_s = max(version.fetch_bytes_per_s, sustained)
-        rate = (received + _PRIOR_SHARE * max(1, version.bytes)) / (
-            elapsed_s + _PRIOR_SHARE * self.rates.fetch_s(version)
-        )
+        prior_s = _PRIOR_SHARE * self.rates.fetch_s(version)
+        rate = (received + _PRIOR_SHARE * max(1, version.bytes)) / (elapsed_s + prior_s)
         fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate
 
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -16,8 +16,8 @@ from weightline.records.starts import Start
 from weightline.records.versions import Version
 
 UNREGISTERED = MachineSpec("", 0, 0, 0, "", {})
-REMEMBERED = 4_096
-"""The size of each cache of computed results."""
+REMEMBERED = 2_000
+"""How many entries are kept of anything that could be worked out or learnt again."""
 
 
 class Purpose(Enum):
@@ -186,8 +186,10 @@ class VersionState:
         return {file.digest: file.bytes for file in self.record.manifest.files} if self.record else {}
 
 
-def room_for(versions: Iterable[VersionState]) -> int:
+def room_for(versions: Collection[VersionState]) -> int:
     """The bytes that the versions take together on one disk, with shared files counted once."""
+    if len(versions) == 1:
+        return next(iter(versions)).room_bytes
     own, shared = 0, {}
     for version in versions:
         if version.record:

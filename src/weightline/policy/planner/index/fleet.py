@@ -137,7 +137,7 @@ class Fleet:
         """After a change to its GPUs or to whether it is usable."""
         level, free_block = None, 0
         if host.usable and host.record:
-            free = free_gpus(host.spec, host.busy_gpus)
+            free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
             level, free_block = len(free), largest_free_block(free)
         if free_block != host.free_block:
             for size in filter(None, (host.free_block, free_block)):
@@ -185,15 +185,10 @@ class Fleet:
     def labelled(self, spec: StartSpec) -> Mask:
         """With its labels, and with its machine's name if it gives one."""
         mask = self.registered & self.mask([spec.machine]) if spec.machine else self.registered
-        for label in spec.labels.items():
-            mask &= self.having("label", *label)
-        return mask
+        return reduce(and_, [self.having("label", *label) for label in spec.labels.items()], mask)
 
     def with_params(self, spec: StartSpec) -> Mask:
-        mask = self.registered
-        for param in spec.params:
-            mask &= self.having("param", spec.runtime, param)
-        return mask
+        return reduce(and_, [self.having("param", spec.runtime, p) for p in spec.params], self.registered)
 
     def lacking_versions(self, spec: StartSpec) -> dict[str, Mask]:
         """By each name that the start gives no version for: the machines whose runtime needs one."""

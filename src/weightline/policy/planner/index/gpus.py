@@ -8,7 +8,6 @@ from collections import Counter
 from functools import lru_cache
 
 from weightline.policy.planner.index.entities import REMEMBERED
-from weightline.records.machines import MachineSpec
 from weightline.records.starts import Start
 
 FreeGpus = tuple[tuple[int, int], ...]
@@ -20,13 +19,9 @@ def gpus_of(start: Start) -> int:
     return (start.spec.gpus or 0) if start.owner else len(start.gpus)
 
 
-def free_gpus(spec: MachineSpec, busy: int) -> FreeGpus:
-    """`busy` has a bit for each index."""
-    return _free_gpus(spec.gpus, spec.gpu_indexes, busy)
-
-
 @lru_cache(REMEMBERED)
-def _free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
+def free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
+    """Takes a machine's `gpus` and `gpu_indexes`. `busy` has a bit for each index."""
     numbered = enumerate(devices if len(devices) == count else range(count))
     return tuple([(index, device) for index, device in numbered if not busy >> index & 1])
 

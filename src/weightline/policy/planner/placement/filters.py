@@ -30,8 +30,8 @@ class Need(NamedTuple):
         return self.versions[0]
 
     @property
-    def room_bytes(self) -> int:
-        return room_for(self.versions) if self.versions[1:] else self.version.room_bytes
+    def size(self) -> str:
+        return format_bytes(room_for(self.versions))
 
     @property
     def names(self) -> str:
@@ -54,10 +54,6 @@ class Need(NamedTuple):
     @property
     def params(self) -> str:
         return " with ".join(map(repr, self.spec.params))
-
-    @property
-    def size(self) -> str:
-        return format_bytes(self.room_bytes)
 
 
 class Rule(NamedTuple):
@@ -90,10 +86,8 @@ def _why_unusable(host: MachineEntry, need: Need) -> str:
 
 
 def _not_held_back(fleet: Fleet, need: Need) -> Mask:
-    if not (fleet.held_back and need.gpus):
-        return fleet.registered
-    others = (host.bit for deployment, host in fleet.held_back.items() if deployment != need.deployment)
-    return without(fleet.registered, sum(others))
+    others = [host.bit for deployment, host in fleet.held_back.items() if deployment != need.deployment]
+    return without(fleet.registered, sum(others)) if others and need.gpus else fleet.registered
 
 
 def _held_back_refusal(fleet: Fleet, need: Need) -> str:
@@ -107,7 +101,7 @@ def _held_back_refusal(fleet: Fleet, need: Need) -> str:
 
 DISK_SIZE = Rule(
     Code.MODEL_TOO_LARGE,
-    lambda fleet, need: fleet.large_enough(need.room_bytes),
+    lambda fleet, need: fleet.large_enough(room_for(need.versions)),
     lambda fleet, need: f"{need.names} takes {need.size}, more than the disk of any {need.machine}",
     lambda host, need: (
         f"has a disk of {format_bytes(host.spec.disk_bytes)}, and the version takes {need.size}"
@@ -203,11 +197,6 @@ CHANGING = (USABLE, FREE_GPUS, NOT_HELD_BACK, DISK_ROOM)
 ALL = (*LASTING, *CHANGING)
 
 
-def need_of(fleet: Fleet, versions: Versions, spec: StartSpec, gpus: int) -> Need:
-    need = Need(versions, spec, gpus, fleet.registered)
-    return need._replace(possible=passing(fleet, need, LASTING))
-
-
 def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = CHANGING) -> Mask:
     machines = need.possible
     for rule in rules:
@@ -235,10 +224,7 @@ def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str
             return rule.objection(host, need)
         if fleet.slow_disks & host.bit:
             return "has free GPUs, but its disk is slow"
-        return (
-            "has free GPUs and a copy"
-            if all(version in host.held for version in need.versions)
-            else "has free GPUs, but would have to fetch"
-        )
+        held = all(version in host.held for version in need.versions)
+        return "has free GPUs and a copy" if held else "has free GPUs, but would have to fetch"
 
     return {host.name: verdict(host) for host in hosts}

@@ -1,10 +1,10 @@
 """Finds a machine for a new start, and a better one for a start that waits."""
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import VersionState
-from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick
+from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.placement import filters
@@ -12,9 +12,8 @@ from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.soonest import Choice, Chooser
 from weightline.policy.planner.placement.spreading import Spreading
 from weightline.records.base import Data
+from weightline.records.reasons import Reason
 from weightline.records.starts import Start, StartSpec
-
-Avoid = Callable[[Start], Collection[str]]
 
 _COMPILE_S = 60.0
 """What a server is taken to lose by starting with an empty `{cache_dir}`."""
@@ -25,6 +24,9 @@ class Assignment(Data):
     gpus: tuple[int, ...]
     fetch: bool
     why: str
+
+
+Moves = Iterator[tuple[Start, Assignment]]
 
 
 class Placer:
@@ -70,7 +72,7 @@ class Placer:
         extra_s, choice = min(choices, key=lambda each: each[0] + each[1].seconds)
         return choice._replace(seconds=choice.seconds + extra_s)
 
-    def moves(self, version: VersionState, avoid: Avoid, now: float) -> Iterator[tuple[Start, Assignment]]:
+    def moves(self, version: VersionState, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
         """Starts that wait for the version and would be ready sooner elsewhere, the latest first."""
         index, fleet = self._index, self._fleet
         margin_s, slow_ones = NEGLIGIBLE_SHARE * index.rates.fetch_s(version), version.slow | fleet.slow_disks
@@ -87,9 +89,8 @@ class Placer:
             for start in list(fetch.waiting.values()):
                 if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
                     continue
-                versions = tuple(map(index.version, start.spec.versions))
-                need = filters.need_of(fleet, versions, start.spec, gpus_of(start))
-                need = need._replace(deployment=start.deployment, avoided=fleet.mask(avoid(start)))
+                if not isinstance(need := need_of(start), Need):
+                    continue
                 self.spreading.count(start, -1)
                 choice = self.choose(need, within, now)
                 self.spreading.count(start, 1)
@@ -104,5 +105,5 @@ class Placer:
 def assignment(need: Need, choice: Choice) -> Assignment:
     host = choice.host
     why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
-    gpus = pick(free_gpus(host.spec, host.busy_gpus), need.gpus)
+    gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
     return Assignment(host.name, gpus, any(version not in host.held for version in need.versions), why)

@@ -33,11 +33,8 @@ class Spreading:
         if start.deployment:
             release = _release(start.deployment, start.spec)
             by_rack, by_machine = self._replicas.setdefault(release, (Spread(), Spread()))
-            rack = (
-                self._racks.setdefault(start.name, host.spec.rack)
-                if change > 0
-                else self._racks.pop(start.name)
-            )
+            self._racks.setdefault(start.name, host.spec.rack)
+            rack = self._racks[start.name] if change > 0 else self._racks.pop(start.name)
             by_rack.count(rack, self._fleet.having("rack", rack), change)
             by_machine.count(host.name, host.bit, change)
             if not by_machine.total:
