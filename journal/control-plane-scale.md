@@ -145,6 +145,23 @@ To cancel the host's noise, three clusters of 2,000 machines ran side by side, o
 | Before | 569 | 482, 460 |
 | With the first three changes | 537 | 466, 461 |
 
+## The regression that was real
+A quiet run of 0.4.0 gave 2,614 placements a second. It began while agents were still making their standby connections, which 0.3.0's figure had waited for. But there was a real loss too.
+With the scheduler alone in one process (10,000 machines, 40,000 starts in requests of 25, each taken to `running`), a start cost 89 us on the leader of 0.3.0 and 144 on that of 0.4.0.
+The profile was flat, and choosing the machine was under a third of it. One run each, on a shared host:
+
+| Each row adds to the one before | Leader, us | Standby, us |
+|---|---|---|
+| 0.3.0 | 89 | 46 |
+| 0.4.0 | 144 | 77 |
+| Each listener gets only its own kind of record, where nine had tested every change; a report skips the starts that it leaves as they are | 122 | 62 |
+| A request's lasting rules are checked once; a start that only changes state skips the index; slots are counted once a batch | 70 | 29 |
+
+Outside the scheduler, the API now indexes a start once it has settled and not at each of its three states, and the audit and recovery no longer see changes of starts. Those were not timed by themselves.
+In Python 3.11, `isinstance` that fails on a msgspec class and reading an enum's member each take about 100 ns, which is why the hot loops use `type(...) is` and local names.
+
+Deciding the next batch while the last one commits would use the quarter of its time that the leader idles. It was not built: a machine's declared death is tied to the latest committed revision, which would then be one behind.
+
 ## Why a replica takes 6 s to rejoin
 
 It has the catalog after 1.5 s, and then does nothing. A starting etcd proposes an entry that names itself, and opens its client port once it has applied that entry.

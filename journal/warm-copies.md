@@ -43,12 +43,65 @@ versions that lost slots and machines that came free, and compares four machines
 - We expected the share of bytes to stay near 1.7 times the rival's. Where disks hold nearly everything, the rival fetches so little that the
   overdraft alone is a large part of it: 2.5 times, over seven simulated hours of 40 machines.
 
+## Each small lever by itself
+Release 0.4.0 had about as many lines as 0.3.0, so each of its rules was turned off in turn. Cells are the avoidable wait without the rule, over the wait with it.
+These are single runs of seed 1: ServeGen for five days with disks of 400 GB, GenAI for a day and a half with 3.8 TB, and `mixed-65-reads` for 1.2 days.
+Any change at all moves ServeGen by up to 6% and GenAI by up to 2%, because a few events make much of the wait.
+
+| Rule | ServeGen | GenAI | Mixed | Verdict |
+|---|---|---|---|---|
+| Count the copies that a start strands | 1.16 | 1.02 | | Kept, and doubled |
+| Try unmet fetches again | 1.14 | 1.00 | | Kept |
+| A fetch costs more than its time | 1.11 | 1.00, for 14% more bytes | | Kept, and raised to 40% |
+| A value that falls less steeply in a wave | 1.07 | 1.00 | 1.07 | Kept: it is one term, and takes 4% off the whole wait of bursts on 40 machines |
+| Wanted twice before a background fetch | 1.07 | 0.98 | | Kept, or a lone cold start would fetch two copies |
+| No refund for a wasteful guess | 0.99 | 0.99 | | Kept for its bytes on small disks (above) |
+| Copies that are about to leave count as gone | 1.03 | 1.03 | 1.00 | Deleted |
+| An overdraft that grows with value | 1.01 | 1.02 | | Deleted |
+| Evict warm copies last from a disk | | | | Deleted: within 2% on four small fleets, four seeds each |
+| Group arriving copies by their nominal time | | | | Deleted, without a run of its own. A start joins the fetch with the least time left |
+| Load onto a machine that has come free | 1.00 | 1.02 | | See below |
+| A copy without free GPUs beside it is worth a tenth | 1.01 | 1.02 | | See below |
+| The end of a version's last replica counts as demand (new) | | 1.03 to 1.06 | | See below |
+
+The last three each gain under a tenth, and we had meant to delete the first two. But the small losses add up: with those two and the first two deleted rules gone, GenAI waited 8% longer,
+which would have put it over its target of 0.75. They take about 20 lines together, and stay for that reason.
+
+Tried and not kept, each within the noise: comparing 8 or 12 machines; a margin of 1.1 or 2.5; less weight on the last minute; more or less on the last day; the square in place of the cube.
+
+| Counted alike, without the baseline | 0.3.0 | Now |
+|---|---|---|
+| Lines | 2,634 | 2,615 |
+| Lines of code, without blanks, comments and docstrings | 2,066 | 1,932 |
+| Named numeric constants | 87 | 43 |
+| Other numbers in the code, except 0 and 1 | 40 | 40 |
+
+About 450 of today's lines do what 0.3.0 did not: aligned GPUs, spreading replicas, holding machines back, further versions and last copies.
+
+## Refusals
+At 80% load we refused up to 0.39 points more than the rival. Fetching ahead went to the emptiest machines, so a burst of small replicas broke up idle machines while gaps stayed open elsewhere.
+It now takes partly used machines first while under 14% are idle. On `mixed-80` the extra refusals fell from 0.24 to 0.12 points, and the fetch wait from 0.487 to 0.444 s, for 3% more bytes.
+On GenAI, breaking up an idle machine at a cost of 3, 5 or 8 fetches over their number gave 0.27, 0.25 and 0.10 points. The last waited 4% longer, so we took 5.
+
 ## What was given up
-The fetch wait on `mixed-65` and `mixed-80` is no longer 10 and 5 times below the rival's. 0.3.0 got there with standing copies for bursts, placed by
-the histograms and kept by the reserve, for 2.3 times the rival's bytes. Here bursts use up nearly all the credit, and no value is high enough
-to make such copies.
+The fetch wait on `mixed-65` and `mixed-80` is not reliably 10 and 5 times below the rival's. Those workloads have no reads, so their whole wait is the fetch wait, and nothing is gained there in return.
+0.3.0 got there with standing copies for bursts, placed by histograms and kept by a reserve, for 2.3 times the rival's bytes. The limit is now 2.
+
+| Tried | Fetch wait, s |
+|---|---|
+| `mixed-65`, seed 1, rival 1.305. A used guess earns 0.6; 0.7, with the rules of 0.4.0; **1 if it was ahead of a burst** | 0.212 with 898 fetches denied; 0.112 with 390; 0.137 with none |
+| `mixed-80`, seed 2, rival 3.43. Credit of 0.7; 1 for everything, for 14% more bytes | 1.23; 1.27 |
+| The same with a forecast cap twice as high | 1.19 |
+| The same with a long tail in a copy's value, so that idle machines with useful disks are spared: none; light; heavy | 1.28; 1.33; 1.51, through refusals |
+
+So running out of credit was one cause, and is gone. It has a price where forecasts mislead: on 64 machines with six unused releases a day, we move 2.7 times the rival's bytes, where 0.4.0 moved 2.4.
+On seed 2 about 40% of what is left is refusals, which the rival has too and which count as a fetch. The rest is the first fetch time of large bursts, which only copies made beforehand can serve.
 
 ## Whether the simulator agrees
-`capped-disks`, seeds 1 to 3, live against the mean of three simulated runs: 0.91 and 0.61 s, 1.72 and 1.31 s, 1.37 and 1.17 s. Only the last is within 20%.
-The host was overloaded in all three, and least in the last. In the first, the median start, which needs no read, took 0.16 s live against the 0.04 s
-that the simulator charges. The fetch waits were 0.47 and 0.45 s, 1.19 and 1.03 s, and 1.02 and 0.75 s.
+With 0.4.0 it was 15 to 33% below live runs of `capped-disks`. Sorting the live starts by where their copy was showed why. One in nine of those whose copy was in memory waited up to 2 s, whatever its size.
+A background load that was called off left its reads booked on the disk's rate limit, and the pin's check of its small files queued behind them. That was a fault of the agent, and is mended.
+
+The simulator also left out four things, and now has them: a load that is called off finishes the reads under way; a fetch takes its memory when it begins, so the copies that it displaces are gone sooner;
+a copy larger than the memory is read for every start; and the lab's server takes time to checksum its files. The second costs GenAI about 3% of its avoidable wait.
+
+Two differences remain. A warm start takes about 0.1 s live on a shared host, against the 0.04 s that is charged. And fetches from a peer take about a quarter longer live, probably because the model gives every source a free link.
