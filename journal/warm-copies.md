@@ -64,7 +64,7 @@ Any change at all moves ServeGen by up to 6% and GenAI by up to 2%, because a fe
 | A copy without free GPUs beside it is worth a tenth | 1.01 | 1.02 | | See below |
 | The end of a version's last replica counts as demand (new) | | 1.03 to 1.06 | | See below |
 
-The last three each gain under a tenth, and we had meant to delete the first two. But the small losses add up: with those two and the first two deleted rules gone, GenAI waited 8% longer,
+The last three each gain under a tenth, and we had meant to delete the first two. But the small losses add up: with those two and the first two deleted rules gone, GenAI waited 6 to 8% longer,
 which would have put it over its target of 0.75. They take about 20 lines together, and stay for that reason.
 
 Tried and not kept, each within the noise: comparing 8 or 12 machines; a margin of 1.1 or 2.5; less weight on the last minute; more or less on the last day; the square in place of the cube.
