@@ -59,3 +59,38 @@ In the first three runs that overbooked them two to three times, and the benchma
 
 Our share is the last column. The rest matches the 300 ms at which the kubelet polls for a Pod's volumes, of whatever kind, so a Pod that misses one poll waits for the next.
 That is why the two commits before a mount were left as they are. A copy whose pages have left memory is read again first, which for 2 GB took 1.5 s on that host.
+
+A trace with the kubelet's log at level 4 showed where the 0.3 s go, and that a Pod with an `emptyDir` loses the same. So does any Pod with the default service account token.
+
+| Step | Takes |
+|---|---|
+| The kubelet's populator notices the volume | 0 to 100 ms |
+| Its reconciler marks the volume as attached | 0 to 100 ms more |
+| The reconciler's next pass calls Publish | 100 ms more |
+| The driver reads the Pod | 6 to 22 ms, the longer with a new connection |
+| The claim's commit, and `placed` | 10 ms, and 7 ms unless the gate's start is pinned already |
+| Two looks at the files, the pin file and the mount | 10 to 22 ms |
+| The Pod's worker looks for its volumes | Every 300 ms from the start |
+
+A Pod misses the first look, and loses 0.6 s, when the kubelet's two waits leave less than our 30 to 60 ms. With independent phases that is 5 to 18% of Pods. The earlier misses were medians of three or four Pods on an overloaded host.
+Two ways to shorten our part were turned down. A watch on the node's Pods would let the claim go ahead of the call, but needs the right to list every Pod.
+Keeping the connection warm would save about 10 ms, for a call every 30 s from every node.
+
+## Each known pitfall
+
+| Pitfall | Test in `tests/kubernetes`, or limit in the guide |
+|---|---|
+| Unpublish comes while a container still runs | `the_pin_outlasts_the_kubelets_unpublish`, `a_force_deleted_pod_keeps_its_pin` |
+| A Pod leaves the API, a start is lost or the agent restarts under a mount | `a_pod_whose_copy_is_found_damaged_is_evicted`, `through_a_declared_death`, `a_mount_alone_keeps_its_copy` |
+| Each failed Publish doubles the kubelet's pause, it shows nothing meanwhile, and it garbles `%` | `a_cold_pod_shows_progress`, `a_fetch_outlives_its_call`, `a_refused_pod_says_why` |
+| No Unpublish follows a final error | `a_refused_pod_says_why_and_holds_nothing` |
+| A restarted container is not verified again | A limit, with `a_restarted_container_still_has_its_copy` and `a_pod_on_a_damaged_copy_is_evicted` |
+| A restarted kubelet repeats Publish | `through_restarts_of_the_agent_the_driver_and_the_kubelet` |
+| A bound Pod with no room keeps its GPUs | A limit, with `a_pod_without_room_says_so` |
+| A new node gets Pods before its driver | `a_new_nodes_taint_is_removed` |
+| A nomination may be dropped, and autoscalers skip nominated Pods | A limit, with `the_affinity_steers_even_if_the_nomination_is_dropped` and `rule_nodes_out_until_none_is_left` |
+| Karpenter refuses the host name's label | The same test requires our own label. Karpenter was not run |
+| Required terms can only be narrowed | `strict_steering_narrows_each_of_the_users_required_terms` |
+| A gate stays while its controller is down | `the_standby_takes_over`, and a limit for both being down |
+| The image is pulled after the mount | A limit |
+| Any namespace can name any version | `a_refused_pod_says_why`, `a_refused_pod_stays_gated` |
