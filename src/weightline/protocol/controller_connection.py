@@ -88,7 +88,8 @@ class ControllerConnection:
         self._active: _Connection | None = None
         self._standby: _Connection | None = None
         self._dials: dict[str, asyncio.Task[None]] = {}
-        self._left = ""
+        self._left: dict[str, int] = {}
+        """The controllers that were left since the last Welcome, and in which order. They are tried last."""
         self._invited_to: str | None = None
         self._crowded = False
         self._turned_away = 0
@@ -114,7 +115,8 @@ class ControllerConnection:
             while True:
                 self._active = await self._take_standby()
                 await self._converse(self._active)
-                self._left, self._active, self.welcomed = self._active.address, None, False
+                self._left[self._active.address] = 1 + max(self._left.values(), default=0)
+                self._active, self.welcomed = None, False
                 await asyncio.sleep(self._judge_ending())
         finally:
             for task in (beating, *self._dials.values()):
@@ -138,7 +140,7 @@ class ControllerConnection:
         rounds = self._turned_away = 0
         while True:
             addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
-            addresses.sort(key=lambda address: (address == self._left, self._rng.random()))
+            addresses.sort(key=lambda address: (self._left.get(address, 0), self._rng.random()))
             for address in (*addresses, None):
                 if self._standby and self._has_standby():
                     taken, self._standby = self._standby, None
@@ -227,6 +229,7 @@ class ControllerConnection:
                 self._generation, self._incarnation = message.generation, message.incarnation
                 self._controllers = message.controllers or self._controllers
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
+                self._left.clear()
                 self._bar(message.barred)
                 if message.revoked:
                     self.revoked, self._revoked_digest = set(message.revoked), _UNKNOWN_DIGEST
