@@ -239,3 +239,23 @@ def test_cluster_file_errors_name_the_cause_and_never_the_token(tmp_path, monkey
     (tmp_path / "cluster.json").write_text('{"token": "secret", "api": [], "ca_file": "ca.pem"}')
     assert ClusterFile.load(tmp_path).ca_file == str(tmp_path / "ca.pem")
     assert "secret" not in repr(ClusterFile.load(tmp_path))
+
+
+def test_a_controller_that_says_to_ask_another_costs_no_pause(controllers, monkeypatch):
+    monkeypatch.setattr("weightline.client.controllers.FIRST_RETRY_S", 600)
+    monkeypatch.setattr("weightline.client.controllers.MAX_RETRY_S", 600)
+    busy = refusal(503, Code.CATALOG_UNAVAILABLE)
+    elsewhere = 503, {"reason": {"code": Code.CATALOG_UNAVAILABLE, "message": "", "cause": "ask_another"}}
+    controllers.replies = [busy, elsewhere, elsewhere, EMPTY]
+    with Client(controllers.urls, "token", timeout_s=30) as client:
+        assert client.start("m:1") == []
+    assert controllers.requests[3][0] == controllers.requests[0][0]
+
+
+def test_calls_whose_limit_is_shorter_than_a_hedge_do_not_stay_with_a_silent_controller(controllers):
+    controllers.replies = ["hang"]
+    with Client(controllers.urls, "token", timeout_s=0.2) as client:
+        for _ in range(6):
+            with pytest.raises(WeightlineError):
+                client.start("m:1")
+    assert {port for port, _, _ in controllers.requests} == {*controllers.ports}

@@ -182,7 +182,12 @@ class Controllers:
         if hedge_s <= HEDGE_S:
             order.sort(key=lambda controller: controller.slowness_s)
         first_hedge_s = max(hedge_s, min(2 * self._last_delay_s, MAX_FIRST_HEDGE_S))
-        answer = _Race(call, order, hedge_s, first_hedge_s).run()
+        try:
+            answer = _Race(call, order, hedge_s, first_hedge_s).run()
+        except WeightlineError:
+            # With a time limit that is shorter than a hedge, no other controller has been asked.
+            self.avoid(order[0])
+            raise
         self._preferred, self._last_delay_s = self._all.index(answer.controller), answer.delay_s
         if answer.error:
             raise answer.error
@@ -222,9 +227,6 @@ class _Race:
                     message = f"{attempt.error}; the outcome is unknown, so {advice}"
                     raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "outcome_unknown")
                 self._failed(attempt, attempt.error)
-            # A time limit that is shorter than a hedge would otherwise send every call to the same one.
-            for attempt in self._running:
-                attempt.controller.note_failure()
         finally:
             for attempt in self._running:
                 attempt.abandon()
@@ -278,7 +280,10 @@ class _Race:
             return
         if 2 * len(self._refusals) <= count:
             self._free_at[attempt.controller] = now + attempt.retry_after_s
-        if (retries := len(self._attempts) - count) >= 0:
+        if error.reason.cause == "ask_another":
+            # The cluster is well, so only this controller is left alone for a while.
+            self._free_at[attempt.controller] = now + MAX_RETRY_S
+        elif (retries := len(self._attempts) - count) >= 0:
             self._next_at += min(FIRST_RETRY_S * 2 ** min(retries, 8), MAX_RETRY_S) * random.uniform(0.5, 1)
 
     def _give_up(self) -> WeightlineError:

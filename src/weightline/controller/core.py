@@ -112,6 +112,7 @@ class Core:
 
     async def barrier(self) -> None:
         """Waits until the mirror has every earlier commit, trying again through a failover."""
+        self._health.refuse_if_others_serve()
         await self.catalog.barrier(self._health.hold_calls_s)
 
     async def await_fleet(self) -> None:

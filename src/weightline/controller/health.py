@@ -6,6 +6,7 @@ import math
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.mesh import Mesh
+from weightline.records.reasons import Code, WeightlineError
 
 BEHIND_S = 1.0
 UNHEARD_S = 1.5
@@ -53,6 +54,13 @@ class Health:
         in_outage = self._clock.monotonic() - self._advanced_at >= ISOLATED_S
         briefly_s = min(HOLD_CALLS_IN_OUTAGE_S * self._clock.stretch, HOLD_CALLS_S)
         return briefly_s if in_outage or self._slow else HOLD_CALLS_S
+
+    def refuse_if_others_serve(self) -> None:
+        """Holding a call here would only keep its caller from the controllers that have the catalog."""
+        mesh = self._mesh
+        if not self._catalog.loaded and any(p.fit and mesh.hears(name) for name, p in mesh.pulses.items()):
+            message = f"{mesh.name} is catching up, and other controllers serve; ask one of them"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "ask_another")
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s

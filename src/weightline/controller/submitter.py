@@ -36,6 +36,7 @@ class Submitter:
 
     async def submit(self, command: Command, key: str | None = None, backlog: int = 0) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
+        self._health.refuse_if_others_serve()
         key = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
