@@ -1,6 +1,7 @@
 """The origin loses a file for good, so that the machines' copies are the last, while eviction goes on."""
 
 import asyncio
+import math
 import os
 import time
 from pathlib import Path
@@ -14,6 +15,9 @@ from tests.faults.scenario import expecting, until
 # No other version has this file.
 OWN_FILE = "more/shard-1.bin"
 DAMAGED_FOR_S = 25
+# A machine's look at the origin lets it evict a last copy for this long.
+CONFIRMED_FOR_S = 10
+UNTOLD_FOR_S = 20
 
 
 def damage(path: Path, how: str) -> None:
@@ -47,12 +51,18 @@ async def lose_at_origin(local: Local, load: Load, rng: Random) -> None:
             if path.is_file() and path.stat().st_size == len(data) and path.read_bytes() == data:
                 damage(path, how)
         await must("sync", "--file-system", disk)
+        protected_from = math.inf
+        # That look cannot see an altered file, whose size and date are as they were.
+        if how != "alter" and not local.not_upgraded:
+            protected_from = time.time() + CONFIRMED_FOR_S
+            await asyncio.sleep(UNTOLD_FOR_S)
         async with expecting(caller.recorder, f"verify finds the origin's damage to {version}"):
             await until(is_found)
         found = time.time()
         await asyncio.sleep(DAMAGED_FOR_S)
         notices = (await caller.insist("GET", "/v1/status"))["reply"]["notices"]
-        caller.recorder.note("origin_loss", version=version, began=found, notices=notices)
+        facts = {"began": found, "protected_from": min(protected_from, found), "notices": notices}
+        caller.recorder.note("origin_loss", version=version, **facts)
         async with expecting(caller.recorder, f"publishing {version} again mends it"):
             await until(is_mended)
     caller.recorder.note("procedure", name="repair")

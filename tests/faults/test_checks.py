@@ -195,6 +195,7 @@ BROKEN = [
     ("deployment_reverted", [patch(5, "version", "v:2"), patch(6, "replicas", 2, version="v:1")]),
     ("count_not_kept", [STUCK_ROLL]),
     ("last_copy_lost", [ORIGIN_LOSS, *DROPPED]),
+    ("last_copy_lost", [ORIGIN_LOSS | {"began": 30, "protected_from": 10}, *DROPPED]),
     ("no_notice", [ORIGIN_LOSS | {"notices": []}]),
     ("no_notice", [CLONE]),
     ("no_notice", [fault(10, 35, "firewall") | {"dialled": ["m0"], "notices": []}]),

@@ -70,12 +70,13 @@ def same_bytes_refused(history: History) -> Iterator[Violation]:
 
 
 def last_copy_lost(history: History) -> Iterator[Violation]:
-    """From when the origin is known to lack a version until its repair, some machine keeps a copy."""
+    """From when a look at the origin would show damage, or it is known, some machine keeps a copy."""
     lists = history.answers("GET /v1/copies")
     for loss in history.of["origin_loss"]:
         holders: dict[str, float] = {}
+        since = loss.get("protected_from", loss["began"]) + PROTECTED_AFTER_S
         for call in lists:
-            if loss["began"] + PROTECTED_AFTER_S < call["sent"] and call["at"] < loss["at"]:
+            if since < call["sent"] and call["at"] < loss["at"]:
                 now = {one["machine"] for one in call["reply"]["items"] if one["version"] == loss["version"]}
                 spared = [
                     name for name, at in holders.items() if not _may_lose(history, name, at, call["at"])
