@@ -4,8 +4,8 @@
 requests and sends 85 MB/s a connection. Against one, a start at 25 Gbit/s took 7 to 10 times the floor. It also throttled our own origin and not a
 bucket, so benchmarks missed the path that users have.
 
-Figures are single runs of `bench/origin.py` on an otherwise idle virtual machine of 32 cores, with files on tmpfs, unless marked. **The goals of 1.25 times the
-floor and 10 GB/s were not reached.**
+Figures are single runs of `bench/origin.py` on an otherwise idle virtual machine of 32 cores, with files on tmpfs, unless marked. The first design reached neither 1.25 times the
+floor nor 10 GB/s. [The second round](#the-second-round) has what did.
 
 ## The roofline
 
@@ -115,9 +115,65 @@ and that case was not measured with it. The limit should probably follow how wel
 
 When descriptors ran out, obstore once dropped a connection outside its runtime, panicked, and left its pool poisoned for good. A panic now replaces the client and counts as passing trouble.
 
+## The second round
+
+With eight stripes in place of 24, release 0.4.0 took 1.22 to 1.26 on the idle machine, and not the 1.63 to 1.75 that we had published. On 16 cores of a shared one it took 1.43.
+We then plotted how far the fetch was behind a perfect link. The lag grew for the first second and then stayed level, so the interpreter lock was no longer the limit, and no redesign was needed.
+
+| Where the time over the floor of 2.88 s goes | 0.4.0 | Now |
+|---|---|---|
+| Listing a file's copies, and the first answer: two round trips that cannot overlap | 0.2 s | 0.2 s |
+| Opening the window | 0.4 s; 0.9 on 16 cores | 0.1 to 0.25 s |
+| Steady state, slow answers included | 0 | 0 |
+| The last stripes ending alone, and the pin | 0.1 s | 0.02 to 0.15 s |
+
+Each change was added to the one before, on a fetch outside a cluster, on 16 cores of the shared machine.
+
+| Change | Over the floor | Core-seconds | Verdict |
+|---|---|---|---|
+| The window also follows arrivals in any order, timed from the request, and a rise wakes the stripes | 1.51, 1.33 | 19.7, 17.2 | The first run also paid for the stand-in's cold pages. The rate only doubled each round, since the wait for the answer diluted it |
+| Arrivals are timed from the head of the answer, and four threads receive in place of two | 1.26, 1.25 | 18.0, 17.3 | Kept. The two were not measured apart |
+| Buffers stay on the heap (`mallopt`) | 1.16, 1.12 | 15.6, 14.9 | Kept. It did nothing in the first round, when the lock was the limit |
+| The heap in huge pages | 1.17, 1.14 | 13.4, 14.5 | Not kept. It needs `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` before the process starts, and gains only processor time |
+| That, and ten answers ahead in place of six | 1.12 | 12.8 | Within the noise |
+
+Two ways to save the rest were weighed and not built. Opening the whole window at once on a link that is known to be fast would save 0.1 s, but if the origin is the slower one,
+a gigabyte arrives out of order and the whole tree waits for it. Sending the objects' keys with the plan would save a round trip, but the catalog would have to follow repairs and purges.
+
+### The reader alone
+
+The 4.7 GB/s was mostly the benchmark. It was over in 2.5 s, of which the ramp and the slowest request took most, and AWS's client gave 5.3 beside it.
+The stand-in also used 1.06 core-seconds a GB for our client and 0.37 for AWS's. That looked like our fault, but it was the kernel moving the origin's pages between its lists at their first reads, and ours always ran first.
+The benchmark now reads the pages beforehand, and can go over the files several times. With 48 GB on 16 cores, ours then gave 9.9 and 8.9 GB/s, and AWS's 9.4 and 9.1.
+
+One fault was ours. A reader with one stripe had earned no repeat in its first 35 requests, so among eight readers one nearly always sat out a slow answer. A file now advances 1% of its size.
+One stripe of 1.1 GB alone took 0.83 to 0.97 s in seven runs of eight, and 1.4 s in one. AWS's client repeats nothing, and needed 1.6 s or more for less.
+
+### Where the extra copies came from
+
+The origin sent up to 1.19 copies on 1,000 machines, counted at its interface. There were four causes.
+
+| Cause | Evidence | What was done |
+|---|---|---|
+| Repeats of answers that only stood in a queue | The two allowances permit 8% | A repeat that loses lengthens the wait. We first fined it four times its bytes, which left nothing for answers that were really slow |
+| Paced requests piled up when the link gave less than the pace. Each opened a connection, and TCP resent 60 kB segments as probes for lost tails | In namespaces with lulls, bad runs had 640 to 1,400 connections, about 1,000 probes, and 4 to 10% more on the wire than the origin counted | At most 0.3 s of requests are unanswered |
+| A rebuilt tree had other readers, and the old ones dropped what they had read ahead | 2 to 3.5 MB each time: 1.07 and 1.08 copies of 128 MiB for 40 starts over 2 s | A reader now stays when [trees are rebuilt](fan-out-at-scale.md) |
+| Machines that are starved of processor time give up their peers | 300 Pods took 1.00 copies on 32 cores and 1.11 on 16 | Nothing: that is the fallback doing its job |
+
+Nine machines in namespaces at 100 Mbit/s, with lulls, side by side, one run each:
+
+| Code | p99 over the floor | Copies on the wire | Connections |
+|---|---|---|---|
+| 0.4.0 | 1.148 | 1.037 | 256 |
+| **Now** | 1.084 | 1.017 | 118 |
+| With requests twice as large | 1.095; 1.120 from a far origin | 1.016; 1.027 | 84; 88 |
+
+Larger requests were not kept, since with two stripes one answer would fill a short queue. When the host froze for 15 s and more, every variant sent 1.05 to 1.24 copies, 0.4.0 among them.
+
 ## Wrong guesses
 
 - That threads which send without the interpreter lock would carry one process to 10 GB/s.
 - That the mean rate since the start would open the window quickly. By arithmetic it grows only 1.7 times in half a second, so the rate is now taken over each request's own time.
-- That page faults on fresh buffers were what held a start back.
+- That page faults on fresh buffers were what held a start back, and then that they did not matter.
+- That reaching the link's rate would take a client of our own.
 - That any paced rate well under the link's is harmless.
