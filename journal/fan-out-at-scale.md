@@ -16,6 +16,8 @@ nobody told a rate. The version is 600 MB in four files: 4 stripes, chunks of 1 
 Cells are the median and the slowest start over the floor, from request to ready server. Experiments are single runs of 45 or 48 replicas,
 and repeats of one setting differ by about 0.03, so only larger or repeated differences mean anything.
 
+[A later entry](fan-out-time-budget.md) traces what was still lost, and replaces the repairs and the windows' growth that are described here.
+
 ## The planner
 
 | Fault | Cause | Now |

@@ -237,11 +237,11 @@ Logs were being copied off the machines during the second burst of 950.
 - The time goes in the transfer. In the first burst every fetch began within 0.6 s of the request, and a server was ready 0.2 s after its last byte at the median.
   The first copy was whole after 55.5 s, the median after 58.2 s and the last after 62.4 s.
 - So 7.5 s are lost before even the first machine ends, and depth adds less than that. Every machine needs all four stripes, so one slow reader of the origin, or one slow link
-  near the top of any tree, holds up nearly everyone. That is our guess at the cause; these runs had no trace of chunks to confirm it.
+  near the top of any tree, holds up nearly everyone. That is our guess at the cause; these runs had no trace of chunks to confirm it. [Later ones did](fan-out-time-budget.md).
 - The tail is a rack. The 14 slowest starts of the first burst were all in one, as were the 8 slowest of the first burst with deaths.
 - In steps, only the first two are late. The last two, which fetch from machines that are well ahead, took at most 1.02.
 - In each run in steps or with deaths, receivers left a source 27 to 100 times because it had no such file, often about 3 s in and so before any death. The other bursts had none.
-  Spare machines whose fetch was called off might explain it, but it was not traced.
+  They were [spares whose fetch had been called off](fan-out-time-budget.md#sources-that-had-no-such-file).
 
 One more burst of 950 tried ten files of 60 MB, whose chunks are 256 KiB instead of 1 MiB, so that trees would fill sooner. It took 1.29 at the median and 1.39 at p99, with 1.33 copies from
 the origin, and its first machine ended no sooner. By mistake it began while 45 killed machines were still down, and they came back during it, so it does not settle the chunk size.
