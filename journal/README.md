@@ -28,7 +28,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [fan-out](fan-out.md) | Striped trees | Its repairs and numbers of stripes, by fan-out-at-scale |
-| [fan-out-at-scale](fan-out-at-scale.md) | Repairs in place, and more stripes | |
+| [fan-out-at-scale](fan-out-at-scale.md) | Repairs in place, and more stripes | Its repairs and windows, by fan-out-time-budget |
+| [fan-out-time-budget](fan-out-time-budget.md) | Packets and windows that fit a slow link | |
 | [fan-out-rivals](fan-out-rivals.md) | The trees against a swarm and libtorrent | |
 | [real-machines](real-machines.md) | Links that are capped from outside | Its rebuilding of trees, by fan-out-at-scale |
 | [first-hop](first-hop.md) | Why the origin's readers held up their trees | Its throttle, by origin-reader |
