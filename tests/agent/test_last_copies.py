@@ -86,6 +86,15 @@ def test_an_old_confirmation_does_not_count(scene, asked):
     assert (asked, scene.inventory) == (["old:1", "old:1"], ("newer:1", "old:1"))
 
 
+def test_with_no_guidance_any_copy_may_be_the_last(scene, asked):
+    scene.agent.restart()
+    scene.agent.tell(events.Welcomed(1, 2))
+    scene.settle()
+    scene.queue(WANTED)
+    pass_time(scene, 9)
+    assert asked and scene.inventory == ("newer:1", "old:1")
+
+
 def test_a_lowered_cap_waits_for_the_origin_too(scene):
     scene.want(last=("old:1", "newer:1"))
     scene.agent.tell(events.CapChanged(600 * MB))

@@ -5,6 +5,7 @@ import random
 import msgspec
 
 from tests.support.planning import Bench
+from tests.support.scheduling import Fleet
 from weightline.records.machines import Duty
 
 
@@ -36,3 +37,18 @@ def test_leaders_agree_whatever_order_they_learnt_of_the_copies_in():
         bench.step()
         told |= {name for name, wants in bench.wants.items() if wants.last}
     assert len(told) == 1
+
+
+def test_a_new_leader_tells_no_machine_anything_before_it_has_looked_at_its_copies(monkeypatch):
+    fleet = Fleet(8)
+    fleet.publish("a:1")
+    fleet.start("a:1", 8)
+    fleet.run(2)
+    monkeypatch.setattr("weightline.policy.planner.advice.EFFORT_PER_CALL", 1)
+    fleet.fail_over()
+    for name in fleet.catalog.machines:
+        fleet.scheduler.reconnected(name)
+    first_told = {}
+    for _ in range(20):
+        first_told = fleet.scheduler.step(fleet.now).guidance | first_told
+    assert sorted(guidance.wants.last for guidance in first_told.values()) == [()] * 7 + [("a:1",)]

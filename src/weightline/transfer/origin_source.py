@@ -119,7 +119,7 @@ class OriginSource:
                 self._awaited = self._reads[0].outcome
                 if not self._awaited.done():
                     self._news.wait(KEEPALIVE_S)
-                self._waited_at = time.monotonic()
+                self._awaited, self._waited_at = None, time.monotonic()
             if self._reads[0].outcome.done():
                 read = self._reads.popleft()
                 self._unread_booked = read.booked_bytes
@@ -148,7 +148,6 @@ class OriginSource:
         counts = {"used": self._received_bytes, "dropped": dropped, "repeated_by_agent": repeated}
         if self._received_bytes:
             log.info("stopped reading a stripe from the origin", extra={"bytes": counts})
-        self._awaited = None
         self._drop_unread()
         while self._reads:
             read = self._reads.popleft()

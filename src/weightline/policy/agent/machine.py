@@ -194,6 +194,8 @@ class AgentState:
 
     def _advance(self, now: float) -> None:
         wants = self._guidance.wants
+        if self._guidance is _NO_GUIDANCE:
+            wants = Wants(last=tuple(copy.version for copy in self.store.listed_copies()))
         blind = self.store.condition is Condition.BROKEN
         self._reject_hopeless()
         self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)

@@ -280,6 +280,10 @@ class Planner:
         index.effort = EFFORT_PER_CALL
         return self._advisor.changes(now)
 
+    def owes_wants(self, machine: str) -> bool:
+        """Whether a later call of `wants` has yet to look at that machine."""
+        return self._fleet.by_name.get(machine) in self._index.dirty_machines
+
     def next_call_at(self) -> float:
         """When `moves` and `wants` next have work, if nothing happens meanwhile. For the simulator."""
         if self._index.dirty_versions or self._index.dirty_machines or self._movable:

@@ -130,10 +130,13 @@ class Guide:
     def _take_unsent(self) -> dict[str, Guidance]:
         """The guidance to send now.
 
-        That of a machine which still lacks a plan is held back, or it would turn to the origin.
+        That of a machine which still lacks a plan is held back, or it would turn to the origin. So is
+        that of one which a new leader has not looked at yet, or it would forget which copies to keep.
         """
         guidance = {}
         for name in list(self._unsent):
+            if name not in self._wants and self._planner.owes_wants(name):
+                continue
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
             if all(name in swarm.plans or not swarm.owes_plans for swarm in swarms.values()):
                 del self._unsent[name]
