@@ -78,7 +78,8 @@ The kernel grants a read lease only if no descriptor is open for writing, and ca
 descriptor to the mapper. The instant between the two leases is covered by the file's stamp, and by the kernel's refusal of the second if anybody has the file open. A program that opens the file,
 reads a dropped page or writes without moving a stamp, and closes it, all within that instant, would not be seen.
 
-Where a step fails, or the kernel keeps no counts, the file is hashed before the pin.
+Where a step fails, or the kernel keeps no counts, the file is hashed before the pin. We had assumed that every file system counts its reads. FUSE does not, since its server makes them,
+and on `bindfs` a page that had rotted and been read in again passed as proven. So step 3 is now trusted only on ext4, XFS, Btrfs and tmpfs.
 
 ## Files that have no proof
 

@@ -28,6 +28,7 @@ The private copy is hashed where the server will read it, so nothing depends on 
 | Power is lost before the sync | The folder is still in `staging/`, so nothing is listed, and the server died with the machine |
 | A page was lost before it was copied | The hash fails, and the server is not started |
 | The flush fails while the server lives | The server keeps its private copy. The other is withdrawn like a damaged one, stays untouched until it is unpinned, and lends no file |
+| Two unsynced copies share a file, and only one flush is told that its write failed | The agent remembers the file, and any later flush hashes the disk's bytes of it. Before that, the second copy was listed, and a server could start on it with no private copy |
 | The agent dies | The keeper needs none. The next agent takes up the flush, and hashes the disk's bytes before it lists the copy, since it cannot know whether the last was told of a failure |
 | The folder is renamed under the server | The server has a bind mount, which follows. The keeper tries the staged path and then the final one. No check runs during the rename |
 | The memory cannot be reclaimed | It must fit in `memory_bytes` and in what is available. Each file is a mount of its own, so the keeper takes them away at the commit while the server's open folders stay valid. A file that the server keeps mapped stays in memory |

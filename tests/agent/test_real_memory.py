@@ -15,9 +15,14 @@ from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
 from weightline.agent.launcher.confinement import SERVER_HOME
 from weightline.agent.launcher.private_copy import PrivateCopy
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.flushing import Flush
 from weightline.agent.store.mapper import PROCESS_NAME
 from weightline.client import State
 from weightline.common.chunks import digest_of, hash_chunks
+from weightline.policy.agent.actions import BeginFlush
+from weightline.records.manifests import FileEntry
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")
 
@@ -217,3 +222,25 @@ def test_no_private_copy_is_made_of_wrong_bytes(tmp_path):
     program = f"from {PrivateCopy.__module__} import *; PrivateCopy('{staged}', '', [{entry}]).make()"
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert "[Errno 5] weights did not read back" in result.stderr
+
+
+def test_a_failed_write_of_a_shared_file_fails_each_copys_flush_until_it_is_written_again(tmp_path):
+    content = os.urandom(5_000_000)
+    entry = FileEntry("weights", len(content), "", 65_536, digest_of(hash_chunks(content, 65_536)))
+    with loop_disk(tmp_path / "mount", 320 * 2**20) as loop:
+        disk = Disk(Directory(str(loop.folder)))
+        first, second = paths = [loop.folder / f"staging/{name}/weights" for name in "ab"]
+        for path in paths:
+            path.parent.mkdir()
+        first.touch()
+        os.link(first, second)
+        flush_first, flush_second = (Flush(disk, BeginFlush(1, f"staging/{n}", (entry,), ())) for n in "ab")
+        loop.fail_writes()
+        first.write_bytes(content)
+        with pytest.raises(OSError):
+            flush_first.run()
+        loop.fail_writes(False)
+        with pytest.raises(OSError):
+            flush_second.run()
+        second.write_bytes(content)
+        flush_second.run()

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -230,6 +231,27 @@ def test_rot_during_a_fetch_is_found_whoever_reads_the_page_in_again(on_loop, re
                 reading.close()
         assert not subject.adopt(lease)
     assert not subject.check()[0]
+
+
+@pytest.mark.skipif(not (shutil.which("bindfs") and can_mount()), reason="it needs root and bindfs")
+def test_rot_during_a_fetch_is_found_on_a_file_system_whose_reads_are_not_counted(tmp_path):
+    """The server of a FUSE file system reads the disk, so no count of ours moves."""
+    beneath, folder = tmp_path / "beneath", tmp_path / "mount"
+    with ExitStack() as cleanup:
+        for each in (beneath, folder):
+            each.mkdir()
+        subprocess.run(["bindfs", "-o", "kernel_cache", beneath, folder], check=True)
+        cleanup.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+        subject = Subject(folder)
+        cleanup.callback(subject.residency.close)
+        lease, before = subject.fetch(), (beneath / PATH).stat()
+        with open(beneath / PATH, "r+b") as file:
+            os.pwrite(file.fileno(), b"rot", 5 * BLOCK_BYTES)
+        os.utime(beneath / PATH, ns=(before.st_atime_ns, before.st_mtime_ns))
+        os.utime(subject.path, ns=(before.st_atime_ns, before.st_mtime_ns))  # FUSE caches the stamps.
+        os.posix_fadvise(lease.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        subject.adopt(lease)
+        assert not subject.check()[0]
 
 
 @pytest.mark.parametrize("limit_mb", [400, 110, 100, 90, 75])

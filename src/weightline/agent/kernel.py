@@ -13,7 +13,7 @@ LEASE_SIGNAL = 23
 """SIGURG. It is ignored by default, unlike the usual SIGIO, which would end the process."""
 _MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
 _FAULT_AROUND_BYTES, _MOST_SPANS = 64 * 1024, 1024
-_TMPFS_MAGIC = 0x01021994
+_TMPFS, _EXT4, _XFS, _BTRFS = 0x01021994, 0xEF53, 0x58465342, 0x9123683E
 _PR_SET_NAME = 15
 _PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
 _PAGEMAP_BYTES = 1 << 20
@@ -106,9 +106,18 @@ def populate(address: int, size: int) -> None:
 
 
 def is_on_tmpfs(descriptor: int) -> bool:
+    return _file_system(descriptor) == _TMPFS
+
+
+def counts_reads(descriptor: int) -> bool:
+    """Whether `blocks_read` is known to count this file's reads. With FUSE, another process makes them."""
+    return _file_system(descriptor) in (_TMPFS, _EXT4, _XFS, _BTRFS)
+
+
+def _file_system(descriptor: int) -> int:
     status = (ctypes.c_long * 32)()
     check("fstatfs", libc.fstatfs(descriptor, status))
-    return bool(status[0] == _TMPFS_MAGIC)
+    return int(status[0])
 
 
 def holes_in_mapping(address: int, size: int) -> list[tuple[int, int]]:

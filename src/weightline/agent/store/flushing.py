@@ -2,9 +2,11 @@
 
 import errno
 import os
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from weakref import WeakValueDictionary
 
 from weightline.agent import kernel
 from weightline.agent.store.disk import Disk
@@ -24,6 +26,35 @@ BYTES_PER_SYNC = 128 * 1024
 MAX_UNSEEN_BYTES = 512 * 1024 * 1024
 """The most that is written in one call, which shows no progress."""
 _SYNCERS = WorkerPool("sync", THREADS - 1)
+
+
+class _FailedWrites:
+    """The files for which a flush has been told of a failed write.
+
+    The kernel does not tell a descriptor that is opened after that, so the flush of another copy that shares
+    the file would succeed. It reads such a file back from the disk instead.
+    """
+
+    def __init__(self) -> None:
+        self.inodes: set[int] = set()
+        self._turns: WeakValueDictionary[int, threading.Lock] = WeakValueDictionary()
+        self._lock = threading.Lock()
+
+    @contextmanager
+    def noting(self, descriptor: int) -> Iterator[None]:
+        """For a call that reports failed writes. Such calls take turns, so that none outruns the note."""
+        inode = os.fstat(descriptor).st_ino
+        with self._lock:
+            turn = self._turns.setdefault(inode, threading.Lock())
+        with turn:
+            try:
+                yield
+            except OSError:
+                self.inodes.add(inode)
+                raise
+
+
+_FAILED_WRITES = _FailedWrites()
 
 
 class Flush:
@@ -61,7 +92,7 @@ class Flush:
         else:
             self._share(self._sync, paths[: -len(small)], THREADS)
             self._sync_many(small)
-        if self._order.read_back:
+        if self._order.read_back or _FAILED_WRITES.inodes:
             self._read_back()
 
     def _share(self, work: Callable[[int, int], None], paths: list[tuple[str, int]], threads: int) -> None:
@@ -84,10 +115,10 @@ class Flush:
             if self.cancelled:
                 return
             kernel.write_back(descriptor, offset, (1 + self._steps_ahead) * STEP_BYTES, kernel.START_WRITING)
-            with self._disk.delays.timing():
+            with _FAILED_WRITES.noting(descriptor), self._disk.delays.timing():
                 kernel.write_back(descriptor, offset, STEP_BYTES, kernel.WRITE_AND_WAIT)
             self._written_bytes += STEP_BYTES
-        with self._disk.delays.timing():
+        with _FAILED_WRITES.noting(descriptor), self._disk.delays.timing():
             os.fsync(descriptor)
         self._written_bytes += size - len(steps) * STEP_BYTES
 
@@ -100,10 +131,14 @@ class Flush:
             self._share(self._confirm, small, 1)
 
     def _confirm(self, descriptor: int, size: int) -> None:
-        kernel.check_write_back(descriptor)  # Before Linux 5.8, a sync of the file system reports nothing.
+        # Before Linux 5.8, a sync of the file system reports nothing.
+        with _FAILED_WRITES.noting(descriptor):
+            kernel.check_write_back(descriptor)
         self._written_bytes += size
 
     def _read_back(self) -> None:
         entries = [(self._disk.path(f"{self._order.folder}/{f.path}"), f) for f in self._order.files]
+        if not self._order.read_back:
+            entries = [(path, f) for path, f in entries if os.lstat(path).st_ino in _FAILED_WRITES.inodes]
         if len(self._reading.chunk_lists(entries)) < len(entries) and not self.cancelled:
             raise OSError(errno.EIO, "it did not read back as it was written")
