@@ -3,6 +3,7 @@
 import errno
 import os
 import socket
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -12,9 +13,11 @@ import pytest
 from weightline.common.chunks import hash_chunks
 from weightline.lab.weights import weights
 from weightline.records.manifests import FileEntry
+from weightline.transfer import chunks
 from weightline.transfer.chunks import Run
+from weightline.transfer.codec import FloatCodec
 from weightline.transfer.frames import HEADER, Frame, Kind
-from weightline.transfer.native import Instructions, Room, fastest
+from weightline.transfer.native import Instructions, Room, fastest, library
 from weightline.transfer.pump import Flow
 
 CHUNK = 32768
@@ -71,6 +74,14 @@ def test_a_run_may_mix_packed_and_plain_chunks(tmp_path, target, flows) -> None:
     assert os.pread(target, 2 * len(data), 0) == data
 
 
+def test_a_chunk_that_would_shrink_by_under_two_percent_is_sent_plain(tmp_path, flows) -> None:
+    data = weights("bf16", 8 * CHUNK, 1) + Random(3).randbytes(248 * CHUNK)
+    assert 0.98 * len(data) < FloatCodec().pack(data, memoryview(bytearray(len(data)))) < len(data)
+    (tmp_path / "source").write_bytes(data)
+    (run := run_of(data, len(data))).send(str(tmp_path / "source"), flows[0])
+    assert run.wire_bytes == len(data)
+
+
 @pytest.mark.parametrize(
     "other",
     [Frame(Kind.MESSAGE, b"note"), Frame(Kind.NOT_AVAILABLE, b""), Frame(Kind.PIECE, bytes(CHUNK + 1))],
@@ -107,6 +118,16 @@ def test_the_files_errors_are_raised(tmp_path, flows) -> None:
     with open("/dev/full", "wb") as full, pytest.raises(OSError) as raised:
         run_of(data).store(full.fileno(), hash_chunks(data, CHUNK), [data[:CHUNK]], None)
     assert raised.value.errno == errno.ENOSPC
+
+
+def test_damaged_streams_under_the_sanitizers(tmp_path) -> None:
+    """The installed library lends the cipher and the codec, which has a fuzzer of its own."""
+    folder, program = Path(chunks.__file__).parent, tmp_path / "fuzz"
+    sources = Path(__file__).with_name("fuzz_chunks.c"), folder / "pump.c", folder / "hashes.c"
+    flags = "-O1", "-g", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"
+    subprocess.run(["gcc", *flags, "-I", folder, "-o", program, *sources, library()._name], check=True)
+    whole, cut_off = map(int, subprocess.check_output([program, "1", "500"]).split())
+    assert whole > 100 and cut_off > 200
 
 
 def test_frames_are_sealed_as_libsodium_seals_them(flows) -> None:
