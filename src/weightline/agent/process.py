@@ -10,7 +10,6 @@ from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 from queue import SimpleQueue
 from random import Random
-from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -63,9 +62,12 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
     gc.freeze()
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         _log_from_a_thread(cleanup)
-        await (agent := Agent(config, home, config_file, watcher, tasks, network)).start(cleanup)
+        await Agent(config, home, config_file, watcher, tasks, network).start(cleanup)
         announce_ready()
-        await agent.return_memory()
+        # Or an idle agent would keep the memory of its busiest fetch.
+        while True:
+            await asyncio.sleep(TRIM_EVERY_S)
+            kernel.trim_heap()
 
 
 def _log_from_a_thread(cleanup: AsyncExitStack) -> None:
@@ -147,17 +149,6 @@ class Agent:
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
-
-    async def return_memory(self) -> NoReturn:
-        """Or an idle agent would keep the memory of its busiest fetch. Reference cycles hold some buffers."""
-        collected_at = seen = 0
-        while True:
-            await asyncio.sleep(TRIM_EVERY_S)
-            before, seen = seen, self._transfers.fetched_bytes
-            if before == seen != collected_at:
-                collected_at = seen
-                gc.collect()
-            kernel.trim_heap()
 
     def _emit(self, event: events.Event) -> None:
         """Events that arise while one is handled wait their turn."""

@@ -31,8 +31,8 @@ NODE_HEADER = "x-weightline-node"
 """Tells the own origin whether a request is a node's or a client's."""
 
 PAGE_KEYS = 1_000
-IDLE_S = 10.0
-"""An idle connection is closed after this long, since each keeps a buffer of up to 400 kB."""
+IDLE_S = 4.0
+"""An idle connection is closed after once or twice this long, since each keeps a buffer of up to 400 kB."""
 _PIECE_BYTES = 256 * 1024
 _NODE_SILENCE_S = 5.0
 _CLIENT_SILENCE_S = 30.0

@@ -113,7 +113,7 @@ class OriginReader:
         self._sources.discard(source)
         if not self._sources:
             self._loop.call_soon_threadsafe(self._loop.call_later, 1.0, self._return_memory)
-            self._loop.call_soon_threadsafe(self._loop.call_later, IDLE_S + 2, self._return_memory)
+            self._loop.call_soon_threadsafe(self._loop.call_later, 2 * IDLE_S + 1, self._return_memory)
 
     @property
     def source_count(self) -> int:

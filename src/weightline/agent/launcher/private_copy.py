@@ -17,9 +17,10 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from weightline.agent.launcher.checksum import Entry
 
-_THREADS = 16
-_PIECE_BYTES = 2 * 1024 * 1024
-"""Whole chunks, and a whole huge page."""
+_THREADS = 8
+"""More would only queue for the interpreter lock."""
+_PIECE_BYTES = 8 * 1024 * 1024
+"""Whole chunks, and whole huge pages."""
 _POLL_S = 0.2
 
 
