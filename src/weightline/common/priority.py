@@ -9,7 +9,7 @@ PRECEDENCE = 10
 
 
 def raise_priority() -> None:
-    """For this thread and all that it starts. Needs root, CAP_SYS_NICE or a raised RLIMIT_NICE."""
+    """Raises the priority of this thread and all that it starts, given root, CAP_SYS_NICE or RLIMIT_NICE."""
     with suppress(OSError):
         nice = os.nice(-PRECEDENCE)
         # Where Linux shares the processor out by session, `nice` counts only within one.
