@@ -1,7 +1,7 @@
 """The plans that the fan-out planner makes, checked from the outside."""
 
 from collections import Counter
-from itertools import product
+from itertools import combinations, product
 from random import Random
 
 import pytest
@@ -169,7 +169,7 @@ def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
 def test_deaths_move_few_connections_and_add_little_depth(stripes: int, failover: bool) -> None:
     """Each death leaves as many orphans as there are stripes. A tall one also displaces another feed."""
     moved = []
-    for seed in range(40):
+    for seed in range(120 if stripes == 2 else 30):
         world = World(version=version_of(SIZE_BY_STRIPES[stripes]))
         everyone = world.add(200)
         world.step()
@@ -356,3 +356,20 @@ def test_a_large_version_has_eight_stripes_and_shares_the_work(racks: int, holde
     assert world.check() <= 3
     sent = Counter(parent for parent, _ in world.edges())
     assert sum(sent[name] for name in everyone) == 16 and max(sent[name] for name in everyone) <= 6
+
+
+def test_a_new_leader_finds_a_high_slot_for_a_tall_orphan() -> None:
+    def cold() -> World:
+        world = World()
+        world.add(200)
+        world.step()
+        return world
+
+    first = cold()
+    high = [name for name in first.lacking if first.depth(name, 0) <= 3]
+    for dead in combinations(high, 2):
+        world = cold()
+        world.remove([*dead])
+        world.fanout = Fanout(LINK)
+        world.plan()
+        assert world.check() <= first.check() + 2

@@ -176,6 +176,21 @@ class Repair:
             is_level = parent and parent.lacking[stripe] < child.lacking[stripe] + slack_bytes
             if parent and is_level and parent.tier <= child.tier and parent.depth(stripe) <= self._room(edge):
                 break
+        if parent and parent.depth(stripe) > self._room(edge) + 1:
+            # No slot of a leaf is high enough for so tall a subtree, so it takes that of a lower subtree.
+            high = (each for each in self._members.values() if each.depth(stripe) == self._room(edge))
+            hosts = (
+                each
+                for each in high
+                if each.tier == child.tier
+                and any(
+                    other[1] == stripe
+                    and other not in self._placed
+                    and other[0].height(stripe) < child.height(stripe)
+                    for other in each.children
+                )
+            )
+            return self._cheapest(edge, hosts, slack_bytes) or parent
         return parent
 
     def _room(self, edge: Edge) -> int:
