@@ -89,12 +89,15 @@ def populate(address: int, size: int) -> None:
     The advice alone would visit every page, which takes five times as long as the faults. So the kernel first
     reads one byte for each fault, which unlike a read of ours cannot raise SIGBUS.
     """
-    ends, spans = os.pipe(), (ctypes.c_size_t * (2 * _MOST_SPANS))()
+    from array import array
+
+    ends = os.pipe()
     try:
         touches = range(address, address + size, _FAULT_AROUND_BYTES)
         for batch in (touches[at : at + _MOST_SPANS] for at in range(0, len(touches), _MOST_SPANS)):
-            spans[: 2 * len(batch) : 2], spans[1::2] = [*batch], [1] * _MOST_SPANS
-            if libc.writev(ends[1], spans, len(batch)) > 0:
+            spans = array("L", [0, 1]) * len(batch)
+            spans[::2] = array("L", batch)
+            if libc.writev(ends[1], ctypes.c_void_p(spans.buffer_info()[0]), len(batch)) > 0:
                 os.read(ends[0], _MOST_SPANS)
     finally:
         for end in ends:
