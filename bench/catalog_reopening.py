@@ -1,6 +1,6 @@
 """How long a catalog with a long history takes to serve again after all its controllers have been killed.
 
-python -m bench.catalog_reopening DIR [--controllers N] [--ended N] [--keys N] [--clients N] [--rounds N]
+python -m bench.catalog_reopening DIR [--controllers N] [--ended N] [--keys N] [--rounds N] [--found]
 
 The history is written straight into etcd, as the scheduler would have left it. Clients keep calling
 throughout, and each makes starts that are refused, so the history goes on growing.
@@ -18,6 +18,7 @@ from itertools import chain
 from aetcd import rpc
 
 from tests.support.clusters import eventually, publish
+from weightline.client import Client
 from weightline.common.config import ControllerConfig, load
 from weightline.etcd import codec, staging
 from weightline.etcd.client import SLOW_CALL_S, Etcd
@@ -56,14 +57,15 @@ def keep_calling(cluster: LocalCluster, served_at: dict[int, float], done: threa
                 done.wait(CALL_EVERY_S)
 
 
-def time_round(cluster: LocalCluster, names: list[str], served_at: dict[int, float]) -> str:
+def time_round(cluster: LocalCluster, names: list[str], served_at: dict[int, float], found: bool) -> str:
     cluster.fault("kill", *names)
+    for name in names if found else ():
+        (cluster.layout.disk(name) / "catalog/quorum").unlink(missing_ok=True)
     time.sleep(1.0)
     back = time.monotonic()
     restarting = threading.Thread(target=cluster.fault, args=("restart", *names))
     restarting.start()
-    with cluster.client() as client:
-        probe = type(client).from_file(cluster.layout.cluster_file, timeout_s=0.2)
+    with cluster.client() as client, Client.from_file(cluster.layout.cluster_file, timeout_s=0.2) as probe:
         steps = {
             "first read": lambda: list(probe.versions(files=False)),
             "first write": lambda: probe.start(VERSION, gpus=512),
@@ -81,7 +83,9 @@ def time_round(cluster: LocalCluster, names: list[str], served_at: dict[int, flo
     return ", ".join(f"{name} {took:.1f} s" for name, took in seconds.items())
 
 
-def main(folder: str, controllers: int, ended: int, keys: int, clients: int, rounds: int) -> None:
+def main(
+    folder: str, controllers: int, ended: int, keys: int, clients: int, rounds: int, found: bool
+) -> None:
     cluster, names = LocalCluster(folder), [f"c{i}" for i in range(controllers)]
     is_new, done = not cluster.layout.blueprint.exists(), threading.Event()
     cluster.up(machines=1, controllers=controllers)
@@ -95,7 +99,7 @@ def main(folder: str, controllers: int, ended: int, keys: int, clients: int, rou
         eventually(lambda: len(served_at) == clients)
         for _ in range(rounds):
             time.sleep(2.0)
-            print(time_round(cluster, names, served_at), flush=True)
+            print(time_round(cluster, names, served_at, found), flush=True)
     finally:
         done.set()
         cluster.down()
@@ -109,4 +113,5 @@ if __name__ == "__main__":
     parser.add_argument("--keys", type=int, default=200_000, help="keys of requests")
     parser.add_argument("--clients", type=int, default=50)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--found", action="store_true", help="keep the members from being resumed")
     main(**vars(parser.parse_args()))

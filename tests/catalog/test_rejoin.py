@@ -60,8 +60,11 @@ class Stopped:
         return actions
 
 
-def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
+@pytest.mark.parametrize("stretch", [1.0, 10.0])
+def test_members_that_meet_again_after_a_long_cut_get_time_to_elect(stretch: float) -> None:
+    """On a starved host that time is longer, since a restart of all would cost much more."""
     nodes = Stopped(EMPTY, EMPTY, EMPTY).nodes
+    nodes["c0"].stretch = stretch
     for id, node in enumerate(nodes.values(), 1):
         node.update(phase=ReplicaPhase.VOTING, member_id=id)
         node.seats = [EtcdMember(id, "") for id in (1, 2, 3)]
@@ -72,7 +75,8 @@ def test_members_that_meet_again_after_a_long_cut_get_time_to_elect() -> None:
         return nodes["c0"].step(now, 0.0)
 
     assert [step(600.0, False), step(600.1, True)] == [None, None]
-    assert step(601.0 + LEADERLESS_S, True) == Stop("no leader was elected")
+    assert step(599.0 + LEADERLESS_S * stretch, True) is None
+    assert step(601.0 + LEADERLESS_S * stretch, True) == Stop("no leader was elected")
 
 
 def test_a_later_term_beats_a_longer_log() -> None:
