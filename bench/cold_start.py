@@ -5,6 +5,7 @@
     python bench/cold_start.py --size 9GB --files 1 --holders 1 --dir /var/tmp --until listed
     python bench/cold_start.py --size 6GB --replicas 3 --gbit 25 --holders 1 --values bf16
     python bench/cold_start.py --size 9GB --holders 1 --neighbours 32
+    python bench/cold_start.py --size 6GB --replicas 3 --gbit 5 --flow-gbit 0.25
 
 The bare copy moves the same bytes to as many folders over loopback, with no protocol, hash or encryption.
 Where the start is timed beyond the pin, the bare copy is also synced. It runs on a checkout of 0.3.0 too.
@@ -34,6 +35,14 @@ GPUS = 8
 LANES = 8
 VERSION = "cold:1"
 LIMIT_S = 120
+CAP_EVERY_CONNECTION = """
+import socket
+def listen(self, *backlog, listen=socket.socket.listen):
+    if self.family != socket.AF_UNIX:
+        self.setsockopt(socket.SOL_SOCKET, 47, {})  # SO_MAX_PACING_RATE, which accepted sockets inherit.
+    listen(self, *backlog)
+socket.socket.listen = listen
+"""
 forking = multiprocessing.get_context("fork")
 
 
@@ -148,6 +157,11 @@ def measure(folder: Path, options: argparse.Namespace) -> dict[str, float]:
     paths = write_model(folder / "source", options)
     link = round(options.gbit * 125e6) or None
     cluster, count = LocalCluster(folder), options.holders + options.replicas
+    if options.flow_gbit:
+        (folder / "sitecustomize.py").write_text(
+            CAP_EVERY_CONNECTION.format(round(options.flow_gbit * 125e6))
+        )
+        os.environ["PYTHONPATH"] = str(folder)
     cluster.up(machines=count, racks=1, gpus=GPUS, disk_bytes=2 * options.size, link_bytes_per_s=link)
     names, processes = [node.name for node in cluster.nodes("agent")], cluster.processes()
     agents = [psutil.Process(processes.own(name).pid) for name in names]
@@ -200,6 +214,7 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--holders", type=int, default=0, help="with none, it comes from the origin")
     parser.add_argument("--gbit", type=float, default=0, help="each link's rate; by default there is no cap")
+    parser.add_argument("--flow-gbit", type=float, default=0, help="the kernel caps each connection at this")
     parser.add_argument("--values", choices=["random", "bf16", "f32", "fp8"], default="random")
     parser.add_argument("--until", choices=["pin", "read", "listed"], default="pin", help="listed is synced")
     parser.add_argument("--neighbours", type=int, default=0, help="busy processes beside the agents")
