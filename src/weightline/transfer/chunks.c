@@ -109,7 +109,7 @@ int64_t chunks_store(Run *run, const uint8_t *hashes, Hasher *hash_any_size, con
         }
         int64_t began_ns = pump_clock_ns(CLOCK_MONOTONIC);
         if (!flow) break;
-        pump_receive(flow, began_ns < deadline_ns ? (deadline_ns - began_ns) / 1000000 : 0);
+        pump_receive(flow, began_ns < deadline_ns ? (deadline_ns - began_ns) / 1000000 : 0, run->chunks ? run->wire_bytes / run->chunks : 0);
         run->waited_ns += pump_clock_ns(CLOCK_MONOTONIC) - began_ns;
         if (!flow->end || flow->bytes[0] != KIND_PIECE || pump_body_bytes(flow) > next_chunk_bytes(run)) break;
         flow->end = flow->done = 0;

@@ -14,7 +14,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 _SOURCES = (".c", ".h", ".zig")
 _ARGUMENTS = {
-    "pump_receive": [c_void_p, c_int64],
+    "pump_receive": [c_void_p, c_int64, c_int64],
     "pump_send": [c_void_p, c_int64],
     "pump_queue": [c_void_p, c_int64, c_int64, c_float],
     "pump_can_seal": [],

@@ -84,7 +84,7 @@ static int64_t frame_end(const Flow *flow) {
     return HEADER_BYTES + (flow->done < HEADER_BYTES ? 0 : pump_body_bytes(flow) + flow->tag_bytes);
 }
 
-static int64_t receive_bytes(Flow *flow, int64_t wait_ms) {
+static int64_t receive_bytes(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     int64_t deadline_ms = now_ms() + wait_ms, end;
     while (flow->done < (end = frame_end(flow)) && end <= flow->capacity) {
         ssize_t got = recv(flow->socket, flow->bytes + flow->done, end - flow->done, 0);
@@ -95,18 +95,18 @@ static int64_t receive_bytes(Flow *flow, int64_t wait_ms) {
         if (got == 0) return -ECONNRESET;
         if (errno != EAGAIN) return -errno;
         if (now_ms() >= deadline_ms) return 0;
-        int batch = least(end - flow->done, BATCH_BYTES);
-        if (flow->done && !wait_for_bytes(flow->socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
+        int batch = expected_bytes ? flow->done ? end - flow->done : expected_bytes : least(end - flow->done, BATCH_BYTES);
+        if (batch > HEADER_BYTES && !wait_for_bytes(flow->socket, batch, least(now_ms() + BATCH_MS, deadline_ms))) continue;
         int error = wait_for_bytes(flow->socket, 1, deadline_ms);
         if (error && error != -ETIMEDOUT) return error;
     }
     return 0;
 }
 
-int64_t pump_receive(Flow *flow, int64_t wait_ms) {
+int64_t pump_receive(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     if (flow->error || flow->end) return flow->error;
     int64_t before = flow->done;
-    flow->error = flow->move ? flow->move(wait_ms) : receive_bytes(flow, wait_ms);
+    flow->error = flow->move ? flow->move(wait_ms) : receive_bytes(flow, wait_ms, expected_bytes);
     flow->total_bytes += flow->done - before;
     if (flow->error || flow->done < frame_end(flow)) return flow->error;
     if (flow->tag_bytes && !cipher_open(flow->key, flow->frames++, flow->bytes, HEADER_BYTES, pump_body_bytes(flow)))

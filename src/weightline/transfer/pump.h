@@ -24,7 +24,8 @@ typedef struct Flow {
 
 // Reads the rest of a frame and opens it. Leaves it unfinished after `wait_ms`, or if it does not fit.
 // The caller sets `end` and `done` to 0 once it has used the frame.
-int64_t pump_receive(Flow *flow, int64_t wait_ms);
+// If about `expected_bytes` are known to be on their way, it sleeps until all of them have come.
+int64_t pump_receive(Flow *flow, int64_t wait_ms, int64_t expected_bytes);
 
 // What the header of that frame says.
 int64_t pump_body_bytes(const Flow *flow);

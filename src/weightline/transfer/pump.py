@@ -52,7 +52,7 @@ class Flow(ctypes.Structure):
             self.bytes, self.capacity = self._room.address + _LEAD_BYTES, len(self.buffer)
 
     def receive(self, wait_s: float) -> None:
-        self._check(library().pump_receive(self.address, math.ceil(wait_s * 1000)))
+        self._check(library().pump_receive(self.address, math.ceil(wait_s * 1000), 0))
 
     def queue(self, frame: Frame) -> None:
         self.make_room(size := len(frame.body))
