@@ -60,7 +60,19 @@ a repeat from passing for a sign of life. In seed 12 `asyncio.wait_for` swallowe
 | `pod-events`: the driver writes no events | 10 `silent_pod` |
 | `pod-release`: Unpublish ends no pin | `no_convergence` |
 
+## A second reading, for 0.5.0
+
+The three changes that were made to the suite after its first runs were read again, apart from whoever made them. None loosens a check: recording an event once removes
+signs of life, the second only cancels a Pod again, and an empty folder is judged as wrong bytes. But one excuse was too wide. A Pod on a node that had lost its pin files could go without a start for the rest of its life.
+It must now have one within 20 s, unless its driver restarted too ([why](kubernetes-credentials.md#two-limits-that-were-faults)). These runs used that check, and gate controllers with only the gate token, on a host overbooked three to eight times.
+
+| Seed | Options | Faults | Pods, and those mounted | Reads, and those after Unpublish | Longest silence | Violations |
+|---|---|---|---|---|---|---|
+| 3101 | 240 s, `--disasters` | 139 | 1,520, 734 | 6,295, 2,069 | 5.0 s | 0 |
+| 3202 | 240 s, `--link 2MB/s` | 141 | 1,332, 669 | 5,113, 1,563 | 5.2 s | 0 |
+| 3303 | 120 s of lost pin files, full disks, crashes and restores | 81 | 857, 497 | 3,333, 1,166 | 4.7 s | 0 |
+
 ## Not covered
 
-Cuts between Kubernetes' own parts, changes to `allowedVersions`, `retire`, `purge` or a deleted Node under load, slow links and real power loss (`--hosts`), rot that moves no
+Enrolment by request, cuts between Kubernetes' own parts, changes to `allowedVersions`, `retire`, `purge` or a deleted Node under load, slow links and real power loss (`--hosts`), rot that moves no
 time stamp, and files large enough to be pinned before their write-back. The stand-ins share the driver's message definitions, which only the real kubelet's tests check.
