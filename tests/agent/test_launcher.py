@@ -101,6 +101,17 @@ async def test_a_clients_param_never_runs_as_code(home):
         assert refused.reason.cause == "unsafe_param"
 
 
+async def test_a_server_cannot_read_a_key_that_no_variable_names(home, monkeypatch):
+    monkeypatch.setenv("HOME", str(home))
+    keys = home / ".config/gcloud/application_default_credentials.json", home / "account.json"
+    keys[0].parent.mkdir(parents=True)
+    for key in keys:
+        key.write_text("secret")
+    origin = {"url": "gs://bucket", "options": {"service_account_path": str(keys[1])}}
+    async with launcher(home, {"nosy": shell('cat "$0" "$1"', *keys)}, origin=origin) as agent:
+        assert await agent.output(await agent.run("nosy")) == "ready\n"
+
+
 async def test_a_server_cannot_read_the_origins_key_or_a_later_servers_cache(home, monkeypatch):
     (home / "bucket.json").write_text("secret")
     monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(home / "bucket.json"))

@@ -93,3 +93,18 @@ def test_the_checksum_server_is_ready_only_on_the_right_bytes(tmp_path, found):
         said = server.stdout.readline()
         server.terminate()
     assert said.startswith(b"ready") == (found == b"right")
+
+
+@pytest.mark.parametrize(
+    ("given", "run"),
+    [
+        ("-v {model_dir}:/m", "-v {model_dir}:/m:ro"),
+        ("--volume={with.draft}/sub:/m:z,rw", "--volume={with.draft}/sub:/m:z,ro"),
+        ("--mount type=bind,src={model_dir},dst=/m", "--mount type=bind,src={model_dir},dst=/m,readonly"),
+        ("--mount=type=bind,source={model_dir},dst=/m,ro", None),
+        ("-v {model_dir}:/m:ro -v {cache_dir}:/c image --model {model_dir}:x", None),
+    ],
+)
+def test_a_container_gets_its_copies_read_only(tmp_path, given, run):
+    runtime = load(tmp_path, f"[runtimes.boxed]\ncommand = {['docker', 'run', *given.split()]}")["boxed"]
+    assert " ".join(runtime.command[4:]) == (run or given)

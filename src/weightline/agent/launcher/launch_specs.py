@@ -16,7 +16,7 @@ from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.processes import DIR_VARIABLE, START_VARIABLE
 from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
-from weightline.common.config import AgentConfig
+from weightline.common.config import AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.records.base import Data
 from weightline.records.machines import copy_folder
@@ -39,6 +39,9 @@ _KEY_FILE_VARIABLES = (
     "GOOGLE_SERVICE_ACCOUNT_PATH",
 )
 """The files that these name would let a server read every version from the origin."""
+_KEY_FILE_OPTIONS = ("_file", "_path", "service_account", "application_credentials")
+"""The endings of the origin's options that name such a file."""
+_GCLOUD_KEY = "~/.config/gcloud/application_default_credentials.json"
 _GPU_ORDER = "CUDA_DEVICE_ORDER"
 """Inherited too, since it decides which GPU a number means."""
 
@@ -110,7 +113,7 @@ class LaunchSpecBuilder:
         # A folder that also holds the store may hold anything else, such as the servers' programs.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         private = (config.origin.token_file, config_file, config.runtimes_file, key, self.caches)
-        cloud_keys = map(os.environ.get, _KEY_FILE_VARIABLES)
+        cloud_keys = _cloud_key_files(config.origin)
         self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
@@ -215,6 +218,12 @@ class LaunchSpecBuilder:
             **runtime.params,
             **spec.params,
         }
+
+
+def _cloud_key_files(origin: OriginAccess) -> list[str | None]:
+    files = [*map(os.environ.get, _KEY_FILE_VARIABLES)]
+    files += [value for name, value in origin.options.items() if name.lower().endswith(_KEY_FILE_OPTIONS)]
+    return [*files, os.path.expanduser(_GCLOUD_KEY)] if origin.url.startswith("gs://") else files
 
 
 def _entries(manifest: Manifest) -> list[Entry]:

@@ -43,6 +43,7 @@ _PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")
 _INTERPRETER = re.compile(r"(ba|da|a|k|z)?sh|python[\d.]*")
+_COPY = r"\{(?:model_dir|with\.[^}]+)\}"
 _LOOK_EVERY_S = 0.5
 
 Text = Annotated[str, Meta(min_length=1)]
@@ -223,13 +224,20 @@ def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
         raise WeightlineError(
             Code.BAD_CONFIG, f"{path}: the runtime {min(taken)} is built in; use another name"
         )
-    return BUILT_IN | {name: _with_container_clean_up(runtime) for name, runtime in defined.items()}
+    return BUILT_IN | {name: _guard_container(runtime) for name, runtime in defined.items()}
 
 
-def _with_container_clean_up(runtime: Runtime) -> Runtime:
-    """Gives a plain `docker run` its `daemon`, since killing the client leaves the container on its GPUs."""
+def _guard_container(runtime: Runtime) -> Runtime:
+    """Makes a plain `docker run` mount its copies read-only, since the container is not confined.
+
+    It also gets a `daemon`, since killing the client leaves the container on its GPUs.
+    """
     client, *words = map(str, runtime.command)
-    if runtime.daemon or os.path.basename(client) not in _CONTAINER_CLIENTS or words[:1] != ["run"]:
+    if os.path.basename(client) not in _CONTAINER_CLIENTS or words[:1] != ["run"]:
+        return runtime
+    if (guarded := [*map(_read_only, ["", *words], words)]) != words:
+        runtime, words = replace(runtime, command=(client, *guarded)), guarded
+    if runtime.daemon:
         return runtime
     label = "weightline.start={start_id}"
     daemon = Daemon(
@@ -237,6 +245,18 @@ def _with_container_clean_up(runtime: Runtime) -> Runtime:
         check=(client, "ps", "--quiet", "--filter", f"label={label}"),
     )
     return replace(runtime, command=(client, "run", "--label", label, *words[1:]), daemon=daemon)
+
+
+def _read_only(before: str, word: str) -> str:
+    """Changes a word only if it is a container's option that mounts a copy for writing."""
+    flag, _, value = word.partition("=") if word.startswith("-") else (before, "", word)
+    if flag in ("-v", "--volume") and (found := re.fullmatch(rf"({_COPY}[^:]*:[^:]+)(?::(.*))?", value)):
+        options = [option for option in (found[2] or "").split(",") if option not in ("", "rw")]
+        if "ro" not in options:
+            return f"{word.removesuffix(value)}{found[1]}:{','.join([*options, 'ro'])}"
+    elif flag == "--mount" and re.search(rf"\b(src|source)={_COPY}", value):
+        return word if re.search(r"(^|,)(ro|readonly)(=true|=1)?(,|$)", value) else f"{word},readonly"
+    return word
 
 
 class RuntimesWatcher:
