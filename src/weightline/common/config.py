@@ -89,7 +89,7 @@ class ControllerConfig(Config, kw_only=True):
     warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
     gate_file: FilePath | None = None
-    """Only a local cluster sets and reads this (lab/node.py)."""
+    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
     local: bool = False
     """Made by `weightline up`."""
 
@@ -143,7 +143,7 @@ class AgentConfig(Config, kw_only=True):
     rack_bytes_per_s: Size | None = None
     metrics_address: Address | None = None
     gate_file: FilePath | None = None
-    """Only a local cluster sets and reads this (lab/node.py)."""
+    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
     disk_fill: Annotated[float, Meta(gt=0, le=1)] | None = None
     """The store shrinks to keep its file system within this share of its size, others' files included."""
     pods_socket: FilePath | None = None
@@ -171,7 +171,7 @@ class OriginConfig(Config, kw_only=True):
     far: bool = False
     """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None
-    """Only a local cluster sets and reads this (lab/node.py)."""
+    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
     credentials: FilePath | None = None
     """With it the origin serves HTTPS."""
 

@@ -76,7 +76,10 @@ class Pods:
         return self._starts.attempt(claimed, Assignment(machine.name, (), fetch, why))
 
     def describe(self, command: DescribeNodes) -> None:
-        """Passes over machines that have gone, or are not Kubernetes nodes."""
+        """Records what the gate controller says of Nodes and of groups of Pods.
+
+        It ignores machines that have gone, or are not Kubernetes nodes.
+        """
         self._require_upgrade()
         for group in command.groups:
             self._cache.write(group)

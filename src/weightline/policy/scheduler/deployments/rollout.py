@@ -120,7 +120,8 @@ class Rollout:
         if len(census.current) > keep:
             census.current = sorted(census.current_by_worth(), key=lambda start: not census.is_spared(start))
             if keep and census.condition(census.current[keep - 1]) is Condition.UNREACHABLE:
-                # The choice is among replicas of unknown health, so it waits for the reports that are due.
+                # Even the last one to be kept is of unknown health, so a better one may be among the rest.
+                # None is stopped whose machine has yet to report to this scheduler.
                 keep = max(
                     [keep, *(i + 1 for i, start in enumerate(census.current) if census.is_awaited(start))]
                 )
