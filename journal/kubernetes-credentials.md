@@ -24,6 +24,7 @@ so forgetting a node revoked nothing that its host could not get back, and on th
 
 The request carries only the key. The certificate comes from the controllers, by the call that renews one, so no second signing path exists.
 The price is that the gate token can enrol a key, and so read weights. It is in two Pods where the join token was on every node, and such a key can register only as a Kubernetes node, so it is never given a server's parameters.
+At first the gate controller sent the credential's id, which every certificate shows. Its token could then enrol any machine's id under a free name and forget that name, which revoked the machine. Now it passes the request on, and the controller works the id out.
 A node that has lost its key now needs no operator, because the gate controller knows that the new request comes from the same Node.
 
 ## Two limits that were faults

@@ -24,6 +24,7 @@ from weightline.client import Client, ClusterFile, State, WeightlineError
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT, owner_of, spec_of
 from weightline.lab.cluster import LocalCluster
+from weightline.net.pki.authority import create_key, signing_request
 from weightline.protocol import volumes
 from weightline.records.views import StartView
 
@@ -306,19 +307,21 @@ def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scen
     eventually(lambda: len(scene.kube.get(Node, "m0").spec.taints) == 1)
 
 
-def test_the_gates_token_cannot_remove_or_replace_a_machine_that_answers(scene: Scene) -> None:
-    cluster_file = scene.cluster.layout.cluster_file
+def test_the_gates_token_cannot_remove_or_replace_a_machine_that_answers(
+    scene: Scene, tmp_path: Path
+) -> None:
+    cluster_file, key = scene.cluster.layout.cluster_file, create_key(tmp_path / "key.pem")
     with Client(ClusterFile.load(cluster_file).api, gate_token(cluster_file)) as client:
         calls = KubernetesCalls(client)
         with pytest.raises(WeightlineError, match="m0 still answers"):
             calls.forget("m0")
         with pytest.raises(WeightlineError, match="another machine is enrolled as m0"):
-            calls.enrol("m0", "0" * 32)
+            calls.enrol("m0", signing_request("m0", key))
         # A key that no Node accounts for is revoked, although no agent ever came with it.
-        calls.enrol("absent", "0" * 32)
+        calls.enrol("absent", signing_request("absent", key))
         eventually(lambda: not calls.read().unregistered)
         with pytest.raises(WeightlineError, match="absent was forgotten"):
-            calls.enrol("absent", "0" * 32)
+            calls.enrol("absent", signing_request("absent", key))
 
 
 def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene: Scene) -> None:

@@ -6,9 +6,13 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters import eventually, publish, run_replicas, weightline_json
+from tests.support.gates import gate_token
 from tests.support.origin import may_read
-from weightline.client import ClusterFile
+from weightline.client import Client, ClusterFile, WeightlineError
+from weightline.client.kubernetes import KubernetesCalls
+from weightline.common.config import OriginConfig, load
 from weightline.controller.origin_tokens import OriginTokens
+from weightline.net.pki.authority import credential_of, load_key, signing_request
 from weightline.origin.machine_tokens import machine_token
 from weightline.records.machines import Enrolment
 
@@ -54,6 +58,38 @@ async def test_an_origin_of_an_older_release_is_still_read_until_it_is_upgraded(
         assert "upgrade it" in tokens.notices()[0]
     assert await tokens.token_for("c1") != Path(origin.config.read_token_file).read_text()
     assert not tokens.notices()
+
+
+async def test_a_standing_token_that_no_older_origin_took_is_never_handed_out(origin, tokens, monkeypatch):
+    with monkeypatch.context() as older:
+        older.setattr("weightline.origin.server.credential_in", lambda *_: None)
+        await tokens.token_for("c1")
+
+    async def is_away(token: str) -> bool:
+        raise TimeoutError
+
+    Path(origin.config.read_token_file).write_text("the-next-standing-token\n")
+    monkeypatch.setattr(tokens, "_is_accepted", is_away)
+    assert await tokens.token_for("c1") == machine_token("the-next-standing-token", "c1")
+
+
+def test_the_gates_token_cannot_revoke_a_machine_by_enrolling_its_key_under_another_name(up):
+    cluster = up(machines=1)
+    token = next(cluster.layout.root.glob("**/m0/origin-read.token")).read_text().strip()
+    key = load_key(next(cluster.layout.root.glob("**/m0/**/key.pem")))
+    file = ClusterFile.load(cluster.layout.cluster_file)
+    with Client(file.api, gate_token(cluster.layout.cluster_file)) as gate:
+        with pytest.raises(WeightlineError, match=r"signing_request|credential"):
+            gate.call("PUT", "/v1/kubernetes/nodes/free/key", dict, {"credential": token.split(".")[1]})
+        calls = KubernetesCalls(gate)
+        with pytest.raises(WeightlineError, match="not for the name free"):
+            calls.enrol("free", signing_request("m0", key))
+        calls.enrol("free", signing_request("free", key))
+        calls.forget("free")
+    standing = Path(load(cluster.layout.config("origin"), OriginConfig).read_token_file).read_text().strip()
+    revoked = machine_token(standing, credential_of("free", key.public_key()))
+    eventually(lambda: not asyncio.run(may_read(file.origin, revoked)))
+    assert asyncio.run(may_read(file.origin, token))
 
 
 def test_a_machine_forgotten_while_the_origin_is_down_is_refused_once_it_is_back(up):

@@ -39,9 +39,9 @@ class KubernetesCalls:
         body = pods.PodLookupBody(tuple(ids), tuple(uids))
         return self._client.call("POST", "/v1/kubernetes/lookups", PodStarts, body)
 
-    def enrol(self, machine: str, credential: str) -> None:
+    def enrol(self, machine: str, signing_request: str) -> None:
         path = f"/v1/kubernetes/nodes/{quote(machine, safe='')}/key"
-        self._client.call("PUT", path, pods.KeyBody, pods.KeyBody(credential))
+        self._client.call("PUT", path, pods.KeyBody, pods.KeyBody(signing_request))
 
     def forget(self, machine: str) -> None:
         self._client.call("DELETE", f"/v1/kubernetes/nodes/{quote(machine, safe='')}", pods.Described)

@@ -31,6 +31,8 @@ class OriginTokens:
         self._problem = ""
         self._origin_is_old: bool | None = None
         """Whether it takes only standing tokens, as releases before 0.5.0 do. None until it has answered."""
+        self._taken_by_old: str | None = None
+        """The only standing token that is handed out: the last that such an origin was seen to take."""
         self._shared_look = SharedCalls(self._look_at_origin)
 
     async def token_for(self, credential: str) -> str | None:
@@ -39,7 +41,7 @@ class OriginTokens:
         standing = Path(self._access.token_file).read_text().strip().partition("\n")[0].strip()
         if self._origin_is_old is not False:
             await self._shared_look(standing)
-        return standing if self._origin_is_old else machine_token(standing, credential)
+        return standing if standing == self._taken_by_old else machine_token(standing, credential)
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
@@ -80,6 +82,7 @@ class OriginTokens:
             async with asyncio.timeout(ASK_S):
                 if await self._is_accepted(standing):
                     self._origin_is_old = not await self._is_accepted(machine_token(standing, "probe"))
+                    self._taken_by_old = standing if self._origin_is_old else None
 
     async def _is_accepted(self, token: str) -> bool:
         assert self._access is not None

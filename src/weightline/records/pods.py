@@ -73,8 +73,8 @@ class AccessBody(Body):
 
 
 class KeyBody(Body):
-    credential: Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
-    """The digest of a machine's name and public key."""
+    signing_request: str
+    """In PEM, for the machine's name, and signed by its key."""
 
 
 class NodesBody(Body):

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
+from weightline.net.pki.authority import credential_of, read_signing_request
 from weightline.policy.scheduler.pods import is_steered
 from weightline.records import pods
 from weightline.records.commands import (
@@ -77,7 +78,11 @@ async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pod
 async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -> pods.KeyBody:
     """Let a key enrol under a free name, as a machine that serves Pods and takes no other starts."""
     check_name("machine", name)
-    await _submit(api, EnrolMachine(name, body.credential, for_pods=True), key)
+    # The caller does not choose the credential, or it could enrol another machine's and then revoke it.
+    asked_name, public_key = read_signing_request(body.signing_request)
+    if asked_name != name:
+        raise WeightlineError(Code.BAD_REQUEST, f"`signing_request` is not for the name {name}")
+    await _submit(api, EnrolMachine(name, credential_of(name, public_key), for_pods=True), key)
     return body
 
 

@@ -17,7 +17,7 @@ from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.node import SIGNER, machine_name
-from weightline.net.pki.authority import credential_of, read_signing_request
+from weightline.net.pki.authority import read_signing_request
 from weightline.records.reasons import Code, WeightlineError
 
 NODE_NAME = "authentication.kubernetes.io/node-name"
@@ -100,22 +100,23 @@ class Enrolment:
         if not is_newest:
             return f"node {node} has sent a newer request"
         try:
-            name, key = read_signing_request(base64.b64decode(request.spec.request).decode(errors="replace"))
+            pem = base64.b64decode(request.spec.request).decode(errors="replace")
+            name, _ = read_signing_request(pem)
             if name != machine_name(node):
                 return f"node {node} may enrol only as {machine_name(node)}"
             if name not in self._cluster.nodes:
                 return f"there is no Node {node}"
-            await asyncio.to_thread(self._take_name, name, credential_of(name, key))
+            await asyncio.to_thread(self._take_name, name, pem)
         except WeightlineError as error:
             if error.reason.code not in _FINAL:
                 raise
             return str(error)
         return None
 
-    def _take_name(self, name: str, credential: str) -> None:
+    def _take_name(self, name: str, signing_request: str) -> None:
         """A node that has lost its key, or a new Node of an old name, replaces the silent machine."""
         try:
-            self._calls.enrol(name, credential)
+            self._calls.enrol(name, signing_request)
         except WeightlineError as error:
             if error.reason.code is not Code.NAME_IN_USE:
                 raise
@@ -123,7 +124,7 @@ class Enrolment:
                 self._calls.forget(name)
             except WeightlineError as refusal:
                 raise (error if refusal.reason.code is Code.UNKNOWN_MACHINE else refusal) from None
-            self._calls.enrol(name, credential)
+            self._calls.enrol(name, signing_request)
 
 
 def _age(request: Request) -> tuple[object, bool]:
