@@ -33,6 +33,7 @@ PLAN_WAIT_S = (3.0, 6.0)
 """With no plan: longer than a failover, and spread so that the origin sees no spike."""
 REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
+OBSERVED_FOR_S = 0.03
 LAGGING_S = 0.5
 MAX_UNREACHABLE = 8
 """So many are reported, which keeps a report small."""
@@ -59,6 +60,7 @@ class Fetch:
         self._copy = ArrivingCopy(manifest, targets, context.served, self._write_back, self._explain)
         self._wanted_bytes = sum(file.entry.bytes for file in self._copy.files.values())
         self._fetchers: list[StripeFetcher] = []
+        self._observed = 0.0, Observed()
         self._stop_fetchers = threading.Event()
         self._stop = threading.Event()
         self._ended = asyncio.Event()
@@ -209,7 +211,13 @@ class Fetch:
             self._write_back.stop()
 
     def _observe(self, now: float) -> Observed:
-        """From the stripes' threads."""
+        """From the stripes' threads. They share a recent answer, or its cost would grow as their square."""
+        observed_at, observed = self._observed
+        if now > observed_at + OBSERVED_FOR_S or len(observed.stripes) != len(self._fetchers):
+            self._observed = now, (observed := self._look_around(now))
+        return observed
+
+    def _look_around(self, now: float) -> Observed:
         machines = [fetcher.machine for fetcher in self._fetchers]
         rates = [machine.meter.read(now) for machine in machines if machine.reading != ORIGIN]
         plain_bytes_per_s = sum(each.plain_bytes_per_s for each in rates)
