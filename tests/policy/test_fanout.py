@@ -348,11 +348,13 @@ def test_spare_machines_read_the_origin(stripes: int) -> None:
 
 @pytest.mark.parametrize("racks", [1, 4])
 @pytest.mark.parametrize("holders", [0, 1])
-def test_a_large_version_has_eight_stripes_and_shares_the_work(racks: int, holders: int) -> None:
-    world = World(racks, version_of(9 * 10**9, files=8), stripes=8)
+def test_a_large_version_has_stripes_for_capped_connections_and_shares_the_work(
+    racks: int, holders: int
+) -> None:
+    world = World(racks, version_of(9 * 10**9, files=8), stripes=24)
     world.add(holders, holders=True)
     everyone = world.add(3)
-    assert {plan.stripes for plan in world.plan().values()} == {8}
+    assert {plan.stripes for plan in world.plan().values()} == {24}
     assert world.check() <= 3
     sent = Counter(parent for parent, _ in world.edges())
     assert sum(sent[name] for name in everyone) == 16 and max(sent[name] for name in everyone) <= 6

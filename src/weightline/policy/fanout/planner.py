@@ -12,9 +12,8 @@ from weightline.records.versions import Version
 FEEDS_A_STEP = 2_000
 """A feed is one stripe of one receiver. This many take some tens of milliseconds."""
 LARGE_BYTES = 4 * 1024**3
-WIDE_STRIPES = 8
-"""More would fill a link on which each connection is capped, as on EC2. But their threads queue for the GIL:
-with 24, a start took nearly twice as long (journal/relay.md)."""
+WIDE_STRIPES = 24
+"""Enough to fill a link on which each connection is capped at a twentieth, as on EC2."""
 MAX_FEEDS = 12_000
 """Reports and plans grow with a burst's feeds, so a very large one has fewer stripes."""
 
