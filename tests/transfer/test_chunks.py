@@ -110,6 +110,19 @@ def test_a_frame_that_was_changed_in_a_run_fails_every_later_call(target, flows)
             far.receive(1)
 
 
+def test_any_failure_of_what_moves_the_bytes_is_raised_and_no_frame_counts_as_sent(flows) -> None:
+    def run_out_of_memory(flow: Flow, wait_s: float) -> None:
+        raise MemoryError
+
+    near, far = flows
+    near.queue(Frame(Kind.PIECE, b"weights"))
+    for flow, call in ((near, near.send), (far, far.receive)):
+        flow.move_with(run_out_of_memory)
+        with pytest.raises(MemoryError):
+            call(1)
+    assert near.end and not far.end
+
+
 def test_the_files_errors_are_raised(tmp_path, flows) -> None:
     data = bytes(2 * CHUNK)
     (tmp_path / "short").write_bytes(data[:-1])

@@ -18,7 +18,7 @@ _LEAD_BYTES = 64 - HEADER.size
 
 
 class Flow(ctypes.Structure):
-    """pump.h describes the fields. Every failure is an OSError."""
+    """pump.h describes the fields. Every failure of the connection is an OSError."""
 
     _fields_ = [*((name, ctypes.c_int64) for name in _INTEGERS.split()), ("key", ctypes.c_ubyte * KEY_BYTES)]
     tag_bytes: int
@@ -33,7 +33,7 @@ class Flow(ctypes.Structure):
         self.buffer = memoryview(b"")
         self._room = Room()
         self._move: object = None
-        self._failure: OSError | None = None
+        self._failure: BaseException | None = None
 
     def seal_with(self, key: bytes) -> None:
         self.key[:], self.tag_bytes = key, TAG_BYTES
@@ -70,7 +70,7 @@ class Flow(ctypes.Structure):
             move(self, wait_ms / 1000)
         except TimeoutError:
             return -errno.ETIMEDOUT
-        except OSError as error:
+        except BaseException as error:  # ctypes would drop it, and give C an undefined result.
             self._failure = error
             return -errno.EPROTO
         return 0
