@@ -143,6 +143,18 @@ def test_damaged_streams_under_the_sanitizers(tmp_path) -> None:
     assert whole > 100 and cut_off > 200
 
 
+def test_a_chunk_that_could_not_be_written_is_not_blamed_on_the_next(target, flows) -> None:
+    data, (near, far) = Random(4).randbytes(2 * CHUNK), flows
+    near.queue(Frame(Kind.PIECE, data[:CHUNK]))
+    near.queue(Frame(Kind.PIECE, data[CHUNK:]))
+    near.send(5)
+    run, hashes = run_of(data), hash_chunks(data, CHUNK)
+    with open("/dev/full", "wb") as full, pytest.raises(OSError):
+        run.store(full.fileno(), hashes, [], far)
+    run.store(target, hashes, [], far)
+    assert (run.chunks, run.is_wrong) == (0, False)
+
+
 def test_frames_are_sealed_as_libsodium_seals_them(flows) -> None:
     """Its `crypto_aead_aegis128l_encrypt` gave these, with the header as associated data, for nonces 0, 1."""
     for _ in range(2):

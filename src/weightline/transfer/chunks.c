@@ -115,6 +115,7 @@ int64_t chunks_store(Run *run, const uint8_t *hashes, Hasher *hash_any_size, con
         flow->end = flow->done = 0;
         run->starved_s += pump_starved_s(flow);
         error = store_next(run, (Span){flow->bytes + HEADER_BYTES, pump_body_bytes(flow)}, hashes, hash_any_size);
+        if (error) flow->error = error;  // That frame is gone, so the next would be taken for it.
     }
     run->thread_ns = pump_clock_ns(CLOCK_THREAD_CPUTIME_ID);
     return error;
