@@ -29,6 +29,7 @@ from bench.memory import touch_free_memory
 from tests.support.seaweed import s3_server
 from weightline.client import Client, ClusterFile
 from weightline.lab.cluster import LocalCluster
+from weightline.lab.scratch import scratch_folder
 from weightline.origin.tasks import in_parallel
 from weightline.records.views import VersionView
 
@@ -138,12 +139,10 @@ def main() -> None:
     parser.add_argument("--bucket", action="store_true")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--at-once", type=int, default=1)
-    parser.add_argument("--scratch")
+    parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()))
     arguments = parser.parse_args()
     with ExitStack() as stack:
-        scratch = Path(
-            stack.enter_context(tempfile.TemporaryDirectory(prefix="publish-", dir=arguments.scratch))
-        )
+        scratch = stack.enter_context(scratch_folder(arguments.scratch))
         bucket = None
         if arguments.bucket:
             (scratch / "s3").mkdir()
