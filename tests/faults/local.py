@@ -10,6 +10,7 @@ import mmap
 import os
 import re
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -166,6 +167,17 @@ def flip_byte(path: Path, offset: int, quietly: bool) -> str:
             os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
         # Not through the mapping, which would allocate the holes of a file that is being fetched.
         return hashlib.sha256(file.read()).hexdigest()
+
+
+def copies_with(disk: Path, inode: int) -> list[str]:
+    """The versions that have this file. Staging comes first, since a folder may move on meanwhile."""
+    found = set()
+    for top in (disk / "staging", disk / "copies"):
+        for path in (Path(parent, name) for parent, _, names in os.walk(top) for name in names):
+            with suppress(FileNotFoundError):
+                if path.stat().st_ino == inode:
+                    found.add(path.relative_to(top).parts[0].replace("@", ":"))
+    return sorted(found)
 
 
 def hash_folder(folder: Path) -> dict[str, str]:

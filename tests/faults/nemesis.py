@@ -17,7 +17,7 @@ from tests.faults import clones, floods, origin_damage, procedures
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
-from tests.faults.local import ROOMY, SLOW_KINDS, Local, flip_byte
+from tests.faults.local import ROOMY, SLOW_KINDS, Local, copies_with, flip_byte
 from tests.faults.scenario import all_controllers_vote
 from tests.faults.slowness import Slowness
 
@@ -333,9 +333,10 @@ class Lane:
 
     async def _plant(self, how: str, node: str, path: Path, share: float) -> None:
         with contextlib.suppress(FileNotFoundError, ValueError, IndexError):  # It is evicted, or still empty.
-            offset = int(path.stat().st_size * share)
-            digest = await asyncio.to_thread(flip_byte, path, offset, quietly=how == "lie")
-            self.load.caller.recorder.note("damage", how=how, machine=node, digest=digest[:16])
+            status = path.stat()
+            digest = await asyncio.to_thread(flip_byte, path, int(status.st_size * share), how == "lie")
+            copies = copies_with(self.local.disks[node], status.st_ino)
+            self.load.caller.recorder.note("damage", how=how, machine=node, digest=digest[:16], copies=copies)
 
     async def _break(self, action: str, undo: str, *nodes: str) -> None:
         with self._noted(action, *nodes) as facts:

@@ -128,6 +128,7 @@ FAILED = event(139, start("failed", reason={"code": "machine_restarted"}))
 RETIRED = call(50, "POST /v1/versions/v:1/retire", reply={"version": "v:1"})
 UNADOPTED = {"kind": "adoption", "at": 137, "wanted": ["s"], "adopted": []}
 LOST = event(139, start("lost", reason={"code": "machine_dead"}))
+PRIVATE_READ = server(136, "read", files={"a": "1" * 16}, private=True)
 UNPINNED = call(135, "GET /v1/copies", {"machine": "m0", "pins": []})
 CLUSTER = {"controllers": [{"name": f"c{index}", "state": "voting"} for index in range(3)]}
 NO_WRITES = [
@@ -216,6 +217,7 @@ BROKEN = [
     ("launch_without_placement", [call(131, LIVE, start("queued"))]),
     ("running_without_server", [call(120, LIVE, start("running"))]),
     ("running_unpinned", [UNPINNED]),
+    ("running_unpinned", [UNPINNED, damage(133, "flip", "m0") | {"copies": ["v:2"]}, PRIVATE_READ]),
     ("running_unpinned", [UNPINNED, fault(133, 134, "flip"), server(136, "read", files={"a": "1" * 16})]),
     ("pinned_copy_changed", [BAD_READ, damage(130.2, "flip", "m0")]),
     ("freed_while_alive", [server(150, "read", files={"a": "1" * 16})]),
@@ -284,6 +286,7 @@ SOUND = [
     [error(20, LIVE, 503, "catalog_unavailable", sent=9), fault(10, 12, "pause", "c0")],
     [*NO_WRITES, fault(9, 30, "cut", "c0"), fault(9, 30, "pause", "c1")],
     [*PLACED_FOR_LONG, fault(105, 120, "cut")],
+    [UNPINNED, damage(133, "flip", "m0") | {"copies": ["v:1"]}, PRIVATE_READ],
     [UNPINNED, damage(133, "flip", "m0"), fault(133, 134, "flip"), LATER_BAD_READ],
     [RETIRED, loss(40, 60), OLD_RELEASE],
     [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING, OLD_RELEASE],

@@ -7,6 +7,9 @@ from tests.faults.checks.history import CLOCK_ERROR_S, TRUSTED_FOR_S, History, S
 from tests.faults.checks.versions import saved_contents
 from tests.faults.record import Entry
 
+# From the agent's last check until the server notes its launch.
+LAUNCH_TAKES_S = 2
+
 
 def wrong_bytes(history: History) -> Iterator[Violation]:
     saved = saved_contents(history)
@@ -107,6 +110,16 @@ def _may_be_damaged(history: History, running: Sighting, at: float) -> bool:
     """Its machine had damage, and its server's next read does not show that this copy was spared."""
     reads = history.reads.get(running.start["id"], [])
     later = [read for read in reads if read["began"] > at + CLOCK_ERROR_S]
+    if later and later[0].get("private"):
+        # Its server reads a private copy, so only the suite's own note shows whether this one was hit.
+        return any(
+            one["machine"] == running.start["machine"]
+            and running.start["version"] in one.get("copies", ())
+            and history.launches[running.start["id"]][0]["at"] - LAUNCH_TAKES_S
+            < one["at"]
+            < at + CLOCK_ERROR_S
+            for one in history.of["damage"]
+        )
     if later and not any(one["digest"] in later[0]["files"].values() for one in history.of["damage"]):
         return False
     return history.suffered(running.start["machine"], running.at - TRUSTED_FOR_S, at, {"flip", "lie"})
