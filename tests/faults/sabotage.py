@@ -50,11 +50,8 @@ SAFEGUARDS = {
         {"tally.waited_s += (": "run.chunks += run.is_wrong; run.is_wrong = 0; tally.waited_s += ("},
         ["lie", "change_origin"],
         {"wrong_bytes"},
-        # Files that are too small to be resident are hashed again for a pin, and so is a private copy.
-        elsewhere={
-            "policy/agent/disk_usage.py": {"MIN_MAPPED_BYTES = 1024 * 1024": "MIN_MAPPED_BYTES = 256 * 1024"},
-            "agent/launcher/private_copy.py": {" != self._digest:": " is None:"},
-        },
+        # A private copy is hashed again as it is made.
+        elsewhere={"agent/launcher/private_copy.py": {" != self._digest:": " is None:"}},
     ),
     # As with etcd alone, any majority goes on, whatever its disks have forgotten.
     "safe-rejoin": Sabotage(

@@ -27,6 +27,13 @@ def pin_early() -> None:
     filling.EARLY_PIN_BACKLOG, flushing.Flush.run = (0, 0), run
 
 
+def map_small_files() -> None:
+    """Most shards can then be pinned on proof that they stayed in memory, and the smallest are read again."""
+    from weightline.policy.agent import disk_usage
+
+    disk_usage.MIN_MAPPED_BYTES = 400_000
+
+
 def lengthen_runs(record: str) -> None:
     """Half of the time, a stripe takes several chunks in one step, as on a fast link. Those are noted."""
     from weightline.transfer import chunks, link
@@ -48,4 +55,5 @@ if "controller" in roles and "FAULT_QUOTA_BYTES" in os.environ:
     shrink_quota(int(os.environ["FAULT_QUOTA_BYTES"]))
 if "agent" in roles and "FAULT_RECORD" in os.environ:
     pin_early()
+    map_small_files()
     lengthen_runs(os.environ["FAULT_RECORD"])
