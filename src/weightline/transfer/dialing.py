@@ -18,8 +18,6 @@ LOOK_UP_S = 12.0
 NEXT_ADDRESS_S = 0.25
 """How long one address has before the next is tried beside it, as in RFC 8305."""
 POLL_S = 0.05
-MAX_SEGMENT_BYTES = 32_767
-"""The greatest limit that Linux accepts."""
 _LOOPBACK = ("127.", "::1")
 
 
@@ -53,7 +51,7 @@ def dial(
                         socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
                     )
                     attempt.setblocking(False)
-                    if 0 < packet_bytes <= MAX_SEGMENT_BYTES and not host.startswith(_LOOPBACK):
+                    if packet_bytes and not host.startswith(_LOOPBACK):
                         attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, packet_bytes)
                     with suppress(BlockingIOError):
                         attempt.connect((host, port))

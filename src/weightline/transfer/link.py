@@ -11,9 +11,9 @@ SAMPLE_S = 0.5
 PEAK_MEMORY_S = 600.0
 LONG_SAMPLE_S = 3.0
 """Long enough that it matters little when chunks happen to end."""
-PACKET_S = 0.0013
-"""How long one packet may occupy the link. A stripe's window then holds over a dozen."""
-LEAST_PACKET_BYTES = 16_000
+FEW_PACKETS_BYTES_PER_S = 18e6
+"""Below this rate, a stripe's window holds fewer than six of the largest packets that IP allows."""
+SMALL_PACKET_BYTES = 16_000
 """Above Ethernet's jumbo frames, so only tunnels and the like are affected."""
 UNMEASURED_PACKET_BYTES = 32_000
 RUNS_PER_S = 100
@@ -65,15 +65,14 @@ class Inbound(Direction):
 
     @property
     def packet_bytes(self) -> int:
-        """The largest packet that a new connection should get.
+        """The largest packet that a new connection should get, or 0 for no limit.
 
         A window of only four or five packets cannot be shared evenly, and leaves links idle between them.
-        Smaller packets cost more processor time, so their size follows the link's rate.
+        Smaller packets cost more processor time, so a faster link gets no limit.
         """
-        bytes_per_s = self._configured_bytes_per_s or self._sustained_bytes_per_s
-        return (
-            max(round(bytes_per_s * PACKET_S), LEAST_PACKET_BYTES) if bytes_per_s else UNMEASURED_PACKET_BYTES
-        )
+        if bytes_per_s := self._configured_bytes_per_s or self._sustained_bytes_per_s:
+            return SMALL_PACKET_BYTES if bytes_per_s < FEW_PACKETS_BYTES_PER_S else 0
+        return UNMEASURED_PACKET_BYTES
 
     def share_bytes_per_s(self, now: float) -> float:
         """An even share of the configured rate, or else of the best that was seen lately. Call it often."""
