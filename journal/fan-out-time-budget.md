@@ -44,7 +44,8 @@ was a quarter of a feed's rate, and a late feed that was given a larger window c
 | Packets of 8 kB and windows of 30 ms | 1.35, 1.39, with the reader held to 1.1 shares |
 
 Small packets cost the tunnels processor time: half of the core in place of a third. At 200 Mbit/s and 600 MB, packets of 16, 22, 30 and 60 kB gave a p99 of
-1.59, 1.30, 1.22 and 1.18. So the size follows the link's measured rate, at about 800 packets a second. It has to be set before connecting, so an agent that has measured
+1.59, 1.30, 1.22 and 1.18. We first made the size 1.3 ms of the link, which is 32 kB at 200 Mbit/s. That was slower than 0.3.0 there: 1.20, 1.17 and 1.22 at once, and 1.36, 1.20 and 1.18 with deaths.
+So packets are small only on links under 18 MB/s, where a window holds fewer than six large ones. The size has to be set before connecting, so an agent that has measured
 nothing takes 32 kB. Loopback connections are left alone, since 16 kB cost them a third of their rate. **On Ethernet this change does nothing**, because its packets are smaller already.
 It removes a fault of these tunnels, and the figures before it overstated what a real network loses.
 
@@ -90,7 +91,17 @@ Their children asked for a file that had just gone. Spares are now counted for e
 - Racks that feed other racks take the shallowest slots, which cuts 10,000 machines from 11 hops to 10, leaves and all.
 - 400 machines that joined one by one made 196 hops for 8 GB and 51 for 600 MB, because tiers were merged only within 12 chunks. They are now merged within 2% of any version.
   The chain cannot go: a later machine has nothing for an earlier one, and the slots that are free are those of the last to come. It still grows slowly with the count: 51 hops for 100 machines over one fetch, and 101 for 400.
-- The package shrank only from 1,330 lines to about 1,300.
+- After a change of leader, a tall orphan could find only slots at the bottom, which added up to four hops. It now takes the slot of a lower subtree.
+- The package shrank only from 1,330 lines to 1,312, and a plan for 1,000 machines takes about twice the processor time: 0.08 s cold, and 0.06 to 0.12 s after 50 deaths.
+
+## What is still lost
+
+[The closing runs](../docs/performance.md) are on 50 machines. At 100 Mbit/s about 0.06 of the floor is fixed: the start, the fill, the server, and TCP's own headers.
+The rest is spread over the first hop and the latest stripe. The tail on 264 machines hung mostly from one relay that lost 40% of its core to its host. It ran at 0.85 to 0.9 of the
+link, too fast for a verdict. Placing relays by their pace in earlier bursts was not tried. At 200 Mbit/s the slowest machines' one core is 90% full, and we are level with 0.3.0.
+
+The standard burst on one host took 0.7 s longer in 0.4.0 than in 0.3.0. One hop of that, about 0.13 s, is the slot that is kept near the top for later tiers: the 90th percentile is 10 hops deep, where it was 9.
+On 11 machines the transfer takes a fifth more processor time than 0.3.0's, nearly all of it in the interpreter and spread over the whole path of a chunk. We did not show that this explains the rest.
 
 ## Wrong guesses
 
