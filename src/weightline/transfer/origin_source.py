@@ -29,6 +29,8 @@ REQUESTS_PER_S = 100
 """Ranges grow to keep all stripes together near this. Each request takes many turns at the GIL."""
 FIRST_READS = 32
 """For all stripes together, until a range has arrived. Those are small, and come in costly pieces."""
+FAST_BYTES_PER_S = 100e6
+"""At this rate the least windows of all stripes arrive within two seconds, so none needs pieces."""
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
 """It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
@@ -174,7 +176,7 @@ class OriginSource:
 
     def _send_reads(self) -> None:
         while self._unsent:
-            is_new = not (self._has_had_range or self._reader.arriving_bytes_per_s)
+            is_new = not (self._has_had_range or self._reader.arriving_bytes_per_s > FAST_BYTES_PER_S)
             if is_new and len(self._reads) > max(FIRST_READS / self._reader.source_count, 1):
                 return
             run = self._next_range()
@@ -253,7 +255,7 @@ class OriginSource:
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
         buffers, heads = [], list[float]()
         # Only a range that may take long has to show that it is moving. Others come in one buffer.
-        at_once = length <= self._ahead_bytes
+        at_once = length <= self._ahead_bytes or self._reader.arriving_bytes_per_s > FAST_BYTES_PER_S
         async with asyncio.timeout(LOST_S) as silence:
             async for buffer in self._reader.origin.read(
                 file, offset, length, at_once, lambda: heads.append(time.monotonic())
