@@ -45,6 +45,7 @@ log = logging.getLogger(__name__)
 
 TRIM_EVERY_S = 10.0
 LOOK_AT_DISK_EVERY_S = 1.0
+IDLE_TICK_S = 2.0
 
 
 def run(config: AgentConfig, config_file: Path | None = None, network: Network = HOST_NETWORK) -> None:
@@ -104,6 +105,8 @@ class Agent:
         self._clock_offset = time.time() - time.monotonic()
         self._events: deque[events.Event] = deque()
         self._handling = False
+        self._idle_until = 0.0
+        """Until then a Tick that brings no news is skipped. Any other event ends that."""
         self._credentials = Credentials(config.credentials)
         self._known = KnownControllers.load(self._credentials)
         self._saving = asyncio.Lock()
@@ -153,6 +156,7 @@ class Agent:
     def _emit(self, event: events.Event) -> None:
         """Events that arise while one is handled wait their turn."""
         self._events.append(event)
+        self._idle_until = 0.0
         if self._handling:
             return
         self._handling = True
@@ -267,7 +271,11 @@ class Agent:
         if self._watcher.refresh():
             self._announce_runtimes()
             self._link.set_spec(self._spec())
-        self._emit(self._storage.tick())
+        tick, now = self._storage.tick(), time.monotonic()
+        is_quiet = not (tick.fetches or tick.done_bytes or tick.shortage) and tick.disk_delay_s < 0.1
+        if not is_quiet or now >= self._idle_until:
+            self._emit(tick)
+            self._idle_until = now + IDLE_TICK_S * (is_quiet and self._state.is_idle)
 
     def _announce_runtimes(self) -> None:
         runtimes = self._watcher.runtimes

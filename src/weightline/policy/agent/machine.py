@@ -115,6 +115,16 @@ class AgentState:
             news.append(structs.replace(report, sequence=self._sequence))
         return news
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether nothing but running servers is here, so that no short deadline needs a Tick."""
+        return (
+            all(hold.phase is Phase.READY for hold in self.holdings.holds.values())
+            and not (self.holdings.pods.targets or self.holdings.pods.mounted or self._guidance.wants.fetch)
+            and self.store.condition is Condition.SOUND
+            and all(copy.committed for copy in self.store.usage.copies.values())
+        )
+
     def model_dir(self, version: str) -> str:
         return f"{self.settings.copies_dir}/{copy_folder(version)}"
 
