@@ -357,7 +357,7 @@ def test_a_large_version_has_stripes_for_capped_connections_and_shares_the_work(
     assert {plan.stripes for plan in world.plan().values()} == {24}
     assert world.check() <= 3
     sent = Counter(parent for parent, _ in world.edges())
-    assert sum(sent[name] for name in everyone) == 48 and max(sent[name] for name in everyone) <= 18
+    assert [sent[name] for name in everyone] == [16] * 3
 
 
 def test_a_new_leader_finds_a_high_slot_for_a_tall_orphan() -> None:
