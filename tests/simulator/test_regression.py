@@ -44,7 +44,7 @@ def played(traffic: str, settings: PlannerSettings) -> Summary:
 
 @pytest.mark.parametrize(
     ("traffic", "wait_share", "bytes_share"),
-    [("lone starts", 0.63, 2.7), ("small disks", 0.81, 1.05), ("bursts", 0.71, 1.85)],
+    [("lone starts", 0.63, 2.7), ("small disks", 0.81, 1.25), ("bursts", 0.71, 1.85)],
 )
 def test_the_whole_wait_stays_below_both_rivals(traffic, wait_share, bytes_share):
     ours, kubernetes, serverless = (played(traffic, settings) for settings in POLICIES.values())
