@@ -68,7 +68,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [single-writer](single-writer.md) | The fence, whole-state messages and request keys | |
-| [safe-rejoin](safe-rejoin.md) | A catalog replica whose disk may be old | |
+| [safe-rejoin](safe-rejoin.md) | A catalog replica whose disk may be old | Partly, by [reopening](reopening.md) |
+| [reopening](reopening.md) | Resuming a quorum after a restart of all, and the default etcd | |
 | [catalog-failover](catalog-failover.md) | Not waiting on a dead etcd leader | |
 | [catalog-sizes](catalog-sizes.md) | Very large commits, and a full catalog | |
 | [slow-and-returning-members](slow-and-returning-members.md) | Moving the lead off a slow member | |

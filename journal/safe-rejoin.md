@@ -11,6 +11,8 @@ a crash during the return, torn logs, or a minority that keeps running.
 
 ## With no quorum: found a cluster, do not resume one
 
+A quorum is now [resumed where that is safe](reopening.md), and founding serves the other cases. That entry also replaces the default etcd.
+
 | Option | Verdict |
 |---|---|
 | Restart a quorum of the old members | Not built. It fails when a rolled-back disk holds a member id that has been removed since, or when a crash in mid-return has left two voters and one is wiped. It would need a second mechanism for those cases |

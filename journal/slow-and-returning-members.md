@@ -41,4 +41,4 @@ snapshot, so tests never saw it. The supervisor now restarts a learner as soon a
 | With the restart | 8.6, 10.2, 9.2 |
 
 That misses the aim of 5 s. The founder takes 3.5 s and each join 1.7 s, of which 1 s is etcd indexing every key twice. Promoting a learner once its
-snapshot is on disk would overlap the joins, for an estimated 6 s, but it changes the rule that safe rejoining rests on. Fewer keys of history would help in proportion.
+snapshot is on disk would overlap the joins, for an estimated 6 s, but it changes the rule that safe rejoining rests on. Fewer keys of history would help in proportion. [Resuming a quorum](reopening.md) later made the joins unnecessary.

@@ -64,6 +64,38 @@ batches that already grow under pressure, so nothing more was tried.
 We blamed that answer on the probe, which shared the player's interpreter. That was mostly wrong: from a process of its own, with priority, it took 4.4 s
 (3 changes of leader, 2 machines silent). With 45 agents a core, ten steps of `nice` still leave the leader only about a sixth of one. We did not trace the call itself.
 
+## Without priority: work that cost more when it failed
+
+We ran five controllers, four agents and the origin on two cores, beside 30 busy loops, with priority denied (seed 8, 90 s). At `nice` 5 a controller's main thread got 14 to 17 ms
+of each second. The catalog closed for 76 s with no fault to blame, and the logs showed why.
+
+| What failed | What it cost | Now |
+|---|---|---|
+| The supervisor's calls to its own etcd passed their 1 s, so nobody announced a leader | After 15 s every supervisor stopped a healthy etcd, and the restart passed its limits too | Limits are multiplied by the clock's *stretch*, which follows the waits for a core, up to ten |
+| A replica's measured lag changed | Each change woke all five supervisors for three calls to etcd and a further pulse | Only a change of substance does. Polls and pulses also slow down with the stretch |
+| A call's deadline was cut by a guess at how long it had waited unread | Calls got 2 s where a write took 4, so nearly all were done, refused and sent again | The deadline runs from when the kernel received the call, or its connection |
+| With the longer deadline, every call was taken up | More connections, more handshakes, turns of 1.5 s, and almost no write finished | A starved controller that is behind works on four calls of a kind and refuses the rest before any work. It shakes one hand a turn |
+| The leader looked for old history that did not exist | Up to three reads between any two batches | It looks only if there is some |
+
+| The nodes' `nice` | Code | Answers after 10 s | Longest outage with a majority, s | Other violations |
+|---|---|---|---|---|
+| 0 | 0.4.0 | 833 | 60.6 | No convergence; a client unserved for 74 s |
+| 0 | These changes, and short turns (below) | 0 | 8.2 | A client unserved for 63 s across a restart of all. No convergence: a clone had taken a machine's name in that outage, and the suite did not restart the original |
+| 0 | These changes | 1 | 16.8 | A client unserved for up to 51 s, twice |
+| 5 | Before these changes | 166 | 76.1 | No convergence; a client unserved for 89 s |
+| 5 | These changes, and short turns | 154 | 38.3 | No convergence; a client unserved for 84 s |
+| 5 | These changes | 5, the longest seen 11.1 s | 14.5 | A client unserved for 30 s; a silent machine's server was offered too long |
+
+One run each, on a host whose other work varied from a load of 50 to 400, and a slower run draws other faults. No answer was wrong. **The promise is still missed at both levels, though far less often.**
+The suite's callers send about eight calls a second to each controller, and even a refusal costs about a millisecond there. The profile is flat: 32% in handlers, 15% in handshakes, 10% in the tick.
+A restart cannot meet its 15 s at either level, since the imports alone take 0.9 s of processor time.
+
+| Tried | Outcome |
+|---|---|
+| Asking Linux for turns of 0.3 ms, which any process may | We expected wake-ups to be the cost. But the main thread never sleeps, and with no faults at `nice` 0, writes took 2.8 s against 1.8 s. Removed |
+| Giving up a starved handshake after 4 s | More callers came back for another, and answers were still late. Removed |
+| Serving TLS and HTTP from other processes, which would each get a share | Not built. It is the next step, if that level matters |
+
 ## Warm starts beside three bursts
 
 We took the slow warm starts of `three-bursts` for the cost of handshakes and of starting interpreters. `perf`, with 165 agents on 11 cores, said otherwise:
