@@ -5,7 +5,7 @@ requests and sends 85 MB/s a connection. Against one, a start at 25 Gbit/s took 
 bucket, so benchmarks missed the path that users have.
 
 Figures are single runs of `bench/origin.py` on an otherwise idle virtual machine of 32 cores, with files on tmpfs, unless marked. The first design reached neither 1.25 times the
-floor nor 10 GB/s. [The second round](#the-second-round) has what did.
+floor nor 10 GB/s. [The second round](#the-second-round) has what followed.
 
 ## The roofline
 
@@ -136,6 +136,9 @@ Each change was added to the one before, on a fetch outside a cluster, on 16 cor
 | Buffers stay on the heap (`mallopt`) | 1.16, 1.12 | 15.6, 14.9 | Kept. It did nothing in the first round, when the lock was the limit |
 | The heap in huge pages | 1.17, 1.14 | 13.4, 14.5 | Not kept. It needs `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` before the process starts, and gains only processor time |
 | That, and ten answers ahead in place of six | 1.12 | 12.8 | Within the noise |
+
+Large versions then got 24 stripes again, for links whose connections are each capped. That took 1.26, 1.19 and 1.25, where eight took 1.20 and 1.14, and more first requests gave 1.23 and 1.26.
+The first arrival released a hundred small requests that came in pieces, so now they wait until the link has shown 100 MB/s, and then come whole.
 
 Two ways to save the rest were weighed and not built. Opening the whole window at once on a link that is known to be fast would save 0.1 s, but if the origin is the slower one,
 a gigabyte arrives out of order and the whole tree waits for it. Sending the objects' keys with the plan would save a round trip, but the catalog would have to follow repairs and purges.

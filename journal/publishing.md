@@ -108,6 +108,11 @@ The stand-in syncs after each part. Syncing only at the end gave 1.18 s against 
 for four, and a run with `posix_fadvise` did not finish in the time allowed. The noise was as large as the differences, so this is
 not settled.
 
+With the origin on a tmpfs, on 16 cores, the bare upload is far quicker, and the ratios are worse: 1.31 and 1.29 for four files of 512 MiB, and 2.3 and 3.0 for four of 32 MiB (medians of three, in two batches).
+The small version took 0.17 to 0.20 s against 0.07. The commit is 35 ms of that, and the requests before and after the parts about 40.
+A trace on a busy host showed parts of 8 MiB taking 20 to 60 ms to read, mostly, we think, to fault in their buffers. In huge pages they took 10 to 30 ms in most reads, but the large case stayed at 1.28, so the gain is not shown.
+From SeaweedFS the large case took 1.68. More parts in flight are the next thing to try.
+
 Memory is bounded by the parts in flight, not by the model: the command peaked at 577-729 MiB for ten files of 200 MiB.
 
 ## What failed along the way
