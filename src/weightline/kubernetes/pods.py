@@ -74,7 +74,10 @@ def count_gpus(resources: Mapping[str, str] | None) -> int:
 
 
 def _count(amount: str) -> int:
-    """Kubernetes accepts two forms that lightkube does not: a capital exponent, and over 25 digits."""
+    """Parses a quantity of GPUs, or gives MAX_GPUS if it cannot.
+
+    Kubernetes accepts two forms that lightkube does not: a capital exponent, and over 25 digits.
+    """
     try:
         return int(parse_quantity(re.sub(r"E(?=[-+\d])", "e", amount)) or 0)
     except ValueError:

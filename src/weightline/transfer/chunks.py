@@ -18,7 +18,7 @@ _INTEGERS = (
 
 
 def _hash(chunk: int, size: int, into: int) -> None:
-    """For the chunks that hashes.c does not do."""
+    """Hashes a chunk with the `blake3` package. chunks.c calls it for any that hashes.c cannot hash."""
     view_of(into, HASH_BYTES)[:] = blake3(view_of(chunk, size)).digest()
 
 
@@ -41,7 +41,7 @@ class Run(ctypes.Structure):
     def __init__(
         self, entry: FileEntry, first: int, count: int, instructions: Instructions, scratch: Room | None
     ) -> None:
-        """With no `scratch`, nothing is packed. Storing needs one."""
+        """`scratch` has room for one plain chunk. Storing needs it, and without it a sender packs nothing."""
         step = entry.chunk_bytes
         if scratch:
             scratch.reserve(step)
@@ -65,7 +65,10 @@ class Run(ctypes.Structure):
         _check(library().chunks_store(ctypes.addressof(self), hashes, _hash_any_size, *source))
 
     def send(self, file: int | str, flow: Flow) -> None:
-        """From a descriptor or a path. After an OSError, another call goes on where it stopped."""
+        """Sends the run from a descriptor or a path.
+
+        After an OSError, another call goes on where it stopped.
+        """
         self.file, path = (file, None) if isinstance(file, int) else (-1, os.fsencode(file))
         flow.make_room(self.chunk_bytes)
         while (result := library().chunks_send(ctypes.addressof(self), path, flow.address)) == -errno.EINTR:

@@ -34,7 +34,7 @@ class Sampler:
 
     def __init__(self) -> None:
         self.share = 1.0
-        """What was left of the last run that was tried."""
+        """The share of its plain size that the last sampled run took once packed."""
         self._digest = ""
         self._misses = self._runs = 0
 

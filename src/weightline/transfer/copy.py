@@ -89,7 +89,7 @@ class ArrivingCopy:
         file.leftovers = None
 
     def store(self, file: ArrivingFile, run: Run, arrived: Sequence[Buffer], flow: Flow | None) -> None:
-        """Checks and writes a run. The caller then has its chunks held."""
+        """Checks and writes a run. The caller then passes the stored chunks to `hold`."""
         self.writes.add(thread := threading.get_ident())
         try:
             file.store(run, arrived, flow)

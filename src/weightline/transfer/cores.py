@@ -26,11 +26,14 @@ class CoreBudget:
         self._thread = _Account()
 
     def book(self, used_ns: int) -> None:
-        """For threads that cannot be made to sleep. Those that charge the budget sleep for them."""
+        """Counts the time of threads that cannot be made to sleep. Callers of `charge` sleep for them."""
         self._nanoseconds.reserve(used_ns)
 
     def charge(self, used_ns: int) -> None:
-        """Given this thread's processor time, pays what is new. It sleeps if the budget is overdrawn."""
+        """Counts what this thread has used since its last call, and sleeps if the budget is overdrawn.
+
+        `used_ns` is the thread's total processor time.
+        """
         paid_ns, self._thread.paid_ns = self._thread.paid_ns, used_ns
         if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
             time.sleep(delay)

@@ -1,4 +1,4 @@
-"""Getting on with few file descriptors."""
+"""Keeping transfers going when the process is short of file descriptors."""
 
 import errno
 import os

@@ -14,7 +14,7 @@ from weightline.net import lookup
 from weightline.net.channel import split_address
 
 LOOK_UP_S = 12.0
-"""Enough for a resolver to give up on two name servers and ask the third."""
+"""The time limit for a look-up. It lets a resolver give up on two name servers and ask the third."""
 NEXT_ADDRESS_S = 0.25
 """How long one address has before the next is tried beside it, as in RFC 8305."""
 POLL_S = 0.05
@@ -29,7 +29,7 @@ def prefetch(address: str) -> None:
 def dial(
     address: str, timeout_s: float, cancelled: Callable[[], bool], packet_bytes: int = 0
 ) -> socket.socket:
-    """The timeout begins once the name is resolved. Raises OSError.
+    """Connects to a peer. The timeout begins once the name is resolved. Raises OSError.
 
     `packet_bytes` limits the packets of a connection that crosses a link, which is only possible beforehand.
     """

@@ -30,13 +30,16 @@ from weightline.transfer.write_back import WriteBack
 log = logging.getLogger(__name__)
 
 PLAN_WAIT_S = (3.0, 6.0)
-"""With no plan: longer than a failover, and spread so that the origin sees no spike."""
+"""The range of times that a fetch waits for a plan before it reads the origin.
+
+It is longer than a failover, and spread so that the origin sees no spike.
+"""
 REASON_AFTER_S = 2.0
 ACTIVE_S = 1.0
 OBSERVED_FOR_S = 0.03
 LAGGING_S = 0.5
 MAX_UNREACHABLE = 8
-"""So many are reported, which keeps a report small."""
+"""The most unreachable peers that a fetch reports, which keeps a report small."""
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
@@ -76,7 +79,7 @@ class Fetch:
         self._working = asyncio.create_task(self._work())
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
-        """With no plan, the last one stays."""
+        """Takes a new plan and priority. If `plan` is None, the last one stays."""
         if plan is not None and plan != self._plan:
             self._plan = plan
             # A look-up can take 5 s, which should not add to the time that a source's death costs.
@@ -211,7 +214,10 @@ class Fetch:
             self._write_back.stop()
 
     def _observe(self, now: float) -> Observed:
-        """From the stripes' threads. They share a recent answer, or its cost would grow as their square."""
+        """Says how the whole fetch stands, for a stripe's thread.
+
+        The threads share a recent answer, or its cost would grow as the square of their number.
+        """
         observed_at, observed = self._observed
         if now > observed_at + OBSERVED_FOR_S or len(observed.stripes) != len(self._fetchers):
             self._observed = now, (observed := self._look_around(now))
@@ -236,7 +242,7 @@ class Fetch:
         return self._rank > rank and is_receiving
 
     def _explain(self, stripe: int) -> Keepalive:
-        """From the uploads' threads."""
+        """Says what a stripe is waiting for. The threads that serve peers call it."""
         if self._copy.checked_bytes is not None:
             return _CHECKING
         fetchers = self._fetchers
@@ -244,7 +250,11 @@ class Fetch:
         return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))
 
     def _lagging_disk_bytes_per_s(self, now: float) -> int:
-        """The planner hears of a slow disk while the page cache still hides it from this machine's peers."""
+        """The disk's rate if it lags behind the fetch, or else 0.
+
+        It is reported so that the planner hears of a slow disk while the page cache still hides it from
+        peers.
+        """
         busy_since = self._write_back.busy_since
         if busy_since is None or now < busy_since + LAGGING_S:
             return 0

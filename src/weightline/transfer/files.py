@@ -41,11 +41,11 @@ class StoredFile:
     """A whole, verified file. It is opened for each read, so nothing holds its space once it is deleted."""
 
     def __init__(self, entry: FileEntry, paths: Sequence[str], load_chunk_list: Callable[[], bytes]) -> None:
-        """It is at the first of `paths` that exists, so it can be renamed to a later one while peers read."""
+        """The file is at the first of `paths` that exists, so it can be renamed while peers read it."""
         self.entry = entry
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
         self.handle: Handle | None = None
-        """While set, the path is never opened: that would break the store's lease on the file."""
+        """The store's open file, if any. Opening the path instead would break the store's lease on it."""
         self._paths = paths
         self._load_chunk_list = load_chunk_list
 

@@ -13,7 +13,7 @@ class Lag:
         """For how long it has not been far behind."""
         self.span_s = 0.0
         self.bytes = 0
-        """Both since it was last on time."""
+        """The time taken (`span_s`) and the bytes moved since it was last on time."""
 
     @property
     def bytes_per_s(self) -> float:

@@ -6,18 +6,24 @@ from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
 
 LEAST_LINK_BYTES_PER_S = 1_250_000
-"""Assumed of a link until it has shown more."""
+"""The rate that is assumed of a link until it has shown more."""
 SAMPLE_S = 0.5
 PEAK_MEMORY_S = 600.0
 LONG_SAMPLE_S = 3.0
-"""Long enough that it matters little when chunks happen to end."""
+"""The span of a sustained rate. It is long, so that it matters little when chunks happen to end."""
 FEW_PACKETS_BYTES_PER_S = 18e6
 """Below this rate, a stripe's window holds fewer than six of the largest packets that IP allows."""
 SMALL_PACKET_BYTES = 16_000
-"""Above Ethernet's jumbo frames, so only tunnels and the like are affected."""
+"""The packet limit on a slow link.
+
+It exceeds Ethernet's jumbo frames, so it affects only tunnels and the like.
+"""
 UNMEASURED_PACKET_BYTES = 32_000
 RUNS_PER_S = 100
-"""For all of an agent's stripes together. A run costs as much of the interpreter whatever its length."""
+"""How many runs a second all of an agent's stripes aim for together.
+
+A run costs as much of the interpreter's time whatever its length, so runs grow with the rate.
+"""
 MAX_RUN_BYTES = 16 * 1024 * 1024
 
 
@@ -36,7 +42,10 @@ class Direction:
         )
 
     def reserve(self, wire_bytes: int, plain_bytes: int, other_rack: str | None) -> float:
-        """The monotonic time at which a piece has passed. The origin is in no rack."""
+        """Counts a piece against the caps, and returns the monotonic time at which they let it pass.
+
+        `other_rack` is None for the origin.
+        """
         self.wire_bytes += wire_bytes
         self.plain_bytes += plain_bytes
         due = self._machine.reserve(wire_bytes)
@@ -47,7 +56,7 @@ class Direction:
 
 
 class Inbound(Direction):
-    """It also knows what one stripe can expect of the link."""
+    """The receiving direction, which also knows what one stripe can expect of the link."""
 
     def __init__(self, config: AgentConfig) -> None:
         super().__init__(config, inbound=True)

@@ -9,9 +9,9 @@ MIN_SAMPLES = 4
 
 class Rates(NamedTuple):
     wire_bytes_per_s: float = 0.0
-    """Links and slow machines are judged by this."""
+    """The rate on the link, by which links and slow machines are judged."""
     plain_bytes_per_s: float = 0.0
-    """Progress is counted in this. It is higher if chunks travel packed."""
+    """The rate of the file's own bytes, which is higher if chunks travel packed."""
     starved: float = 0.0
     span_s: float = 0.0
 

@@ -17,8 +17,11 @@ from weightline.transfer.wire import CHUNK_LIST
 
 MOST_RUNS_PER_S = 800
 LEAST_WAIT_MS = 10
-"""No chunk of a run is forwarded before the run ends. So it waits for more only as long as it takes to keep
-all stripes together to MOST_RUNS_PER_S, which the interpreter can manage."""
+"""The least time that a run waits for more chunks.
+
+No chunk of a run is forwarded before the run ends, so the wait is short. It grows only to keep all stripes
+together within MOST_RUNS_PER_S, which is what the interpreter can manage.
+"""
 SHORT_SLEEP_S = 0.1
 """A shorter pause is not worth making interruptible."""
 
@@ -32,7 +35,7 @@ class Mover:
     def __init__(
         self, context: TransferContext, copy: ArrivingCopy, rack: str | None, stop: threading.Event
     ) -> None:
-        """The origin is in no rack."""
+        """The source's rack is None for the origin."""
         self._context = context
         self._copy = copy
         self._rack = rack

@@ -26,9 +26,9 @@ from weightline.transfer.origin_rate import ArrivalRate
 T = TypeVar("T")
 
 MEMORY_BYTES = 1200 * 1024**2
-"""0.4 s at 25 Gbit/s. A slower link never asks for as much."""
+"""The most memory that all reads hold together. It covers 0.4 s at 25 Gbit/s."""
 MAX_READS = 320
-"""Each has a connection, with buffers in the origin's client."""
+"""The most reads in flight. Each has a connection, with buffers in the origin's client."""
 BOOK_EVERY_S = 0.02
 RISE = 1.4
 """Waiting sources are woken each time the rate of arrivals has grown by this factor."""
@@ -39,12 +39,17 @@ _client_clocks: list[int] = []
 
 
 def client_threads() -> int:
-    """Those that receive and decrypt. They number half of the cores that transfers may use."""
+    """How many threads the origin's client has to receive and decrypt: one for every eight cores, and at
+    least two.
+    """
     return max(min((os.cpu_count() or 1) // 8, len(os.sched_getaffinity(0))), 2)
 
 
 def start_origin_client() -> None:
-    """Call it as the process starts: if the client's first thread is refused, it never works again."""
+    """Starts the origin client's threads.
+
+    Call it as the process starts: if the client's first thread is refused, it never works again.
+    """
     os.environ.setdefault("TOKIO_WORKER_THREADS", str(client_threads()))
     # With an arena each, the threads would each keep their freed buffers.
     _LIBC.mallopt(_M_ARENA_MAX, 1)
@@ -70,7 +75,7 @@ class OriginReader:
     ) -> None:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
-        """For whole ranges. The bucket itself repeats a request that is slow to be answered at all."""
+        """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
         self._examiner = Examiner(origin.bucket, origin.copies, may_mark=False)
         self.link_bytes_per_s = link_bytes_per_s or math.inf
         self._cores = cores
@@ -125,11 +130,14 @@ class OriginReader:
 
     @property
     def arriving_bytes_per_s(self) -> float:
-        """For all sources together."""
+        """The rate at which the origin's bytes have lately arrived, for all sources together."""
         return min(self._arrivals.bytes_per_s(time.monotonic()), self.link_bytes_per_s)
 
     def note_arrival(self, count: int, began_at: float) -> None:
-        """From its own thread. A rise wakes the sources, so that they ask for more at once."""
+        """Records bytes that have arrived, on the reader's thread.
+
+        A rise in the rate wakes the sources, so that they ask for more at once.
+        """
         self._arrivals.add(count, began_at, now := time.monotonic())
         if self._cores and now >= self._book_at:
             with suppress(OSError):  # The ids are wrong if /proc is of another PID namespace.
@@ -142,7 +150,7 @@ class OriginReader:
         self._announced_bytes_per_s = min(self._announced_bytes_per_s, rate)
 
     def book(self, count: int) -> int:
-        """Returns what to release once the read's bytes are used: 0 if there is no room for it."""
+        """Reserves memory for a read. Returns what to release afterwards, or 0 if there is no room."""
         with self._lock:
             if self._reads == MAX_READS or self._bytes + count > MEMORY_BYTES:
                 return 0
@@ -156,7 +164,7 @@ class OriginReader:
             self._bytes -= booked
 
     def _book_processor_time(self, cores: CoreBudget, now: float) -> None:
-        """That of this thread and the client's. What they used before a long pause is let go."""
+        """Books the processor time of this thread and the client's, except that from before a long pause."""
         used_ns = time.thread_time_ns() + sum(map(time.clock_gettime_ns, _client_clocks))
         if now < self._book_at + IDLE_S:
             cores.book(used_ns - self._booked_ns)
@@ -170,6 +178,6 @@ class OriginReader:
             self._closed.set_result(None)
 
     def _return_memory(self) -> None:
-        """glibc keeps freed buffers that lie below one that is still in use."""
+        """Gives freed buffers back to the system. glibc would keep any that lie below one in use."""
         if not self._sources and hasattr(_LIBC, "malloc_trim"):
             _LIBC.malloc_trim(0)

@@ -24,31 +24,49 @@ from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 log = logging.getLogger(__name__)
 
 RANGE_BYTES = 8 * 1024 * 1024
-"""Longer ranges would cost fewer requests, but at one connection's rate each would hold its memory longer."""
+"""The longest range to ask for.
+
+Longer ones would cost fewer requests, but at one connection's rate each would hold its memory longer.
+"""
 REQUESTS_PER_S = 100
 """Ranges grow to keep all stripes together near this. Each request takes many turns at the GIL."""
 FIRST_READS = 32
-"""For all stripes together, until a range has arrived. Those are small, and come in costly pieces."""
+"""The most reads that all stripes have in flight until a range has arrived or the link proves fast.
+
+The first ranges are small, and are received in pieces, which is costly.
+"""
 FAST_BYTES_PER_S = 100e6
-"""At this rate the least windows of all stripes arrive within two seconds, so none needs pieces."""
+"""From this rate on, each range is received in one buffer.
+
+Even the smallest windows of all stripes then arrive within two seconds, so none has to show progress.
+"""
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
-"""It reads as far ahead as so many answers take, within those limits. That leaves time to ask twice."""
+"""A stripe reads ahead by the time of so many answers, within AHEAD_S. That leaves time to ask twice."""
 LEAST_SPAN_S = 0.05
 PEAK_S = 1.0
-"""The least time over which a rate is taken, and how long the best one counts."""
+"""LEAST_SPAN_S is the least time over which a rate is taken, and PEAK_S is how long the best one counts."""
 PART_S = 0.03
 LEAST_PART_BYTES = 64 * 1024
-"""A paced request is for this much of the rate. Its answer comes in a burst, which has to fit in a queue."""
+"""A paced request asks for PART_S of the rate, and at least this much.
+
+It is small because its answer comes in a burst, which has to fit in the link's queue.
+"""
 PACED_AHEAD_S, PACED_AHEAD_ANSWERS = 0.3, 4
 """Paced requests that are unanswered cover at most that time, or so many of the quickest answers.
 
 If the link gives less than the pace, each further request would open a connection and add to the losses.
 """
 LONGEST_PAUSE_S = 0.5
-"""A very low rate may come from a stall that waiting will not cure."""
+"""The longest pause between paced requests.
+
+A very low rate may come from a stall that waiting will not cure.
+"""
 LOST_S = 30.0
-"""The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives."""
+"""A read that shows no progress for this long counts as lost.
+
+The origin's client has shorter limits, but an answer for which it cannot start a thread never arrives.
+"""
 
 
 class _Read(NamedTuple):
@@ -92,9 +110,10 @@ class OriginSource:
         reader.join(self._news)
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        """It goes by what it has delivered, and while it waits for the origin also by what has arrived.
+        """How far to read ahead, from the rate of delivery and, while it waits, the rate of arrivals.
 
-        Delivery in order lags behind a rise. Arrivals do not, but say nothing of a disk that is slower.
+        Delivery is in order, so it lags behind a rise. Arrivals do not, but they ignore a disk that is
+        slower.
         """
         reader = self._reader
         self._bytes_per_s = min(self._peak_bytes_per_s, reader.link_bytes_per_s)
@@ -159,11 +178,14 @@ class OriginSource:
 
     @property
     def _bytes_per_request(self) -> float:
-        """It takes the other stripes to be as fast as this one."""
+        """The size of range that gives REQUESTS_PER_S, if the other stripes are as fast as this one."""
         return self._bytes_per_s * self._reader.source_count / REQUESTS_PER_S
 
     def _measure(self, read: _Read) -> None:
-        """What was delivered while that read was out. Ranges that end together do not inflate this rate."""
+        """Measures the rate from all that was delivered while this read was in flight.
+
+        That way, ranges that end together do not inflate it.
+        """
         now = time.monotonic()
         span_s = max(now - max(read.sent_at, self._first_bytes_at), LEAST_SPAN_S)
         bytes_per_s = (self._received_bytes + len(self._unread) - read.received_before) / span_s

@@ -49,7 +49,7 @@ class PeerSource:
             raise
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        """It also sizes the next runs by that rate."""
+        """How far ahead to ask at that rate. It also sets the size of the next runs."""
         self._run_bytes = self._inbound.run_bytes(bytes_per_s)
         return min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * self._run_bytes), MAX_WINDOW_BYTES)
 
@@ -70,7 +70,7 @@ class PeerSource:
         self._stream.send(frames)
 
     def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
-        """One frame. The mover takes the chunks that follow it from the connection."""
+        """Receives one frame. The mover takes the chunks that follow it straight from the connection."""
         before = self._stream.received_bytes
         frame = self._stream.receive(max(asked[0].size, MAX_MESSAGE_BYTES), KEEPALIVE_S)
         arrived_bytes = self._stream.received_bytes - before

@@ -8,7 +8,7 @@ from itertools import count
 from weightline.common.threads import in_thread
 
 MAX_THREADS = 48
-"""Two of the largest versions at once. Each thread holds one or two chunks."""
+"""Enough threads to fetch two of the largest versions at once. Each holds one or two chunks."""
 POLL_S = 0.02
 
 

@@ -39,12 +39,14 @@ class Flow(ctypes.Structure):
         self.key[:], self.tag_bytes = key, TAG_BYTES
 
     def move_with(self, move: Callable[["Flow", float], None]) -> None:
-        """Instead of the socket. `move` does the work of `receive_bytes` or `send_bytes` in pump.c."""
+        """Has `move` carry the bytes in place of the socket calls (`receive_bytes` and `send_bytes` in
+        pump.c).
+        """
         self._move = callback = _Move(partial(self._call, move))
         self.move = ctypes.cast(callback, ctypes.c_void_p).value
 
     def make_room(self, body_bytes: int) -> None:
-        """For one more frame, after any that are queued."""
+        """Makes room for one more frame, after any that are queued."""
         if (size := self.end + HEADER.size + body_bytes + self.tag_bytes) > self.capacity:
             keep = _LEAD_BYTES + self.capacity if self.end or self.done else 0
             self._room.reserve(_LEAD_BYTES + size, keep)

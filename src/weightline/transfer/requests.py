@@ -20,7 +20,10 @@ HELP_PAUSE_S = 0.05
 
 
 class Requests:
-    """A window of requests. With its own stripe done, it helps with the end of any that is far from done."""
+    """One stripe's window of requests.
+
+    Once its own stripe is done, it asks for the last chunks of any stripe that is far from done.
+    """
 
     def __init__(self, stripes: Stripes, stripe: int) -> None:
         self.asked: deque[Piece] = deque()

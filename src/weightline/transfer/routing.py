@@ -52,7 +52,7 @@ _CONNECTION_FAULTS = (Fault.UNREACHABLE, Fault.BROKEN, Fault.SILENT)
 
 @dataclass(slots=True)
 class _History:
-    """Of one peer, since it last delivered."""
+    """What has gone wrong with one peer since it last delivered."""
 
     faults: int = 0
     retry_at: float = -math.inf
@@ -76,7 +76,10 @@ class Router:
         self.has_judged = False
         """Whether it has ever found a source too slow."""
         self.unreachable: dict[Peer, str] = {}
-        """With what went wrong. It is replaced and never changed, since other threads read it."""
+        """The peers that could not be reached, with what went wrong.
+
+        It is replaced and never changed, since other threads read it.
+        """
         self._machine = machine
         self._planned_at = self._fed_at = self._explained_at = now
         self._history: defaultdict[Peer, _History] = defaultdict(_History)
@@ -140,7 +143,10 @@ class Router:
         return None
 
     def timeout_s(self, now: float) -> float:
-        """It doubles with each recent silence: a run of them suggests that this machine is overloaded."""
+        """How long a source may be silent.
+
+        It doubles with each recent silence, since a run of them suggests that this machine is overloaded.
+        """
         self._silences = [at for at in self._silences if at > now - MAX_BACK_OFF_S]
         return SILENCE_S * (1 << min(len(self._silences), 4))
 
@@ -206,7 +212,10 @@ class Router:
             self._not_reached(peer, fault, problem)
 
     def found_slow(self, source: SourceId, bytes_per_s: float, since: float, now: float) -> None:
-        """Old verdicts lapse only here, so that a source that works is never left to try a slow one again."""
+        """Records that a source is too slow.
+
+        Old verdicts expire only here, so that a stripe never leaves a working source to try a slow one again.
+        """
         self._slow = {each: found for each, found in self._slow.items() if found[1] > now - SLOW_MEMORY_S}
         self._slow[source], self.has_judged = (bytes_per_s, now), True
         self._fed_at = min(self._fed_at, since)
@@ -236,7 +245,7 @@ class Router:
 
     def _not_reached(self, peer: Peer, fault: Fault, problem: str) -> None:
         history = self._history[peer]
-        # One silence may be mere load.
+        # A single silence may only mean that the peer is busy.
         if fault is Fault.UNREACHABLE or (fault is Fault.SILENT and history.answers is False):
             self.unreachable = self.unreachable | {peer: problem}
         history.answers = False

@@ -13,7 +13,7 @@ class ServedFiles:
     def __init__(self) -> None:
         self.whole: dict[str, StoredFile] = {}
         self._arriving: dict[str, tuple[ArrivingFile, ...]] = {}
-        """Two fetches may be filling the same file, each at its own path."""
+        """The files being fetched, by digest. Two fetches may fill the same file, each at its own path."""
         self._waiting: dict[tuple[str, int], list[threading.Lock]] = {}
         self._lock = threading.Lock()
 
@@ -28,7 +28,7 @@ class ServedFiles:
             self._arriving.pop(digest, None)
 
     def find(self, digest: str, index: int) -> StoredFile | None:
-        """If there are several, one that holds that piece."""
+        """The file with that digest. If there are several, it prefers one that holds that piece."""
         if whole := self.whole.get(digest):
             return whole
         arriving = self._arriving.get(digest, ())
@@ -58,7 +58,7 @@ class ServedFiles:
         return (digest, index) in self._waiting
 
     def announce(self, digest: str, indexes: Iterable[int]) -> None:
-        """Call after the pieces have come on offer."""
+        """Wakes the connections that wait for these pieces. Call it once they can be read."""
         with self._lock:
             for index in indexes:
                 for waiter in self._waiting.pop((digest, index), ()):

@@ -24,14 +24,14 @@ class Transfers:
 
     def __init__(self, config: AgentConfig, network: Network, codec: FloatCodec | None = None) -> None:
         self.on_damage: Callable[[str], None] = lambda digest: None
-        """An offered file was found wrong, and is no longer offered."""
+        """Called with the digest of an offered file that was found wrong, and is no longer offered."""
         self.context = TransferContext(config, network, codec)
         self._uploads = Uploads(self.context, self._suspect)
         self._fetches: set[Fetch] = set()
 
     @property
     def fetched_bytes(self) -> int:
-        """Plain bytes. `context.inbound` also has what they took on the link."""
+        """The plain bytes fetched so far. `context.inbound` also has what they took on the link."""
         return self.context.inbound.plain_bytes
 
     @property

@@ -1,6 +1,6 @@
-"""How much of the machine's link, which nobody has stated, one stripe should reach for. Pure.
+"""One stripe's share of the machine's link, whose rate is measured and not configured. Pure.
 
-A stripe that reaches for too much fills the link's queues. Acknowledgements wait there too, so that slows the
+A stripe that asks for too much fills the link's queues. Acknowledgements wait there too, so that slows the
 stripes of other machines. So each starts from an even share, and goes above it only while it falls short.
 """
 
@@ -26,7 +26,10 @@ PEER_PACE = 0.95
 If this were nearer to 1, every stripe on a full link would get one, and the link's queue would grow.
 """
 AHEAD_PACE = 1.0
-"""A forwarded stripe that gets more than this yields, since its siblings have subtrees too."""
+"""A forwarded stripe that gets more than this part of its share gets a smaller window.
+
+The other stripes on the link feed subtrees too.
+"""
 STARVED = 0.03
 PEER_STEP = 1.02
 LEAST_FROM_PEER = 0.7
@@ -34,14 +37,23 @@ MOST_FROM_PEER = 1.3
 LEAST_FROM_ORIGIN = 1.0
 """The least rate of a stripe from the origin, in even shares. With less, a reader would lose its lead."""
 MOST_FROM_ORIGIN = 2.0
-"""The greatest. Paced requests do not yield to a full queue, which slows the machines that this one feeds."""
+"""The greatest rate of a stripe from the origin, in even shares.
+
+Paced requests do not slow down for a full queue, and a full queue delays the machines that this one feeds.
+"""
 ORIGIN_STEP = 1.025
 PACKED_BELOW = 0.95
 """Chunks count as packed if they take less than this part of their bytes on the link."""
 ROOM_FOR_ORIGIN = 0.8
-"""In even shares. BF16 needs 0.5, and the rest keeps the queue short."""
+"""How many even shares the other stripes give up for one that comes from the origin.
+
+BF16 needs 0.5, and the rest keeps the queue short.
+"""
 FAST_BYTES_PER_S = 100e6
-"""Above this share peers' windows are not limited, so a queue at the reader does not starve them."""
+"""Above this share, requests to the origin are not paced.
+
+Peers' windows are then not limited either, so a queue at the reader does not starve them.
+"""
 
 
 class LinkShare:
@@ -57,16 +69,16 @@ class LinkShare:
         self._is_waited_for = False
         """A peer was waiting for the last chunk. That holds until the next, which may be long in coming."""
         self._yielding_since: tuple[int, int, int] | None = None
-        """The origin's stripe, and what that one and this one lacked."""
+        """The origin's stripe, and the bytes that it and this one lacked when this began to yield."""
         self._part = 1.0
-        """Of the pace of the origin's stripe, while this one yields to it."""
+        """This stripe's pace as a share of the origin stripe's, while it yields to that one."""
         self._gain = 1.0
         self._origin_gain = 1.2
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
 
     def kept(self, waited_for: bool, now: float) -> None:
-        """A chunk has come."""
+        """Records that a chunk was stored, and whether a peer was waiting for it."""
         self._is_waited_for = waited_for
         if waited_for:
             self._waited_for_at = now
@@ -87,7 +99,7 @@ class LinkShare:
         The origin sends plain bytes, which must keep up with peers that take `packed_share` of them.
         """
         even = self._even(stripes)
-        # With no peer to go by, it takes all that it may.
+        # Until some peer has waited for it, nothing shows that it is ahead, so it counts as late.
         is_late = self._is_waited_for or self._waited_for_at == -math.inf
         if not is_late and self._link_bytes_per_s:  # Stripes that do not flow yet will need their shares too.
             even = self._link_bytes_per_s / max(sum(each.lacking_bytes > 0 for each in stripes), 1)
@@ -117,7 +129,7 @@ class LinkShare:
         return now < self._waited_for_at + FORWARDING_S
 
     def _even(self, stripes: Sequence[StripeState]) -> float:
-        """A share for each stripe that flows."""
+        """The link's best rate, divided evenly among the stripes that are flowing."""
         flowing = [each for each in stripes if each.measured_s > MIN_MEASURED_S]
         link = max(self._link_bytes_per_s, sum(each.bytes_per_s for each in flowing))
         if all(each.measured_s > SURE_S for each in flowing):

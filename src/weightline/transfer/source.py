@@ -10,7 +10,7 @@ from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 
 class Answer(NamedTuple):
-    """To the request for one piece."""
+    """The answer to the request for one piece."""
 
     data: Buffer | None
     """Its bytes, not yet checked, or None if the source does not have them. If too few, they are packed."""
@@ -21,7 +21,7 @@ class Delivery(NamedTuple):
     """What came in one wait. The bytes are valid until the next."""
 
     answers: Sequence[Answer] = ()
-    """For the oldest pieces that were asked for, in order."""
+    """The answers to the oldest pieces that were asked for, in order."""
     arrived_bytes: int = 0
     """Everything that crossed the link, including parts of pieces that are still to be answered."""
     starved_s: float = 0.0
@@ -37,7 +37,7 @@ class Source(Protocol):
         """How far ahead to ask, at that rate."""
 
     def expect(self, bytes_per_s: float) -> None:
-        """Tells it its share of the link, ten times a second: 0 while that is unknown."""
+        """Gives the source its share of the link, ten times a second. It is 0 while that is unknown."""
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None: ...
 
@@ -45,7 +45,7 @@ class Source(Protocol):
         """Waits at most KEEPALIVE_S for the oldest piece. Others that are here follow, up to `run_bytes`."""
 
     def abort(self) -> None:
-        """From any thread."""
+        """Makes the call in progress give up. Any thread may call it."""
 
     def close(self) -> None: ...
 

@@ -24,9 +24,12 @@ QUEUE_S = 0.08
 Less would starve a connection whose acknowledgements wait behind data that goes the other way.
 """
 MIN_IN_FLIGHT_BYTES = 128 * 1024
-"""Two of the largest packets, or each would wait for a delayed acknowledgement."""
+"""The smallest window.
+
+With under two of the largest packets, each would wait for a delayed acknowledgement.
+"""
 MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
-"""A link that could use more is left to the kernel's own tuning."""
+"""The largest window to set. A link that could use more is left to the kernel's own tuning."""
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
@@ -45,14 +48,14 @@ class Stream:
 
     def __init__(self, connection: socket.socket, timeout_s: float) -> None:
         self.timeout_s = timeout_s
-        """For the whole handshake, for `receive_one`, and for a send of which the other end takes nothing."""
+        """The limit for the handshake, for `receive_one`, and for a send that makes no progress."""
         self._socket = connection
         self._aborted = self._limited = False
         self._inflow, self._outflow = Flow(connection), Flow(connection)
 
     @property
     def received_bytes(self) -> int:
-        """It counts the part of a frame that has arrived, so a slow peer can be told from a silent one."""
+        """The bytes received, even of an unfinished frame, so a slow peer can be told from a silent one."""
         return self._inflow.total_bytes
 
     def authenticate(self, context: Context, *, client: bool) -> None:
@@ -90,11 +93,11 @@ class Stream:
         return Frame(kind, flow.buffer[HEADER.size :][:size], starved_s)
 
     def inflow(self) -> Flow:
-        """For a run that goes on receiving after the last frame."""
+        """The receiving direction, from which a run takes the chunks that follow the last frame."""
         return self._inflow
 
     def outflow(self) -> Flow:
-        """For a run of chunks, which `flush` must follow."""
+        """The sending direction, for a run of chunks. Call `flush` afterwards."""
         self.flush()
         return self._outflow
 
@@ -173,7 +176,10 @@ class Streams:
         cancelled: Callable[[], bool] = lambda: False,
         packet_bytes: int = 0,
     ) -> Stream:
-        """Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails."""
+        """Connects to a peer.
+
+        Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails.
+        """
         try:
             connection = dial(peer.address, timeout_s, cancelled, packet_bytes)
         except OSError as error:

@@ -21,7 +21,7 @@ class Observed:
 
     stripes: Sequence[StripeState] = ()
     choices: Sequence[Choice] = ()
-    """Both are by stripe of this fetch."""
+    """This field and the one before have an entry for each stripe of the fetch."""
     share_bytes_per_s: float = 0.0
     """An even share of the most that this machine's link is known to carry."""
     capped: bool = False

@@ -62,7 +62,10 @@ class StripeFetcher:
         self._turn_s = TURN_S[0]
 
     def steer(self, route: Route) -> None:
-        """From the event loop. A source that has been replaced and is not delivering is dropped at once."""
+        """Takes a new route, from the event loop.
+
+        A source that has been replaced and is not delivering is dropped at once.
+        """
         self._tell(events.Steered(route))
         planned, self._planned = self._planned, route.peers[:1]
         reading = self.machine.reading
@@ -71,16 +74,16 @@ class StripeFetcher:
             self.interrupt()
 
     def interrupt(self) -> None:
-        """From any thread."""
+        """Aborts the connection or read in progress. Any thread may call it."""
         self._interrupted = True
         self._wake.set()
         if source := self._source:
             source.abort()
 
     def take_turn(self) -> None:
-        """Until the copy is complete or stopped, or others want the thread.
+        """Fetches until the copy is complete or stopped, or others want the thread.
 
-        Raises WeightlineError if final, OSError for this machine's disk.
+        Raises WeightlineError if the fetch has failed for good, and OSError for this machine's disk.
         """
         began_at, kept = time.monotonic(), self.machine.chunks_kept
         try:
@@ -161,7 +164,11 @@ class StripeFetcher:
         return PeerSource(self._context, peer, self._stripe, timeout_s, cancelled)
 
     def _read(self, action: events.Read) -> events.Event:
-        """Takes several deliveries on a fast link, since a step of the machine costs more than one does."""
+        """Carries out a Read.
+
+        On a fast link it takes several deliveries, since a step of the state machine costs more than a
+        delivery.
+        """
         source, mover, tally = self._source, self._mover, events.Received()
         assert source and mover
         new, asked, ends_at = action.new, [*action.asked], time.monotonic() + RUN_S

@@ -19,7 +19,10 @@ from weightline.transfer.wire import CHUNK_LIST, Keepalive
 IDLE_S = 0.1
 ADVANCING_S = 1.0
 FINISH_PIECE_S = 1.0
-"""A source that the plan has replaced may finish its piece: on a slow link, every one could be wasted."""
+"""How long a source that the plan has replaced has to finish its piece.
+
+Without that, frequent new plans could waste every piece on a slow link.
+"""
 MAX_ORIGIN_BACK_OFF_S = 4.0
 ORIGIN_TRIES = 3
 TOO_SLOW = 1 / 16
@@ -38,7 +41,9 @@ _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 
 
 class StripeMachine:
-    """Call `next_action`, carry it out, and pass what came of it and any news to `handle`.
+    """The state machine of one stripe.
+
+    Call `next_action`, carry it out, and pass what came of it and any news to `handle`.
 
     One thread does that. Others may read its public attributes and call `state` and `explain`.
     """
@@ -67,9 +72,12 @@ class StripeMachine:
         self._origin_wrongs = 0
         self._source_lag, self._disk_lag = Lag(), Lag()
         self._lagging: Choice = None
-        """Whose lag that is. It outlasts a connection, since a busy agent takes short turns."""
+        """The source that `_source_lag` is about.
+
+        It outlasts a connection, since a busy agent takes short turns.
+        """
         self._source_is_slow = False
-        """By its own account."""
+        """Whether the source has said that it is slow itself."""
         self._slow_verdicts = self._own_slow_verdicts = 0
         self._kept_at_verdict = 0
         self._quiet_s = self._hopeless_s = 0.0
@@ -91,7 +99,7 @@ class StripeMachine:
         return self._own_slow_verdicts > 1 or self._disk_lag.behind_s > PATIENCE_S
 
     def explain(self, now: float) -> Keepalive:
-        """For a peer that waits for this stripe."""
+        """Says why this stripe is held up, for a peer that waits for it."""
         return Keepalive(
             upstream=self.router.upstream,
             advancing=now < self._advanced_at + ADVANCING_S,
@@ -160,7 +168,10 @@ class StripeMachine:
         return self._actions.popleft()
 
     def _connect_timeout_s(self, now: float) -> float:
-        """A burst begins with thousands of handshakes at once, so they get longer than a read."""
+        """The time limit for connecting.
+
+        It is longer than a read's, since a burst begins with thousands of handshakes at once.
+        """
         return 2 * self.router.timeout_s(now)
 
     def _is_mid_piece(self, now: float) -> bool:
@@ -217,7 +228,11 @@ class StripeMachine:
         return self.reading is not None
 
     def _judge_pace(self, source: SourceId, event: events.Received, now: float) -> None:
-        """A source that waits for its own source is excused: the machine next to the slow one acts first."""
+        """Gives up a source that is far too slow.
+
+        Time that it spends waiting for its own source is excused, so the machine next to the slow one acts
+        first.
+        """
         required = max(self._around.share_bytes_per_s * TOO_SLOW, 1.0)
         self._disk_lag.add(event.wire_bytes, event.disk_s, 0.0, required)
         lacking_bytes = max(self._stripes.lacking_bytes[self._stripe], self._requests.asked_bytes)

@@ -30,7 +30,10 @@ def cut(manifest: Manifest, count: int) -> dict[str, list[int]]:
 
 
 def file_order(manifest: Manifest, stripe: int, count: int) -> list[str]:
-    """Each stripe begins in a different file, since a file takes only one write at a time."""
+    """The order in which a stripe takes the files.
+
+    Each stripe begins in a different file, since a file takes only one write at a time.
+    """
     files = manifest.distinct_files()
     ends = [0, *accumulate(file.bytes for file in files.values())]
     first = bisect_right(ends, ends[-1] * stripe // count) - 1
@@ -99,11 +102,13 @@ class Stripes:
             return None
 
     def claim_last(self, number: int, helper: int, margin_bytes: float) -> Piece | None:
-        """For the fetcher of a stripe that is done: the last chunk of its lane in a stripe that is not.
+        """Claims a chunk from the end of stripe `number` for `helper`, a stripe that is done.
 
-        Every machine shares a late stripe out alike, so these chunks flow down the helper's tree just as its
-        own did. What lies within `margin_bytes` of the front is left to the stripe's fetcher. That always
-        includes a chunk that was given back, or a helper whose source lacks it could claim it for ever.
+        A late stripe's chunks are dealt in turn to the other stripes, and each one's share is its lane. Every
+        machine deals alike, so these chunks flow down the helper's tree just as its own did.
+
+        What lies within `margin_bytes` of the front is left to the stripe's fetcher. That always includes a
+        chunk that was given back, or a helper whose source lacks it could claim it for ever.
         """
         stripe, lanes = self._stripes[number], self.count - 1
         lane = (helper - number - 1) % self.count

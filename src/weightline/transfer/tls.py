@@ -91,7 +91,7 @@ class Session:
         return self._tls.get_alpn_proto_negotiated()
 
     def keys(self) -> tuple[bytes, bytes]:
-        """For what this end sends, and for what it receives."""
+        """The keys for the frames that this end sends, and for those that it receives."""
         keys = self._tls.export_keying_material(_EXPORTER_LABEL, 2 * KEY_BYTES)
         clients, servers = keys[:KEY_BYTES], keys[KEY_BYTES:]
         return (clients, servers) if self._client else (servers, clients)

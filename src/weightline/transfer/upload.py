@@ -39,7 +39,10 @@ from weightline.transfer.wire import (
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 96
-"""Each costs a thread and one or two chunks of memory. A plan gives a machine one for each stripe."""
+"""The most connections served at once.
+
+Each costs a thread and one or two chunks of memory. A plan gives a machine one for each stripe.
+"""
 HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
@@ -235,7 +238,10 @@ class Upload:
         return starved_s
 
     def _reading(self, file: StoredFile, read: Callable[[], T]) -> T:
-        """A shortage of descriptors is waited out, while the peer stays. Other failures are damage."""
+        """Calls `read`, and waits out a shortage of descriptors for as long as the peer stays.
+
+        Any other failure counts as damage to the file.
+        """
         while True:
             try:
                 return read()

@@ -36,9 +36,12 @@ class ChunkRequest(Data, tag="want"):
     awaited: bool
     """Some start waits for these bytes."""
     blocking: bool = field(name="patient")
-    """If not, a piece that does not come within KEEPALIVE_S is answered with NOT_AVAILABLE."""
+    """Whether to wait for the pieces. If not, one that takes over KEEPALIVE_S gets NOT_AVAILABLE."""
     longest_run: int = 0
-    """How many bytes may be sent between two looks at caps and priorities. On a slow link it is 0."""
+    """How many bytes the sender may send before it checks its caps and priorities again.
+
+    On a slow link it is 0.
+    """
 
 
 class Complaint(Data, tag="complaint"):

@@ -41,7 +41,7 @@ class WriteBack:
         """Any thread may add to it."""
         self.written_bytes = 0
         self.bytes_per_s = 0.0
-        """While the disk had work. It is 0 until that is known."""
+        """The disk's rate over the time in which it had work. It is 0 until that is known."""
         self.busy_since: float | None = None
         """Since when the disk has had work without a break."""
         self.advanced_at = time.monotonic()
@@ -55,7 +55,10 @@ class WriteBack:
         self._stopping.set()
 
     async def run(self) -> None:
-        """Raises OSError if the disk fails. A later fsync might not report that error again."""
+        """Writes chunks back until `stop`.
+
+        Raises OSError if the disk fails, since a later fsync might not report that error again.
+        """
         pause_s = PAUSE_S[0]
         while not self._stopping.is_set():
             before = self.written_bytes
@@ -134,7 +137,7 @@ class WriteBack:
         self._window_bytes = max(window, WINDOW_BYTES[0])
 
     def _take_batch(self) -> deque[Range]:
-        """Ranges that follow one another in a file are joined."""
+        """Takes a batch of pending ranges, and joins those that follow one another in a file."""
         most = min(self._window_bytes // 4, MAX_RANGE_BYTES)
         starts: dict[tuple[ArrivingFile, int], int] = {}
         while self.pending and len(starts) < MAX_BATCH_RANGES:

@@ -56,7 +56,10 @@ class Lease:
 
     @contextmanager
     def reading(self) -> Iterator[int]:
-        """The descriptor, for a read in this thread. No read may use `fileno`."""
+        """Lends the descriptor for a read in this thread, and notes whether the read went to the disk.
+
+        A read through `fileno` would be missed by `has_read_disk`.
+        """
         thread = threading.get_native_id()
         before = self._readers[thread] = kernel.blocks_read()
         try:

@@ -18,9 +18,9 @@ _KNOCK_S = 2.0
 class Sign(Enum):
     RUNNING = auto()
     STOPPED = auto()
-    """Its host answers that nothing listens there, or else a firewall does."""
+    """The connection was refused, by the controller's host or by a firewall."""
     NONE = auto()
-    """A dead host and a broken network look the same from here."""
+    """There was no answer, which may mean a dead host or a broken network."""
 
 
 async def knock(
@@ -46,7 +46,10 @@ async def knock(
 def check_gone(
     own_name: str, controllers: int, signs: dict[str, Sign], answered: Collection[str] | None
 ) -> None:
-    """`answered` are those that the caller could reach, or None if it has not tried."""
+    """Raises WeightlineError unless the signs allow going on without these controllers.
+
+    `answered` are those that the caller could reach, or None if it has not tried.
+    """
     if running := [name for name, sign in signs.items() if sign is Sign.RUNNING or name in (answered or ())]:
         raise WeightlineError(
             Code.CONFLICT,

@@ -52,7 +52,7 @@ def named_etcd(configured: str | None) -> Path | None:
 
 
 def install_old_etcd() -> Path:
-    """conda-forge has no later series."""
+    """Installs etcd 3.4 from conda-forge, which has no later series."""
     binary = install_once(f"etcd >={_dotted(OLDEST_USABLE)},<{_dotted(OLDEST_MAINTAINED)}", "etcd")
     etcd_version(binary)
     return binary
@@ -85,7 +85,7 @@ def age_notice(binary: Path) -> str | None:
 
 
 def mismatch(binary: Path, written_by: tuple[int, ...]) -> str | None:
-    """etcd opens what its own series or the one before it wrote."""
+    """Why this etcd cannot open the disk, or None. It opens what its own series or the one before wrote."""
     version = etcd_version(binary)
     following = (written_by[0], written_by[1] + 1)
     if written_by <= version[:2] <= following:

@@ -38,7 +38,7 @@ class Label(Data):
     membership: Membership
     era: int = 0
     series: tuple[int, ...] = ()
-    """Of the etcd that wrote the copy, as (3, 5). Release 0.2.0 did not note it."""
+    """The series of the etcd that wrote the copy, as (3, 5). Release 0.2.0 did not note it."""
 
 
 class QuorumNote(Data):
@@ -59,11 +59,14 @@ class ReplicaDisk:
         self.revoked = folder / "revoked.crl"
         self.label: Label | None = None
         self.series: tuple[int, ...] = ()
-        """Of the etcd that runs here now."""
+        """The series of the etcd that runs here now."""
         self.promised = 0
         self._quorum: QuorumNote | None = None
         self.lock = -1
-        """etcd inherits it, so the folder stays locked until both are gone."""
+        """The descriptor of the folder's lock.
+
+        etcd inherits it, so the lock lasts until both processes end.
+        """
 
     def open(self) -> None:
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -36,7 +36,10 @@ class Restoration:
 async def found(
     etcd: Etcd, rejoin: Rejoin, founding: Bootstrap, restoration: Restoration | None, lasting: Lasting
 ) -> None:
-    """Safe to repeat. Raises DamagedError rather than spread a damaged copy to every replica."""
+    """Prepares the catalog for others to join, and is safe to repeat.
+
+    Raises DamagedError rather than spread a damaged copy to every replica.
+    """
     await make_room(etcd)
     if stored := await etcd.get(codec.HEADER_KEY):
         header = codec.decode_header(stored)

@@ -46,7 +46,10 @@ class MemberSupervisor:
         self._sight: object = None
         self._rest_until = 0.0
         self._unchecked = resumed
-        """A resumed member's copy may have been damaged in the outage, so nobody may copy it yet."""
+        """Whether the values still need a check, before which nobody may copy them.
+
+        A resumed member's copy may have been damaged in the outage.
+        """
 
     async def check_copy(self) -> None:
         """Checks a resumed member's values once it leads. Damage is noted on `etcd`."""
@@ -74,7 +77,11 @@ class MemberSupervisor:
             await asyncio.sleep(_REST_S)
 
     async def look(self) -> None:
-        """etcd answers only once its own arrival has gone through the log, so by then it has caught up."""
+        """Reads the member's status into the replica's news.
+
+        etcd answers only once its own arrival has gone through the log, so a member that answers has caught
+        up.
+        """
         rejoin = self._rejoin
         try:
             status = await self.etcd.status()
@@ -164,7 +171,11 @@ class MemberSupervisor:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
 
     async def _settle_header(self, header: codec.Header, heard: dict[str, ReplicaNews]) -> bool:
-        """Forgets controllers that have left, notes certificates and levels, and ends an exception."""
+        """Brings the catalog's header up to date, and returns whether it changed.
+
+        It drops controllers that have left, notes certificates and levels, and raises the number of voters
+        needed once more of them are back.
+        """
         membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
         voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
         leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)

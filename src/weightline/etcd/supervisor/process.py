@@ -31,7 +31,10 @@ log = logging.getLogger(__name__)
 
 
 def listen_urls(config: ControllerConfig) -> tuple[str, str]:
-    """For clients and for peers. Tries both, so that a taken port is not mistaken for a damaged disk."""
+    """The URLs to listen on, for clients and for peers.
+
+    It tries both, so that a taken port is not mistaken for a damaged disk.
+    """
     return (
         _listen_url(config.listen_etcd_client or config.member.etcd_client),
         _listen_url(config.listen_etcd_peer or config.member.etcd_peer),
@@ -54,7 +57,10 @@ def _listen_url(address: str) -> str:
 
 
 def _check_series(binary: Path, disk: ReplicaDisk, reopening: bool) -> None:
-    """An etcd that cannot open a sound disk would have it taken for damaged, and its writes for lost."""
+    """Refuses to reopen a disk with an etcd of the wrong series.
+
+    Its failure would be taken for a damaged disk, and the disk's writes for lost.
+    """
     if disk.written_by and (problem := mismatch(binary, disk.written_by)):
         if reopening:
             raise WeightlineError(Code.BAD_CONFIG, problem)
@@ -157,7 +163,10 @@ class EtcdProcess:
         return child
 
     async def restart(self) -> None:
-        """Only for a learner that has never answered, and so cannot have been given a vote."""
+        """Starts etcd again on the same copy.
+
+        That is safe only for a learner that has never answered, and so cannot have been given a vote.
+        """
         await self.stop()
         self._child = self._spawn()
 
@@ -170,7 +179,10 @@ class EtcdProcess:
         return self._child.poll()
 
     async def stop(self, *, politely: bool = False) -> None:
-        """Asked politely, a Raft leader hands over first, which spares the others an election."""
+        """Stops etcd.
+
+        With `politely`, a Raft leader hands over first, which spares the others an election.
+        """
         try:
             if politely:
                 self._child.terminate()

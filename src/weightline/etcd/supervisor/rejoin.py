@@ -55,7 +55,7 @@ class Bootstrap(Data):
     generation: int
     voters_needed: int
     term: int | None
-    """To continue this disk's log under. None starts from nothing, or from a backup."""
+    """The Raft term under which this disk's log goes on. None starts from nothing, or from a backup."""
     after_loss: bool = False
     restore: bool = False
 
@@ -93,7 +93,10 @@ class Rejoin:
         self._heard: dict[str, tuple[float, ReplicaNews]] = {}
         self._backed_another = False
         self._has_backed = False
-        """Only the first ballot of a run id may name resumers, so that no two are acted on at once."""
+        """Whether this run has backed a ballot.
+
+        Only its first may name resumers, so that no two ballots are acted on at once.
+        """
         self._question: object = None
         self._led_at = 0.0
         self._listed_at = 0.0
@@ -294,7 +297,10 @@ class Rejoin:
 
 
 def _next_generation(known: int, wall_s: float) -> int:
-    """Agents remember generations that no disk here may, so the clock helps."""
+    """A generation above every earlier one.
+
+    It is at least the time of day, since agents may remember generations that no disk here does.
+    """
     return max(known, int(wall_s)) + 1
 
 

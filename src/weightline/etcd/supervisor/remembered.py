@@ -17,7 +17,7 @@ _writer = ThreadPoolExecutor(1, "remember")
 
 
 def recall(config: ControllerConfig) -> Membership:
-    """The configuration's list, until a controller has been replaced."""
+    """The saved list of controllers, or the configuration's if none has been saved."""
     try:
         return json.decode(_path(config).read_bytes(), type=Membership)
     except FileNotFoundError:
@@ -28,7 +28,10 @@ def recall(config: ControllerConfig) -> Membership:
 
 
 def remember(config: ControllerConfig, membership: Membership) -> Future[None]:
-    """Returns at once. If a crash loses the write, the next start learns the list again and repeats it."""
+    """Saves the list in the background.
+
+    If a crash loses the write, the next start learns the list again and repeats it.
+    """
     return _writer.submit(_write, config, membership)
 
 

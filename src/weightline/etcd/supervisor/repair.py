@@ -23,7 +23,7 @@ _TRANSACTION_FIELD = 6
 
 
 def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:
-    """Blocks. Returns the transactions that were taken out of the log."""
+    """Makes the readable copy, and returns the transactions that it took out of the log. Blocks."""
     taken: list[tuple[int, Any]] = []
     begun = False
 
@@ -49,7 +49,10 @@ def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:
 
 
 async def redo(etcd: Etcd, copy: Path, transactions: list[Any]) -> None:
-    """Safe to repeat. The member must take a snapshot after every entry."""
+    """Commits those transactions again, and is safe to repeat.
+
+    The member must take a snapshot after every entry.
+    """
     await make_room(etcd)
     await etcd.flush(SLOW_CALL_S)
     fence = await etcd.get(codec.FENCE_KEY, await staging.finish(etcd))

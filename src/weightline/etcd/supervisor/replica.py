@@ -116,7 +116,7 @@ class Replica:
 
     @property
     def etcd(self) -> Etcd | None:
-        """None while it would be wrong to read or write through this replica."""
+        """This replica's etcd, or None while it would be wrong to read or write through it."""
         return self.member.etcd if self.member and self.member.opened else None
 
     @property
@@ -146,7 +146,7 @@ class Replica:
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
-        """Empty during the moments of an election or a start."""
+        """The controllers that the closed catalog waits for. It is empty during a brief election or start."""
         return self.rejoin.waiting_for if monotonic() - self._content_at > NEWS_LASTS_S else ()
 
     @property

@@ -11,7 +11,10 @@ from weightline.etcd.gossip import LogPosition, ReplicaNews
 
 
 def choose_resumers(heard: Mapping[str, ReplicaNews], controllers: int, promised: int) -> tuple[str, ...]:
-    """Empty if a new cluster must be founded instead. `heard` is the news of all the replicas."""
+    """The members to start again, or none if a new cluster must be founded instead.
+
+    `heard` is the news of all the replicas.
+    """
     positions = {name: news.position for name, news in heard.items() if news.position}
     best, quorum = max(positions.values()), controllers // 2 + 1
     # A founder of a later era may have vanished with its disk, which would outrank these if it came back.

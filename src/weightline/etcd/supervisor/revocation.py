@@ -15,7 +15,11 @@ def serial_of(credentials: Credentials) -> str:
 
 
 def revocation_list(credentials: Credentials, serials: Iterable[str]) -> bytes:
-    """Signed with the controller's own key: the authority's is offline, and etcd checks only the serials."""
+    """A list of revoked certificates, for etcd.
+
+    It is signed with the controller's own key, since the authority's is offline and etcd checks only the
+    serials.
+    """
     now = datetime.now(UTC)
     revoked = [x509.RevokedCertificateBuilder(int(serial, 16), now).build() for serial in serials]
     own = _certificate(credentials)

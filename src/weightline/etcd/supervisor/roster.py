@@ -53,7 +53,7 @@ def next_change(
     heard: Mapping[str, ReplicaNews],
     invitation: Invitation | None,
 ) -> RosterChange | None:
-    """`heard` is recent news, the leader's own included."""
+    """The change that is due next, if any. `heard` is recent news, the leader's own included."""
     urls = {member.name: peer_url(member.etcd_peer) for member in membership.members}
     running = {news.member_id: name for name, news in heard.items() if news.member_id}
     voters = sorted((seat for seat in seats if not seat.learner), key=lambda seat: seat.id)

@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 
 def slow_minority(heard: Mapping[str, ReplicaNews], controllers: int) -> frozenset[str]:
-    """Those that lag, provided that a majority does not."""
+    """The replicas that lag, provided that a majority does not."""
     quick = sum(news.phase == ReplicaPhase.VOTING and not news.lag_s for news in heard.values())
     return frozenset(name for name, news in heard.items() if news.lag_s and 2 * quick > controllers)
 
@@ -88,7 +88,11 @@ class LagWatch:
             await self._etcd.flush(SLOW_CALL_S)
 
     def _saw_election(self) -> bool:
-        """Waits under the last leader say nothing about this replica, unless it was that slow leader."""
+        """Whether etcd has a new leader, in which case the slow writes so far are forgotten.
+
+        They say nothing about this replica, unless it was the slow leader itself. Then they are kept, and
+        this returns False.
+        """
         if self._leader == self._etcd.leader:
             return False
         if self._leader[0]:

@@ -39,7 +39,7 @@ class Tail:
 
 
 def read_tail(data_dir: Path) -> Tail | None:
-    """None if there is no log. A torn or damaged record ends it."""
+    """Finds the end of the log, or None if there is no log. A torn or damaged record ends it."""
     segments = _segments(data_dir)
     # A segment that was only just begun has no entry of its own.
     for first in reversed(range(len(segments))):

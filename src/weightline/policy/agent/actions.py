@@ -119,11 +119,11 @@ class BeginFlush(Data):
     records: tuple[str, ...]
     """The other files and the folders that belong to it."""
     read_back: bool = False
-    """Another process may have been told of a failed write, so the disk's bytes are hashed afterwards."""
+    """Hash the disk's bytes afterwards, since a failed write may have been reported to another process."""
 
 
 class EndJob(Data):
-    """Follows every BeginFetch and BeginFlush. Once it has finished, that job touches no file."""
+    """Ends a fetch or a flush, and follows every one. Once it has finished, that job touches no file."""
 
     job: int
 
@@ -158,7 +158,7 @@ StoreAction = (
 
 
 class SteerFetch(Data):
-    """May overtake its BeginFetch, whose plan it then replaces."""
+    """Updates a fetch's plan and priority. It may overtake its BeginFetch, whose plan it then replaces."""
 
     job: int
     plan: FetchPlan | None
@@ -192,7 +192,7 @@ class PrepareServer(Data):
 
 
 class RecordPin(Data):
-    """Comes before the report of the pin. `start.incarnation` is this agent's.
+    """Records a pin with a keeper, before the pin is reported. `start.incarnation` is this agent's.
 
     A later agent must find the record, in Booted, only if neither Launch nor DiscardServer has followed.
     """
@@ -205,7 +205,7 @@ class DiscardServer(Data):
 
 
 class Launch(Data):
-    """Answered by ServerLaunched, perhaps ServerReady, and in the end always ServerExited.
+    """Launches a server. Answered by ServerLaunched, perhaps ServerReady, and in the end always ServerExited.
 
     The server must be found again, as an Adoption, by an agent that starts while it lives.
     """
@@ -232,14 +232,14 @@ class SavePodPin(Data):
 
 
 class AnswerVolume(Data):
-    """Without a refusal, the copy is verified and pinned, and may be mounted at the target."""
+    """Answers the CSI driver. Without a refusal, the copy is verified and pinned, and may be mounted."""
 
     target: str
     refusal: Reason | None = None
 
 
 class ScanMounts(Data):
-    """Answered by MountsScanned."""
+    """Looks for the copies that any process has mounted. Answered by MountsScanned."""
 
     job: int
 
@@ -255,7 +255,7 @@ class AnswerVerify(Data):
 
 
 class Note(Data):
-    """For the agent's log."""
+    """A line for the agent's log."""
 
     text: str
     alarming: bool = False

@@ -17,7 +17,7 @@ from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork
 
 MIN_MAPPED_BYTES = 1024 * 1024
-"""A smaller file is hashed about as fast as its mapping would be looked at."""
+"""The smallest file to keep mapped. A smaller one is hashed about as fast as its mapping is checked."""
 
 
 @dataclass(slots=True, eq=False)
@@ -144,14 +144,14 @@ class Copy:
 
     @property
     def read_at(self) -> float:
-        """When the least recently checked of its files was. It is cached, because every report asks."""
+        """When the least recently checked of its files was read. It is cached, because every report asks."""
         if self.oldest_read is None:
             self.oldest_read = min(file.read_at for file in self.files.values())
         return self.oldest_read
 
     @property
     def resident(self) -> bool:
-        """Whether all its large files are. It is cached like `read_at`."""
+        """Whether all its large files are resident. It is cached like `read_at`."""
         if self.all_resident is None:
             self.all_resident = all(file.resident for file in self.files.values() if file.mappable)
         return self.all_resident
@@ -206,7 +206,11 @@ class DiskUsage:
             self.by_digest.setdefault(file.entry.digest, {})[file] = None
 
     def abandon(self, copy: Copy) -> None:
-        """Its folder becomes a leftover. That counts in full, since its links outlast the other copies'."""
+        """Turns a copy's folder into a leftover.
+
+        That is counted in full, since its hard links keep shared files on the disk after the other copies
+        have gone.
+        """
         del self.copies[copy.version]
         for file in dict.fromkeys(copy.files.values()):
             del file.holders[copy]
@@ -245,7 +249,10 @@ class DiskUsage:
         kept_leftovers: Collection[str] = (),
         at_least: Room | None = None,
     ) -> Eviction | None:
-        """Leftovers first, then as few of `candidates`, in their order, as will do. None if all would not."""
+        """Chooses what to evict: leftovers first, then as few of `candidates`, in their order, as will do.
+
+        Returns None if all of them would not free enough.
+        """
         floor = at_least or Room()
         over_cap = self.used_bytes + self.growth(newcomers) - self.capacity_bytes
         excess = Room(max(over_cap, floor.bytes), floor.inodes)

@@ -22,7 +22,10 @@ from weightline.policy.footprint import stored_list_bytes, subfolders
 from weightline.records.manifests import FileEntry, Manifest
 
 SYNC_REMOVALS = Sync((layout.STAGING, layout.MANIFESTS, layout.CHUNK_LISTS))
-"""Freed space is reused at once, so files that came back after a loss of power would break the cap."""
+"""Makes deletions durable.
+
+Their space is reused at once, so files that came back after a loss of power would break the cap.
+"""
 
 
 def trim_leftover(manifest: Manifest, files: Iterable[FileEntry]) -> list[Step]:
@@ -59,7 +62,7 @@ def make_files(
 
 
 def flush(job: int, manifest: Manifest, read_back: bool = False) -> BeginFlush:
-    """Everything that the copy consists of is synced before `commit` makes it exist."""
+    """The action that syncs everything that a copy consists of, before `commit` makes it exist."""
     staged = layout.staged_path(manifest.version)
     lists = (layout.chunk_list_path(file.digest) for file in manifest.files if stored_list_bytes(file))
     records = (

@@ -14,7 +14,7 @@ from weightline.records.starts import Owner, Start, StartSpec
 
 
 class Stamp(NamedTuple):
-    """Changes whenever a file is written to or replaced through the file system."""
+    """A file's metadata, which changes whenever it is written to or replaced through the file system."""
 
     inode: int
     bytes: int
@@ -34,7 +34,7 @@ class Loading(IntEnum):
     """Through the page cache, under a keeper that can give it a private copy in memory."""
     CACHED = auto()
     DIRECT = auto()
-    """From the disk itself, of which memory says nothing."""
+    """By direct I/O, so a proof about the pages in memory does not cover what it reads."""
 
 
 class RuntimesLoaded(Data):
@@ -85,7 +85,7 @@ class VerifyAsked(Data):
 
 
 class Tick(Data):
-    """About twice a second. Progress enters only here, which bounds how often it is reported."""
+    """Comes about twice a second. Progress enters only here, which bounds how often it is reported."""
 
     fetches: dict[int, CopyWork] = {}
     """By job."""
@@ -118,15 +118,15 @@ class DiskDone(Data):
     job: int
     before: Stamps = {}
     after: Stamps = {}
-    """Of the watched files, less those that another program may have written meanwhile."""
+    """The watched files' stamps, except of those that another program may have written meanwhile."""
 
 
 class Fetched(Data):
     job: int
     stamps: Stamps = {}
-    """Only of files that nothing but the fetch wrote to."""
+    """The stamps of the files that nothing but the fetch wrote to."""
     spare_memory_bytes: int = 0
-    """What the machine has available, if so much is still to be written back that a pin should not wait."""
+    """The machine's available memory, if so much is still to be written back that a pin should not wait."""
     resident: tuple[int, ...] = ()
     """The numbers of the files whose pages are proven. The others are read before a pin."""
 
@@ -169,7 +169,7 @@ class MemoryLost(Data):
 
 
 class InspectionFailed(Data):
-    """For a cause that says nothing about the files, such as a worker that was killed."""
+    """An inspection failed for a cause that says nothing about the files, such as a killed worker."""
 
     job: int
     message: str
@@ -227,7 +227,7 @@ class PodPin(Data):
 
 
 class PodsFound(Data):
-    """Comes before Booted, on a machine that serves Pods."""
+    """The Pods' pins that an earlier agent left. It comes before Booted, on a machine that serves Pods."""
 
     pins: tuple[PodPin, ...]
     mounted: frozenset[str]
@@ -247,7 +247,7 @@ class VolumeMounted(Data):
 
 
 class VolumeReleased(Data):
-    """It is no longer mounted for the kubelet. A container may still have it."""
+    """The kubelet has unmounted one of a Pod's volumes. A container may still have it."""
 
     target: str
 

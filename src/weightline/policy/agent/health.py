@@ -6,7 +6,10 @@ from weightline.policy.agent.events import Tick
 from weightline.records.reasons import Code, Reason
 
 SLOW_OPERATION_S = 2.0
-"""A well disk makes a folder, or syncs a few megabytes, in a small fraction of this."""
+"""A small operation that takes this long marks the disk as slow.
+
+A healthy disk makes a folder, or syncs a few megabytes, in a small fraction of this.
+"""
 STAY_SLOW_S = 30.0
 """A disk counts as slow for this long after a slow operation.
 

@@ -75,7 +75,7 @@ class Holdings:
         for name, hold in list(self.holds.items()):
             start = self._ordered.get(name)
             if hold.phase in ALIVE:
-                # A server is stopped by a record that says so, never for want of one.
+                # A server is stopped only when the orders say so, and never because they omit its start.
                 continue
             if start and start.attempt == hold.start.attempt:
                 hold.start = start
@@ -95,7 +95,10 @@ class Holdings:
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
 
     def _inherit_pins(self) -> None:
-        """Nothing is evicted before the first orders. A start that is still queued is simply pinned anew."""
+        """Takes over earlier agents' pins once the first orders have come.
+
+        Nothing is evicted before then. A start that is still queued is simply pinned anew.
+        """
         for pin in self._pins_before:
             start = self._ordered.get(pin.name)
             if start and (start.attempt, start.incarnation) == (pin.attempt, pin.incarnation):
@@ -109,7 +112,7 @@ class Holdings:
         return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING]
 
     def unverified(self) -> list[Pin]:
-        """Those whose files must be checked now, for the pin or for the launch."""
+        """The pins whose files must be checked now, to grant the pin or to launch the server."""
         return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
 
     def early_bytes(self, version: str, version_bytes: int) -> int:
@@ -118,9 +121,10 @@ class Holdings:
         return coming * version_bytes + sum(h.private_bytes for h in self.holds.values() if h.phase in ALIVE)
 
     def checked(self, versions: tuple[str, ...], incarnation: int, private_bytes: int) -> None:
-        """These copies are right as of this moment. It is the only way to a pin, and to a launch.
+        """Grants the pins and launches that wait for these copies, which have just been verified.
 
-        `private_bytes` is the size of the main one if it is still staged.
+        This is the only way to a pin or a launch. `private_bytes` is the size of the main copy if it is still
+        staged.
         """
         for hold in self.holds.values():
             if hold.pin.versions != versions:
@@ -172,7 +176,10 @@ class Holdings:
         hold.phase, hold.trouble = Phase.EXITED, None
 
     def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], blind: bool, now: float) -> None:
-        """`blind` means that the disk cannot be listed, which is no news of damage to a mounted copy."""
+        """Takes each start to its next step.
+
+        `blind` means that the disk cannot be listed, which does not show that a mounted copy is damaged.
+        """
         for hold in self.holds.values():
             sound = all(map(may_be_sound, hold.pin.versions))
             if hold.phase in ALIVE and hold.start.owner:

@@ -59,7 +59,10 @@ class LastCopies:
         return tuple(version for version, check in self._checks.items() if check.answer and check.answer.lost)
 
     def order(self, victims: Iterable[Copy], last: Collection[str], now: float) -> Iterable[Copy]:
-        """Leaves out what the origin has lost. While it is silent, copies that need no answer go first."""
+        """Reorders victims for eviction, and leaves out last copies whose files the origin has lost.
+
+        While the origin is silent, copies that need no answer from it go first.
+        """
         if not self._checks:
             return victims
 
@@ -87,7 +90,7 @@ class LastCopies:
         return allowed
 
     def reason_to_wait(self, now: float) -> Reason | None:
-        """For a fetch whose room `allow` has not granted. None while an answer is not overdue."""
+        """Why a fetch waits for room that `allow` has not granted. It is None until an answer is overdue."""
         if (problem := self._problem(now)) is None:
             return None
         message = (

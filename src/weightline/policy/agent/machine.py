@@ -254,7 +254,10 @@ class AgentState:
         return loading
 
     def _has_room_for_private_copies(self, version: str) -> bool:
-        """Beside the version's own pages, which cannot leave memory until they are written."""
+        """Whether memory can hold the private copies of this version's early starts.
+
+        They come on top of the version's own pages, which cannot leave memory until they are written.
+        """
         copy = self.store.usage.copies.get(version)
         if copy is None or not (copy.early and copy.staged):
             return False

@@ -8,7 +8,7 @@ from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.store import Store
 
 MAX_MAPPED_FILES = 8192
-"""Each takes a descriptor and one of the 65,530 mappings that a process may have."""
+"""The most files kept mapped. Each takes a descriptor and one of a process's 65,530 mappings."""
 
 
 class Priorities(NamedTuple):
@@ -85,7 +85,10 @@ class Memory:
         return (file for number, file in self._store.usage.mapped.items() if number not in self._borrowed)
 
     def _in_order_of_leaving(self, spared: Collection[str]) -> Iterator[list[HeldFile]]:
-        """A copy's files at a time. A shared file leaves with the last copy that has it."""
+        """The mapped files in the order in which they give up their memory, grouped by copy.
+
+        A shared file goes with the last copy that has it.
+        """
         unload, pinned = self.priorities
         ranks = {version: rank for rank, version in enumerate(unload)}
 

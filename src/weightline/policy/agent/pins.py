@@ -17,7 +17,7 @@ class Pin(NamedTuple):
     """None if it is for a server that the agent launches."""
     versions: tuple[str, ...]
     direct_io: bool = False
-    """Its reader passes the page cache by, so the bytes on the disk are the ones to verify."""
+    """Its server bypasses the page cache, so the bytes on the disk are the ones to verify."""
 
 
 @dataclass(slots=True)
@@ -31,7 +31,7 @@ class Hold:
     inherited: bool = False
     """An earlier agent process granted the pin, and left its record."""
     due: bool = False
-    """Only a last look at its files stands between it and its launch."""
+    """Its launch waits only for the last check of its files."""
     due_at: float = inf
     endpoint: str | None = None
     reason: Reason | None = None

@@ -21,7 +21,10 @@ from weightline.records.starts import Owner, Start, StartSpec, State, start_id
 
 CLAIM_AGAIN_S = 1.0
 LONGEST_CLAIM_PAUSE_S = 15.0
-"""Each start that fails here is a record in the catalog, so the pause before the next claim doubles."""
+"""The longest pause before a Pod's next claim.
+
+The pause doubles, since each start that fails here is a record in the catalog.
+"""
 ABANDON_AFTER_S = 10.0
 """How long a claimed start waits for the driver to ask again after a restart. A later call claims anew."""
 SCAN_EVERY_S = 0.5
@@ -29,7 +32,7 @@ SCAN_EVERY_S = 0.5
 _FINAL_REFUSALS = frozenset(
     {Code.FORBIDDEN, Code.BAD_REQUEST, Code.UNKNOWN_VERSION, Code.VERSION_RETIRED, Code.MODEL_TOO_LARGE}
 )
-"""Waiting does not help with these, so the kubelet is told."""
+"""The failures that waiting does not cure, so the kubelet is told of them."""
 _IN_USE = (Phase.STARTING, Phase.READY)
 
 
@@ -97,7 +100,10 @@ class Pods:
                     self._release(refused, set(refused.asking))
 
     def obey(self, ordered: Mapping[str, Start], lost: Collection[str]) -> None:
-        """A pin whose start the catalog has given up or rolled back takes a new id, and is adopted."""
+        """Follows the orders.
+
+        A pin whose start the catalog has given up or rolled back is adopted under a new id.
+        """
         for name, hold in list(self._holds.items()):
             rolled_back = name in ordered and ordered[name].state is State.QUEUED
             if hold.phase in ALIVE and hold.start.owner and (name in lost or rolled_back):
@@ -130,12 +136,12 @@ class Pods:
         return now >= hold.deadline
 
     def failed(self, hold: Hold, reason: Reason) -> None:
-        """Of a start that has not been granted."""
+        """Records why a start failed before its grant, and doubles the pause before the Pod's next claim."""
         if hold.start.claimed and (pod := self._pod_of(hold)):
             pod.setback, pod.claim_pause_s = reason, min(2 * pod.claim_pause_s, LONGEST_CLAIM_PAUSE_S)
 
     def grant(self, hold: Hold) -> None:
-        """The hold's copies were verified at this very moment."""
+        """Lets the Pod mount the hold's copies, which have just been verified."""
         hold.due = False
         if (pod := self._pod_of(hold)) and self.awaits(hold):
             if not pod.granted:
@@ -146,7 +152,7 @@ class Pods:
             pod.asking.clear()
 
     def watch(self, hold: Hold, sound: bool) -> None:
-        """Of a hold that has been granted."""
+        """Follows a granted hold: reports damage to its copies, and ends it once its mounts have gone."""
         hold.due, hold.trouble = self.awaits(hold), None
         if hold.phase is Phase.STOPPING:
             if self._unpinned_mounts().isdisjoint(hold.pin.versions):
@@ -210,7 +216,7 @@ class Pods:
             self._doubt(pod.granted.pin.versions)
 
     def _inherit(self, pin: events.PodPin) -> None:
-        """From a pin file, or from the driver if that file was lost."""
+        """Takes over an earlier agent's pin, from its pin file, or from the driver if that file was lost."""
         if pin.start.owner and (known := self._pods.get(pin.start.owner.uid)):
             known.targets.update(pin.targets)
             self._save(known)
@@ -227,12 +233,16 @@ class Pods:
             self._actions_due.add(SavePodPin(pod.owner.uid, pin))
 
     def _doubt(self, versions: Iterable[str]) -> None:
-        """These count as mounted until a scan that begins after now says otherwise."""
+        """Counts these versions as mounted until a scan that begins after now says otherwise."""
         self.mounted |= dict.fromkeys(versions)
         self._scan_job, self._scan_at = 0, -inf
 
     def _unpinned_mounts(self) -> set[str]:
-        """A mount does not say whose it is, so of all who share a copy only the last waits for the mounts."""
+        """The versions that may be mounted although no pin in use has them.
+
+        A mount does not say whose it is, so of the Pods that share a copy, only the last to end waits for its
+        mounts to go.
+        """
         in_use = {v for hold in self._holds.values() if hold.phase in _IN_USE for v in hold.pin.versions}
         return self.mounted.keys() - in_use
 

@@ -47,7 +47,10 @@ class Stages:
         self._watched: dict[int, dict[str, HeldFile]] = {}
 
     def reserve(self, copies: Mapping[Copy, Footprint], eviction: Eviction) -> None:
-        """Victims go first, except those with files that the new copies must link to before they go."""
+        """Orders the disk jobs that evict the victims and stage the new copies.
+
+        Victims go first, except those with files that a new copy must link to before they go.
+        """
         linked = self.usage.linked_by({copy.version: needs for copy, needs in copies.items()})
         late = [victim for victim in eviction.copies if not linked.isdisjoint(victim.shared)]
         self.evict(Eviction(eviction.leftovers, [victim for victim in eviction.copies if victim not in late]))
@@ -102,7 +105,7 @@ class Stages:
             self._remove(name, steps, copy.shared)
 
     def unmap(self, files: Iterable[HeldFile], uncache: bool = False) -> None:
-        """What became of their pages since the last check is then unknown, so they must be read again."""
+        """Stops keeping these files in memory. Their proofs end, so they must be read again before a pin."""
         numbers = []
         for file in files:
             if self.usage.mapped.pop(file.mapping, None):
@@ -265,7 +268,10 @@ class Stages:
 
 
 def _may_pin_early(copy: Copy) -> bool:
-    """A file that is shared with another unsynced copy would fail both."""
+    """Whether a copy may be pinned before its flush has ended.
+
+    It may not share a file with another unsynced copy, since one failed write would fail both.
+    """
     return (
         copy.spare_memory_bytes > 0
         and len(copy.files) <= MAX_EARLY_FILES
@@ -274,7 +280,7 @@ def _may_pin_early(copy: Copy) -> bool:
 
 
 def _rivals(copy: Copy, others: Iterable[Copy]) -> list[Copy]:
-    """Those that are fetching a large file that this copy lacks."""
+    """The other copies that are fetching a large file that this copy lacks."""
     lacking = {
         f.entry.digest for f in copy.files.values() if not f.whole and f.entry.bytes > SMALL_FILE_BYTES
     }

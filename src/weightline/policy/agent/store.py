@@ -84,7 +84,7 @@ class Store:
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
         self.refusals: dict[str, Reason] = {}
-        """Likewise by id, for pins whose versions do not fit together."""
+        """By pin id, the pins whose versions do not fit together. The caller rejects them and clears this."""
         self.evictions = 0
         self.damaged_files = 0
         self._actions_due = actions_due
@@ -199,7 +199,7 @@ class Store:
         self._stages.offer(file.entry.digest for file in files)
 
     def damaged(self, file: HeldFile) -> None:
-        """No copy that has the file goes on. Each is rebuilt with a new file once it is unpinned."""
+        """Withdraws every copy that has this file. Each is rebuilt with a new file once it is unpinned."""
         file.whole = file.shareable = False
         file.mark_read(-inf, None)
         self.damaged_files += 1
@@ -209,7 +209,10 @@ class Store:
             self.withdraw(copy, f"{path} does not match its checksum")
 
     def withdraw(self, copy: Copy, fault: str) -> None:
-        """A copy that a server may be reading stays as it is until it is unpinned. Any other is abandoned."""
+        """Takes a faulty copy out of use.
+
+        If a server may be reading it, it stays as it is until it is unpinned. Any other is abandoned.
+        """
         if copy.stage is Stage.WITHDRAWN or self.usage.copies.get(copy.version) is not copy:
             return
         if not (copy.committed or copy.exposed):
@@ -222,7 +225,10 @@ class Store:
         self._distrust(unsaved, fault)
 
     def _distrust(self, unsaved: Collection[HeldFile], fault: str) -> None:
-        """After a flush that did not end, the cache may hold bytes that the disk lacks."""
+        """Withdraws the copies that have these files, whose flush did not finish.
+
+        The page cache may hold bytes of them that the disk lacks.
+        """
         for file in unsaved:
             file.whole = file.shareable = False
         self.offer(unsaved)
@@ -231,7 +237,10 @@ class Store:
             self.withdraw(holder, fault)
 
     def has_launch_room(self, free: Room | None, now: float) -> bool:
-        """If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead."""
+        """Whether the file system has room for a server's log.
+
+        If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead.
+        """
         if free is None or LAUNCH_ROOM.fits_in(free) or now < self._cramped_until:
             return True
         self._launch_lack = LAUNCH_ROOM.minus(free)
@@ -254,7 +263,10 @@ class Store:
             self._stages.advance(needs.awaited, needs.plans, admit, now)
 
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
-        """The next `advance` tries again from what is staged, unless the version has failed for good."""
+        """Handles a failed job of a copy.
+
+        The next `advance` tries again from what is staged, unless the version has failed for good.
+        """
         attempt = self._attempt(copy.manifest)
         others = [file for file in copy.shared if len(file.holders) > 1]
         needed = copy.room.minus(total_of(file.room for file in others))
@@ -273,7 +285,7 @@ class Store:
                 self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
         elif event.reason.code is Code.DISK_ERROR:
             if linking:
-                # A link can fail for many reasons, and a copy of the file does as well.
+                # A link can fail for many reasons, so the next try copies the files instead.
                 attempt.needs = Footprint(attempt.needs.total, {})
             self._count_disk_failure(copy.manifest, event.reason, now)
         else:
@@ -391,13 +403,17 @@ class Store:
                 self._cramped_until = now + RETRY_FETCH_S
 
     def _kept_leftovers(self, needs: Needs) -> set[str]:
-        """A protected version's leftover may hold the last good bytes of a file that the origin has lost."""
+        """The leftovers that must not be evicted: those that are stuck, and those of protected versions.
+
+        The latter may hold the last good bytes of a file that the origin has lost.
+        """
         return {*self._stuck, *map(copy_folder, needs.wants.protect)}
 
     def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterable[Copy]:
         wants, copies = needs.wants, self.usage.copies
         if urgent:
-            # After the scheduler's ranking: least recently used, and last what is wanted here ahead.
+            # After the scheduler's list come the least recently used copies, and last those that are wanted
+            # here for expected starts.
             expected = {*needs.ahead, *wants.reread}
             order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
         else:

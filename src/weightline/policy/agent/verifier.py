@@ -14,9 +14,9 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
 LAUNCH_FOLLOWS_S = 1.0
-"""Every pin has a check of its own. A launch that is held up for longer than this repeats all of it.
+"""A launch that follows its pin's check within this time does not read the files that have no proof.
 
-Otherwise it leaves out the files that have no proof, since each start would read those twice in a row.
+Each start would otherwise read those twice in a row. A later launch repeats the whole check.
 """
 RELOAD_S = 45.0
 """The pause before another try to bring an expected copy into memory."""
@@ -27,7 +27,7 @@ ALWAYS_READ = (256, 8 * 1024 * 1024)
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 
 Versions = tuple[str, ...]
-"""Those of one pin, or a single one. They are inspected in one pass."""
+"""The versions of one pin, or a single version. They are inspected in one pass."""
 
 
 class Check(NamedTuple):
@@ -35,7 +35,7 @@ class Check(NamedTuple):
 
     loading: Loading
     for_pin: bool
-    """Otherwise all of them are pinned, and only their launch is due."""
+    """Whether some start still needs its pin. If not, only their launches are due."""
 
 
 @dataclass(slots=True)
@@ -47,7 +47,7 @@ class _Inspection:
     began_at: float
     advanced_at: float
     total_bytes: int
-    """Less the files that are resident, or that are read at every check."""
+    """The bytes to hash, without the files that are resident or that are read at every check."""
     done_bytes: int = 0
     bytes_per_s: float = 0.0
     ahead: bool = False
@@ -89,7 +89,10 @@ class Verifier:
     def admit_fetch(
         self, awaited: Collection[str], expected: Collection[str], copy: Copy, files: Collection[HeldFile]
     ) -> None:
-        """Expected copies give up their memory only to a fetch that a start waits for."""
+        """Finds room in memory for files that are about to be fetched.
+
+        Expected copies give up theirs only to a fetch that a start waits for.
+        """
         spared = () if copy.version in awaited else expected
         self._memory.admit([copy], files, {*awaited, *spared, *self._in_use()})
         if copy.version in awaited:
@@ -176,7 +179,10 @@ class Verifier:
             self._verifications.clear()
 
     def note_damage(self) -> None:
-        """Must see a withdrawn copy before the store turns it into a repair."""
+        """Cancels the inspections of withdrawn copies, and notes their damage for any `verify` under way.
+
+        Call it before the store turns a withdrawn copy into a repair.
+        """
         for versions, running in list(self._running.items()):
             if any(self._store.pinnable(copy.version) is not copy for copy in running.copies):
                 self._cancel(versions)
@@ -259,12 +265,15 @@ class Verifier:
         )
 
     def _whole_copies(self, versions: Versions, loading: Loading) -> list[Copy]:
-        """Only a pin's main version, the first, may be one that is still being flushed."""
+        """The copies of these versions that can be checked. Only the first may still be in its flush."""
         main = (self._store.pinnable if loading is Loading.EARLY else self._store.listed)(versions[0])
         return [copy for copy in (main, *map(self._store.listed, versions[1:])) if copy]
 
     def _condemn(self, file: HeldFile, copy: Copy, stamp: Stamp | None) -> None:
-        """A path that no longer links to the shared file says nothing of that file's other holders."""
+        """Withdraws the copies that a wrong file affects.
+
+        If the path no longer links to the shared file, that is only this copy.
+        """
         unlinked = stamp is None or stamp.links == 1
         if unlinked and len(file.holders) > 1 and all(holder.committed for holder in file.holders):
             self._store.withdraw(copy, f"{file.holders[copy]} was replaced or deleted")
@@ -273,7 +282,7 @@ class Verifier:
             self._store.damaged(file)
 
     def _compare_stamps(self, copy: Copy, running: _Inspection, event: Inspected) -> None:
-        """A file that has changed since it was hashed must be read again."""
+        """Marks the files that have changed since they were hashed, so that they are read again."""
         for path, file in copy.files.items():
             stamp = event.stamps.get(f"{copy.folder}/{path}")
             if file.stamp is None or file.stamp != stamp:

@@ -25,7 +25,7 @@ SETTLE_S = 1.0
 TIER_CHUNKS = 48
 """How far apart the machines of one tier may be: about twice what its trees hold in flight."""
 TIER_S = 0.6
-"""The same as a time, for fast links: a little more than the age of a report."""
+"""How far apart a tier's machines may be in time, for fast links. It is a little over a report's age."""
 MERGED_SHARE = 1 / 48
 """Machines that join within this share of a fetch are merged, so a larger version is no deeper."""
 PAUSED = 1_000
@@ -229,7 +229,10 @@ class Burst:
         return merged
 
     def _crowds_an_uplink(self, members: Collection[Member]) -> bool:
-        """Each tier brings a copy into a rack. Beyond what the uplink carries, merging them is faster."""
+        """Whether the tiers bring more copies into some rack than its uplink carries.
+
+        Each tier brings in one, so merging them is then faster.
+        """
         if not (self._uplink_known or self.stragglers.strained):
             return False
         entering: dict[str, list[Tier]] = {}
@@ -243,7 +246,9 @@ class Burst:
         )
 
     def _build(self, members: list[Member], before: Tier | None = None) -> None:
-        """Gives them new trees, after all the tiers of their fitness or else `before` one."""
+        """Builds new trees for these members, as a tier after all those of their fitness, or else `before`
+        one.
+        """
         for member in members:
             # A reader of the origin wins ties, since a new one would read the same bytes again.
             for stripe, parent in enumerate(member.parents if member.is_placed else ()):
@@ -280,9 +285,10 @@ class Burst:
         return groups
 
     def _free_slots(self, tier: Tier) -> Counter[Member]:
-        """What earlier tiers can give it. Later tiers yield their slots, and are then repaired.
+        """The slots that holders and earlier tiers can give this tier.
 
-        Holders that other versions keep busy count only if there are too few slots without them.
+        Later tiers yield their slots, and are then repaired. Holders that other versions keep busy count only
+        if there are too few slots without them.
         """
         free, idle = Counter[Member](), Counter[Member]()
         for member in self.members.values():

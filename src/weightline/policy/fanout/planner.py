@@ -10,17 +10,25 @@ from weightline.records.plans import FetchPlan, Peer, stripe_count
 from weightline.records.versions import Version
 
 FEEDS_A_STEP = 2_000
-"""A feed is one stripe of one receiver. This many take some tens of milliseconds."""
+"""How many feeds are planned in one step, which takes some tens of milliseconds.
+
+A feed is one stripe of one receiver.
+"""
 LARGE_BYTES = 4 * 1024**3
 WIDE_STRIPES = 24
-"""Enough to fill a link on which each connection is capped at a twentieth, as on EC2."""
+"""The stripes of a large version. They fill a link that caps each connection at a twentieth, as EC2 does."""
 MAX_FEEDS = 12_000
-"""Reports and plans grow with a burst's feeds, so a very large one has fewer stripes."""
+"""The most feeds that a burst aims for.
+
+Reports and plans grow with them, so a very large one has fewer stripes.
+"""
 
 
 def choose_stripes(version_bytes: int, receivers: int) -> int:
-    """Each stripe is one connection and one thread. But a hop takes one chunk's time for every stripe, so
-    only a large version fills the pipeline of many in a small part of its time.
+    """How many stripes a version is cut into for a burst.
+
+    Each stripe is one connection and one thread, so more of them can fill a faster link. But a hop takes one
+    chunk's time for every stripe, which is negligible only for a large version.
     """
     least = stripe_count(version_bytes)
     return (
@@ -39,7 +47,7 @@ class Fanout:
         rack_bytes_per_s: float | None = None,
         stripes_for: Callable[[int, int], int] = choose_stripes,
     ) -> None:
-        """The rates are hints."""
+        """The rates are only hints, since real ones are measured from the reports."""
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._uplink_links = (
@@ -58,7 +66,10 @@ class Fanout:
     def plan_in_steps(
         self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
     ) -> Iterator[dict[str, FetchPlan] | None]:
-        """Ends with what `plan` gives. A large fan-out first yields None after each part of the work."""
+        """Does the work of `plan` in steps.
+
+        It yields None after each part of a large fan-out, and then the plans.
+        """
         burst = self._bursts.get(version.name)
         stripes = self._stripes_of(version, burst, receivers)
         if burst is None or burst.stripes != stripes:
@@ -95,7 +106,10 @@ class Fanout:
         return set(burst.stragglers.receivers.guilty) if burst else set()
 
     def _stripes_of(self, version: Version, burst: Burst | None, receivers: Mapping[str, Receiver]) -> int:
-        """It stays fixed for a burst, also across leaders, unless an agent of 0.3.0 joins."""
+        """The number of stripes.
+
+        It stays fixed for a burst, also across leaders, unless a 0.3.0 agent joins.
+        """
         if not all(each.reads_stripes for each in receivers.values()):
             return stripe_count(version.manifest.bytes)
         if burst:

@@ -7,7 +7,7 @@ from weightline.records.plans import UnreachablePeer
 from weightline.records.reports import Report
 
 MEMORY_S = 600.0
-"""A notice outlasts its burst, which may be over before anybody looks."""
+"""How long a notice is shown. It outlasts its burst, which may be over before anybody looks."""
 RETURN_S = 5.0
 """A failure that is first reported this soon after either machine was away is explained by that."""
 MAX_NAMED = 5

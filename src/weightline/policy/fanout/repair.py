@@ -67,7 +67,7 @@ class Repair:
         self.forget(member)
 
     def forget(self, member: Member) -> None:
-        """Takes it from its parents."""
+        """Detaches a member from its parents."""
         member.detach()
         for stripe in range(self._stripes):
             self._loose.pop((member, stripe), None)
@@ -107,7 +107,8 @@ class Repair:
                 child, stripe = edge
                 parent = self._choose(edge, (racks[child.peer.rack], self._free, members), slack_bytes)
                 if parent is None and readers[stripe]:
-                    # The free slots all hang from it. Whoever it displaces may be able to use them.
+                    # Every free slot is in this child's own subtree, so it displaces another child, which may
+                    # be able to use one.
                     hosts = (each for each in members if not self._placed.issuperset(each.children))
                     parent = self._cheapest(edge, hosts, slack_bytes) or self._opened(
                         readers[stripe][0], stripe
@@ -121,14 +122,17 @@ class Repair:
                     readers[stripe] = [child]
 
     def _opened(self, reader: Member, stripe: int) -> Member:
-        """A reader that feeds nobody in its stripe may move a child of a stripe in which it has several."""
+        """Returns a reader of the origin, ready to feed this stripe.
+
+        If it feeds nobody in it yet, one child in a stripe where it has several may be moved to free a slot.
+        """
         if not reader.feeds_in(stripe):
             counts = Counter(each for _, each in reader.children)
             self._placed -= {*[edge for edge in reader.children if counts[edge[1]] > 1][-1:]}
         return reader
 
     def _readers(self, stripe: int) -> list[Member]:
-        """Those that read it from the origin, the one furthest ahead first."""
+        """The members that read this stripe from the origin, the one furthest ahead first."""
         found = (
             member
             for member in self._members.values()
@@ -202,7 +206,7 @@ class Repair:
         return self._deepest[stripe] - child.height(stripe)
 
     def _cheapest(self, edge: Edge, hosts: Iterable[Member], slack_bytes: float) -> Member | None:
-        """Of those that are themselves fed in that stripe."""
+        """The best parent for the edge, among the hosts that have a source for that stripe themselves."""
         (child, stripe), room = edge, self._room(edge)
 
         def cost(parent: Member) -> tuple[float, ...]:
@@ -217,6 +221,6 @@ class Repair:
 
 
 def _rank(edge: Edge) -> tuple[Tier, bool]:
-    """The lower, the more machines would wait for it."""
+    """A sort key for edges. The lower it is, the more machines would wait for the edge."""
     child, stripe = edge
     return child.tier, not child.feeds_in(stripe)

@@ -11,7 +11,10 @@ from weightline.records.plans import StripeState
 
 MIN_MEASURED_S = 0.3
 WARM_UP_CHUNKS = 4
-"""A rate over the time of fewer chunks shows only when they happened to end."""
+"""A feed is judged only after the time of so many chunks.
+
+A shorter rate shows only when they happened to end.
+"""
 MAX_WARM_UP_S = 5.0
 SLOW_RECEIVER = 3
 """The least demotion of a machine that receives slowly. One that only sends slowly has 1 or 2."""
@@ -19,25 +22,33 @@ STALE_S = 1.5
 FULL_PACE = 0.9
 """The share of a healthy link below which a machine is falling short."""
 UNSTEADY_PACE = 0.8
-"""The same while much of the fleet is held up."""
+"""FULL_PACE's value while much of the fleet is held up."""
 STRAINED_PACE = 0.5
-"""The same when many machines fall short."""
+"""FULL_PACE's value when many machines fall short."""
 PATIENCE_S = 0.4
 """The time that a machine may cost others before it is moved. The slower it is, the sooner that adds up."""
 SOURCE_PATIENCE_S = 1.0
-"""Longer, since moving the slow receivers often clears a source."""
+"""PATIENCE_S for a machine that sends slowly.
+
+It is longer, since moving slow receivers often clears a source.
+"""
 TRUST = 0.15
 """Each second at a healthy pace adds this much patience: real links have lulls, and a move is not free."""
 MAX_TRUST_S = 2.0
 MAX_STRIKES = 2
-"""A machine that is blamed again after its move sinks below any that was blamed by mistake."""
+"""The most verdicts that count.
+
+With two, a machine that is blamed again after its move ranks below any that was blamed once by mistake.
+"""
 DESERTED_AFTER_S = 2.0
 FORGIVE_S = 60.0
 
 
 @dataclass(slots=True)
 class Verdict:
-    """That a machine is slow: its share of a healthy link, how often it was found so, and when last."""
+    """A finding that a machine is slow: its share of a healthy link, how often it was found so, and when
+    last.
+    """
 
     pace: float
     strikes: int
@@ -145,7 +156,7 @@ class StragglerTracker:
     def _steady_feeds(
         self, members: Collection[Member], nominal_bytes_per_s: float, now: float
     ) -> dict[str, list[StripeState]]:
-        """Of the machines whose feeds have all been flowing for the time of several chunks."""
+        """The feeds by machine, for machines whose feeds have all flowed for the time of several chunks."""
         feeds = {member.peer.name: found for member in members if (found := _measured(member, now))}
         self._measured_since = {name: self._measured_since.get(name, now - MIN_MEASURED_S) for name in feeds}
         usual = _quantile([feed.bytes_per_s for found in feeds.values() for feed in found], 0.5)
@@ -154,7 +165,11 @@ class StragglerTracker:
         return {name: found for name, found in feeds.items() if self._measured_since[name] <= warm_at}
 
     def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
-        """The fault may be the reader's own, such as a stale credential. If not, ever less often."""
+        """Has another machine read the origin in place of one that fails to.
+
+        The fault may be the reader's own, such as a stale credential. If all of them fail, they are replaced
+        less and less often.
+        """
         failing = [
             member.peer.name
             for member in members

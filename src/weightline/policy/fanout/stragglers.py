@@ -13,7 +13,7 @@ from typing import NamedTuple
 from weightline.records.plans import StripeState
 
 STARVED = 0.4
-"""A source that is starved for more of the time than this says little about its link."""
+"""A feed says little about its link if its source had nothing to send for over this share of the time."""
 
 
 class Kind(IntEnum):
@@ -48,7 +48,7 @@ class Traffic:
         known_slow: Collection[str],
         stripes: int,
     ) -> None:
-        """What a machine that is known to be slow receives says nothing about its sources."""
+        """Feeds into machines that are known to be slow do not count against their sources."""
         self._feeds: dict[Link, list[StripeState]] = defaultdict(list)
         for name, found in feeds.items():
             self._feeds[Kind.RECEIVER, name] = found
@@ -68,7 +68,7 @@ class Traffic:
         self._known_slow = known_slow
 
     def slow_links(self, full: float, bar: float, proven: Collection[str]) -> dict[Link, Shortfall]:
-        """Those that carry less than `bar` times `full`, a healthy feed's rate, for each slot in use.
+        """The links that carry less than `bar` times `full`, a healthy feed's rate, for each slot in use.
 
         `proven` machines have been seen at full speed, so they are the last to be blamed.
         """

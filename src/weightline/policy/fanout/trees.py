@@ -45,7 +45,10 @@ def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int
 
 
 def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
-    """The idlest machines first, and one slot of each before a second, so that no one source matters much."""
+    """The free slots by rack, those of the idlest machines first.
+
+    Each machine gives one slot before any gives a second, so that no one source matters much.
+    """
     slots = sorted(
         ((count - taken, member) for member, count in free.items() for taken in range(count)),
         key=lambda slot: (not slot[1].holder, -slot[0], sum(slot[1].lacking)),
@@ -72,7 +75,10 @@ def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots:
 
 
 def _deal(slots: Sequence[Member], stripes: int) -> list[list[Slot]]:
-    """The stripes take turns, each at the slot whose owner forwards it or is furthest ahead in it."""
+    """Deals slots out to the stripes in turn.
+
+    Each takes the slot whose owner forwards it or is furthest ahead in it.
+    """
     left = dict(enumerate(slots))
 
     def rank(index: int, stripe: int) -> tuple[bool, float]:
@@ -127,7 +133,10 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
 def _build_rack(
     members: list[Member], entries: list[list[Slot]], exports: list[int], spared: Collection[int]
 ) -> list[list[Slot]]:
-    """Returns the slots that were kept for other racks, by stripe. Spare machines lead the `spared` ones."""
+    """Builds one rack's trees, and returns the slots that it kept for other racks, by stripe.
+
+    In the stripes listed in `spared`, the burst's spare machines go at the top.
+    """
     needs = [len(members) - len(slots) + extra for slots, extra in zip(entries, exports, strict=True)]
     shares = _share_out(
         members, needs, lambda member, stripe: (member.lacking[stripe], member.urgent == (stripe in spared))

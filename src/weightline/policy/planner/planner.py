@@ -38,7 +38,7 @@ from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
 
 _NEWS_S = 10.0
-"""An older record is being loaded, and is not an event."""
+"""A record that is older than this is being loaded from the catalog, and does not count as an event."""
 
 
 class Planner:

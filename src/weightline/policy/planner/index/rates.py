@@ -8,7 +8,7 @@ from weightline.policy.planner.settings import PlannerSettings
 NEGLIGIBLE_SHARE = 0.05
 """Times that differ by less than this share of a fetch count as equal."""
 _LEAST_FETCH_S = 0.05
-"""Even an empty file takes a few messages."""
+"""The least time that a fetch is expected to take, since even an empty file takes a few messages."""
 _ASSUMED_LINK_BYTES_PER_S = 1e9
 SAMPLED_MACHINES = 64
 _MACHINES_TO_OVERRULE = 5

@@ -7,7 +7,7 @@ from itertools import islice
 from weightline.policy.planner.index.entities import REMEMBERED, VersionState
 
 _SAMPLED = 8
-"""Of a version's files, and of the versions that share each."""
+"""How many of a version's files are indexed, and how many versions that share them are looked at."""
 
 
 class SharedFiles:

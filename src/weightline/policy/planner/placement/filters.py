@@ -160,7 +160,7 @@ LASTING = (
         lambda host, need: f"has {host.spec.gpus} GPUs, and a replica needs {need.gpus}",
     ),
 )
-"""Waiting does not help against these."""
+"""The rules that a start cannot come to pass by waiting."""
 USABLE = Rule(
     Code.NO_CAPACITY,
     lambda fleet, need: fleet.usable,
