@@ -46,14 +46,14 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [store-without-blobs](store-without-blobs.md) | The layout on the disk | |
-| [verify-before-pin](verify-before-pin.md) | Re-reading a copy, or trusting it | For copies in memory, by memory-tier |
+| [verify-before-pin](verify-before-pin.md) | Re-reading a copy, or trusting it | Its rule of 60 s, by memory-tier |
 | [memory-tier](memory-tier.md) | Proof that verified pages have stayed in memory | |
 | [pin-before-write-back](pin-before-write-back.md) | Starting before the disk has the copy | |
 | [pins-and-adoption](pins-and-adoption.md) | Keepers as the record of a pin | |
 | [compile-once](compile-once.md) | Publishing a server's compile cache | |
 | [server-namespaces](server-namespaces.md) | What a server can see | |
 | [read-only-copies](read-only-copies.md) | Ways to stop a server from changing its copy | Its mounts, by server-namespaces |
-| [around-the-fetch](around-the-fetch.md) | The time that eviction and launching add | |
+| [around-the-fetch](around-the-fetch.md) | The time that eviction, writing and launching add | |
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
 
 ## Kubernetes

@@ -93,3 +93,11 @@ once already. We did not separate those two causes. Two runs of each variant:
 
 The two in bold ship: 2.17-2.21 s against 0.2.0's 3.25-4.03 s in a busy hour, three runs each. A whole range shows no progress, so it is used only when the rate so far would bring it within 0.8 s; a slow origin is still read in pieces. Keeping buffers
 would undo the section above. The stand-in is now the limit, but `sendfile` helps only a plain, unthrottled one on loopback, and uvloop does not offer it.
+
+## Idling
+
+With 50 copies an idle agent used 0.42% of a core. A tick of the state machine takes only 94 µs with warm caches, so we looked at the three threads a second that checked the disk and the runtimes file.
+With two threads that stay it used 0.28 to 0.33%. Skipping three ticks in four while nothing is under way brought that to 0.23 to 0.24% in a calm hour, and 0.29 to 0.31% under heavy load.
+
+After a fetch it stayed at 54 to 80 MB for up to half a minute. We guessed at reference cycles, but a collection freed nothing. The memory was the buffers of idle connections to the origin, which close
+after once or twice their limit, and malloc kept it until the next trim. The limit is now 4 s, and the agent is back at 36 MB within 10 s.

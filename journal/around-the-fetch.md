@@ -47,3 +47,40 @@ before the first new byte, and the blocks stay within the cap unless that thread
 Freeing at full speed in the background was the simpler choice, and was not built: it would take the same cores at the moment when
 the fetches shake hands, and nothing would keep it ahead of them. With no cap on the link, or with imports, there is no rate to stay
 ahead of, so victims are freed first. A victim that is open or linked elsewhere is never shortened.
+
+## On fast links
+
+At 50 Gbit/s the floor for 9 GB is 1.44 s, so tenths of a second count. These are single traces of `bench/cold_start.py` on ext4 and 16 cores, in milliseconds.
+
+| Step | 6 GB in 8 files, from the origin | 9 GB in one file, from a peer, later |
+|---|---|---|
+| From the orders to files that are ready | 22 | 26 |
+| To the first verified byte | 72 | 95 |
+| From the last byte to the proof of residency | 65 | 118 |
+| Flush and rename | 80 | 16 |
+| The checks for the pin and the launch | 27, 26 | 5, 6 |
+| The two commits | 8, 11 | 10, 9 |
+
+Between the two, the last writes were started before the mapping, so that they overlap. The mapper also stopped starting a thread for each request: a new thread takes the address space for itself, so the looks
+had run one after another. The second trace's files have larger pages too; on the first's layout a check of 6 GB then took 6 ms. Building the mapper's list of touches in ctypes held the interpreter lock,
+which we mended after these traces and did not time again. The wait for the first byte was not taken apart.
+
+### Writing to ext4
+
+Eight threads write one file of 3 GiB, and write-back is started as they go. Two runs each.
+
+| Way, in writes of 2 MiB | Into the cache, GB/s | To the sync, GB/s | CPU, s a GB |
+|---|---|---|---|
+| Plain | 2.4, 2.4 | 2.1, 2.1 | 2.3, 2.0 |
+| A mutex round each write | 2.5, 2.1 | 2.3, 2.0 | 0.44, 0.58 |
+| `fallocate` first | 3.4, 3.2 | 2.8, 2.7 | 1.15, 0.57 |
+| **Both** | 4.6, 4.9 | 3.5, 3.2 | 0.30, 0.30 |
+| Both, in writes of 256 KiB; of 1 MiB; of 8 MiB | 2.6, 3.0; 3.8, 5.0; 3.3 | 2.3, 2.6; 3.3, 3.8; 3.0 | 0.56, 0.50; 0.37, 0.29; 0.40 |
+
+Only a write that covers an aligned 2 MiB gives a huge page, which is ten times as fast to map. Files under 2 GiB have chunks of 1 MiB, and so do not get them.
+Blocks are not allocated while evicted files are still being freed, since that could break the cap.
+
+### A few slow disks
+
+In `bench.slow_disks`, with two of 40 disks at a sixth of the link's rate, the slowest of the other machines took 1.117, 1.122 and 1.114 of the floor. With no slow disk it took 1.121.
+So the slow disks cost nothing there, and the rest is the burst's own overhead with 40 agents on 16 cores. Their page caches never filled, which on real machines was when the others were held up.

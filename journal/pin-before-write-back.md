@@ -51,9 +51,17 @@ The kernel still slows a writer whose dirty pages pass `vm.dirty_ratio`, 20% of 
 
 ## Figures
 
-`python -m bench.agent_memory slow-disk` caps the disk at a quarter of the link's rate. With 1 GB at 2 Gbit/s, the server was ready after 6.7 and 7.1 s, and the copy was
-listed after 16.8 s. The machine was so busy that the same start with no cap on the disk took 5.7 to 12.5 s, against the link's 4 s. From the last verified byte to the launch
-took 46 to 118 ms over all our runs. Locking took one thread 0.21 s for 4 GB, so it is shared among four.
+`python -m bench.agent_memory slow-disk` caps the disk at a quarter of the link's rate. With 6 GB at 10 Gbit/s the link takes 4.8 s, and the copy is listed after about 19 s.
+
+| Run | Last byte, s | To the launch | To ready | Over the link's time |
+|---|---|---|---|---|
+| Copying with 16 threads in pieces of 2 MiB, on a machine of its own | 5.03, 5.12 | 0.12, 0.12 | 0.61, 0.68 | 1.20, 1.24 |
+| The same while its host withheld 112 s of processor time | 6.51 | 0.37 | 1.94 | 1.84 |
+| With 8 threads and 8 MiB, on 16 cores of a busy machine | 4.96, 4.94, 5.65 | 0.10, 0.15, 0.22 | 0.38, 0.82, 3.38 | 1.13, 1.23, 1.93 |
+
+So the slow disk does not hold up the fetch, which is what we had suspected of the earlier 1.66 to 3.85. The bad runs are slow in every step that needs the processor or new pages, and came with a starved host.
+What remains is the private copy, 0.35 s of CPU a GB, and the server's own start, about 0.15 s. For 4 GB the copy took 0.37 to 0.39 s with 16 threads, 0.28 s with larger pieces, and 0.24 to 0.26 s with 8 threads.
+Making it while the last bytes arrive would hide most of that, and has not been built.
 
 ## Many small files
 
