@@ -160,6 +160,9 @@ The profile was flat, and choosing the machine was under a third of it. One run 
 Outside the scheduler, the API now indexes a start once it has settled and not at each of its three states, and the audit and recovery no longer see changes of starts. Those were not timed by themselves.
 In Python 3.11, `isinstance` that fails on a msgspec class and reading an enum's member each take about 100 ns, which is why the hot loops use `type(...) is` and local names.
 
+The whole system gained far less than the scheduler. In alternation on a quiet machine, 0.3.0 placed 3,209 to 3,865 a second and the new code 3,725 to 4,331; with twice as many asked for, they were level.
+So the 4,800 on 0.3.0's page belongs to another host. The scheduler is now about a third of the leader's 200 us a start. The rest is spread over the mirror, etcd's encoding, reports, metrics and the API, and under overload the clients' repeated calls add to it.
+
 Deciding the next batch while the last one commits would use the quarter of its time that the leader idles. It was not built: a machine's declared death is tied to the latest committed revision, which would then be one behind.
 
 ## Why a replica takes 6 s to rejoin

@@ -105,3 +105,7 @@ The simulator also left out four things, and now has them: a load that is called
 a copy larger than the memory is read for every start; and the lab's server takes time to checksum its files. The second costs GenAI about 3% of its avoidable wait.
 
 Two differences remain. A warm start takes about 0.1 s live on a shared host, against the 0.04 s that is charged. And fetches from a peer take about a quarter longer live, probably because the model gives every source a free link.
+
+## On new seeds
+Seeds 31 to 33 were first run after the last change, and docs/performance.md has them. They show two costs that tuning had not. Full credit for bursts took `mixed-65` just past twice the rival's bytes on one seed,
+so a share a little under 1 is the next thing to try. And the extra refusals on GenAI with large disks are 0.31 to 0.43 points, which the higher cost of an idle machine did not cure.
