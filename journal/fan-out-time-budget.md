@@ -102,6 +102,7 @@ link, too fast for a verdict. Placing relays by their pace in earlier bursts was
 
 The standard burst on one host took 0.7 s longer in 0.4.0 than in 0.3.0. One hop of that, about 0.13 s, is the slot that is kept near the top for later tiers: the 90th percentile is 10 hops deep, where it was 9.
 On 11 machines the transfer takes a fifth more processor time than 0.3.0's, nearly all of it in the interpreter and spread over the whole path of a chunk. We did not show that this explains the rest.
+The gap remains: one run each of 165 machines on 16 cores of a busy host took 1.11 against 1.07, with a fetch of 22.8 s against 22.2.
 
 ## Wrong guesses
 
