@@ -62,6 +62,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 |---|---|---|
 | [pods-pins](pods-pins.md) | When a Pod's pin may end | |
 | [steering-pods](steering-pods.md) | Scheduling gates and nominations | |
+| [kubernetes-credentials](kubernetes-credentials.md) | The gate's own token, and how nodes enrol without one | |
+| [controllers-in-pods](controllers-in-pods.md) | Running the controllers as a StatefulSet | |
 
 ## The catalog and the controllers
 
