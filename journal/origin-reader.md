@@ -120,7 +120,7 @@ When descriptors ran out, obstore once dropped a connection outside its runtime,
 With eight stripes in place of 24, release 0.4.0 took 1.22 to 1.26 on the idle machine, and not the 1.63 to 1.75 that we had published. On 16 cores of a shared one it took 1.43.
 We then plotted how far the fetch was behind a perfect link. The lag grew for the first second and then stayed level, so the interpreter lock was no longer the limit, and no redesign was needed.
 
-| Where the time over the floor of 2.88 s goes | 0.4.0 | Now |
+| Where the time over the floor of 2.88 s goes | 0.4.0 | Now, with eight stripes |
 |---|---|---|
 | Listing a file's copies, and the first answer: two round trips that cannot overlap | 0.2 s | 0.2 s |
 | Opening the window | 0.4 s; 0.9 on 16 cores | 0.1 to 0.25 s |
@@ -139,6 +139,8 @@ Each change was added to the one before, on a fetch outside a cluster, on 16 cor
 
 Large versions then got 24 stripes again, for links whose connections are each capped. That took 1.26, 1.19 and 1.25, where eight took 1.20 and 1.14, and more first requests gave 1.23 and 1.26.
 The first arrival released a hundred small requests that came in pieces, so now they wait until the link has shown 100 MB/s, and then come whole.
+That took 1.28, 1.24, 1.20 and 1.31, against 1.32 and 1.26 with the rule off, which is within the noise. Ten answers ahead gave 1.27 and 1.28. In a cluster a start then took 1.29, 1.26 and 1.24.
+So the 24 stripes cost about 0.08, and a machine that reads every stripe from the origin gains nothing by them. The agent held 93 to 99 MB 1.5 s after the fetch, where 0.4.0 held 71.
 
 Two ways to save the rest were weighed and not built. Opening the whole window at once on a link that is known to be fast would save 0.1 s, but if the origin is the slower one,
 a gigabyte arrives out of order and the whole tree waits for it. Sending the objects' keys with the plan would save a round trip, but the catalog would have to follow repairs and purges.
@@ -147,7 +149,8 @@ a gigabyte arrives out of order and the whole tree waits for it. Sending the obj
 
 The 4.7 GB/s was mostly the benchmark. It was over in 2.5 s, of which the ramp and the slowest request took most, and AWS's client gave 5.3 beside it.
 The stand-in also used 1.06 core-seconds a GB for our client and 0.37 for AWS's. That looked like our fault, but it was the kernel moving the origin's pages between its lists at their first reads, and ours always ran first.
-The benchmark now reads the pages beforehand, and can go over the files several times. With 48 GB on 16 cores, ours then gave 9.9 and 8.9 GB/s, and AWS's 9.4 and 9.1.
+The benchmark now reads the pages beforehand, and can go over the files several times. With 48 GB on 16 cores, ours then gave 9.9 and 8.9 GB/s, and AWS's 9.4 and 9.1. With the change below it gave 9.97, 10.66 and 9.86, and AWS's 9.12 to 9.64.
+For only 6 GB both gave 3.1 to 3.7 before the repeats were mended.
 
 One fault was ours. A reader with one stripe had earned no repeat in its first 35 requests, so among eight readers one nearly always sat out a slow answer. A file now advances 1% of its size.
 One stripe of 1.1 GB alone took 0.83 to 0.97 s in seven runs of eight, and 1.4 s in one. AWS's client repeats nothing, and needed 1.6 s or more for less.
