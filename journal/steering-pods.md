@@ -48,3 +48,17 @@ The gate controller's part fell from 9 ms to 3. These are three groups each, tim
 A replaced Node was told by its new UID, and its machine forgotten if it was silent. But a machine takes 2 to 4 s to count as silent, and a Node
 that came back sooner had its new UID recorded, so the dead machine kept the name for good. The test of replaced Nodes found this. A machine now keeps
 the old UID until it has answered for 10 s under the new Node.
+
+## The figures for 0.5.0
+
+With a record for each group, the gates' p99 on a quiet machine was 144, 106 and 149 ms, against 406 to 735 before. Beside other work it was 317 to 735 ms, and creating the Pod alone then took up to 495.
+The API server uses 4.5 cores at that rate, and the gate controller half of one. Merge patches, no field validation and smaller replies each saved the API server at most a quarter of a Pod's 14 ms, which was within the noise, so none was kept.
+
+One burst had taken 1.16 origin copies, and we guessed that the gate's batches made several bursts. They do not: the fan-out planner, given the same trickle in its fluid model, keeps one reader for each stripe and takes 1.01 copies.
+Three quiet bursts took 1.00 to 1.01, and 330 agents squeezed onto 16 cores took 1.11, so the excess seems to come from starved agents that fall back on the origin.
+
+The ramp's one run took 1.51 copies. The origin sent one copy in the first 22 s, and then went on at one stripe's rate, beginning just as the first receivers finished. That was not traced.
+A suspect is that a receiver which has finished leaves the fan-out before its inventory lists the copy, so that its heir is sent to the origin.
+
+In mixed traffic with seed 2, seven Pods found no room and waited 6.5 s each, where our own scheduler refused nothing. Without them the mean is 0.27 s against 0.32. Why they found none was not traced.
+With seed 1, three Pods had no room and our scheduler refused three starts, which its mean leaves out.
