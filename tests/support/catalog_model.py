@@ -234,7 +234,9 @@ class Model:
                 disk = node.disk
                 position = LogPosition(disk.log[-1].era, *disk.last, disk.term) if disk else EMPTY
                 # No disk knows what is committed, so that nothing rests on that.
-                member = StoppedMember(disk.id, disk.quorum, 0) if disk and disk.quorum else None
+                member = (
+                    StoppedMember(disk.id, disk.quorum, 0, disk.log[-20:]) if disk and disk.quorum else None
+                )
                 rejoin.surveyed(position, member)
             case Promise(ballot):
                 node.promised = rejoin.promised
@@ -243,10 +245,13 @@ class Model:
                 assert invitation.member_id not in self.started, "a member was started twice"
                 self.started.add(invitation.member_id)
                 node.etcd = Etcd(invitation.member_id)
-            case Resume():
+            case Resume(entries):
                 assert node.disk
                 node.etcd = node.disk = node.disk.as_stored()
                 node.etcd.quorum, node.etcd.serves = 0, False
+                node.etcd.log += entries
+                writes = {entry.write for entry in node.etcd.log}
+                assert self.acknowledged <= writes, "a member may vote before it has caught up"
             case Bootstrap():
                 own = EtcdMember(next(self.ids), roster.peer_url(f"{node.name}:1"))
                 log = node.disk.log if action.term and node.disk else ()

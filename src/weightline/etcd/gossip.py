@@ -64,6 +64,8 @@ class StoppedMember(Data):
     """It cannot be elected with fewer votes."""
     committed: int
     """The last index that it knows to be committed."""
+    last_entries: tuple[bytes, ...] = ()
+    """The end of its log, from after `committed` if that is short enough, for members that lack it."""
 
 
 class Override(Data):
@@ -119,6 +121,8 @@ class ReplicaNews(Data, tag="replica"):
     """None until it is needed, since reading the log takes time."""
     member: StoppedMember | None = None
     """Known along with `position`."""
+    copy_hash: tuple[int, ...] = ()
+    """A resumed member's revision when it first answered, and etcd's hash of its keys and values then."""
     may_bootstrap: bool = False
     ballot: Ballot | None = None
     override: Override | None = None

@@ -22,6 +22,8 @@ from weightline.records.reasons import Code, WeightlineError
 _LOCK_WAIT_S = 5.0
 _LOG_ROOM = 2 * 64_000_000
 """etcd allocates this much for its log when it starts."""
+_TOLD_LOG_BYTES = 256 * 1024
+"""At most this much of a stopped replica's log goes in its news, which is sent several times a second."""
 log = logging.getLogger(__name__)
 
 
@@ -115,7 +117,7 @@ class ReplicaDisk:
         position = LogPosition(label.era, tail.term, tail.index, tail.latest_term)
         if not note or (note.copy, note.era) != (label.copy, label.era):
             return position, None
-        member = StoppedMember(tail.member_id, note.quorum, tail.committed)
+        member = StoppedMember(tail.member_id, note.quorum, tail.committed, tail.uncommitted(_TOLD_LOG_BYTES))
         return position, member if tail.committed >= note.since else None
 
     def note_quorum(self, note: QuorumNote) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic
@@ -16,10 +17,14 @@ from weightline.etcd.supervisor import roster
 from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
+from weightline.etcd.supervisor.resumption import copies_agree
 from weightline.etcd.supervisor.roster import EtcdMember
 
 _FLUSH_S = 2.0
 _CHECK_POLL_S = 0.1
+_COMPARE_POLL_S = 0.02
+_COMPARE_S = 1.0
+"""A resumed member waits this long for the others' hashes to match its own, and then checks every value."""
 _REST_S = 0.5
 """While nothing changes, the catalog's header and etcd's members are read only this often."""
 log = logging.getLogger(__name__)
@@ -50,16 +55,35 @@ class MemberSupervisor:
 
         A resumed member's copy may have been damaged in the outage.
         """
+        self.trusted = not resumed
+        """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
+        self._compare_until = math.inf
+
+    async def compare_copy(self) -> None:
+        """Trusts a resumed member's copy once its hash matches the others', which is quicker than a check."""
+        rejoin = self._rejoin
+        while not self.trusted and (ballot := rejoin.own.ballot):
+            await asyncio.sleep(_COMPARE_POLL_S)
+            if self.header and not rejoin.own.copy_hash:
+                with suppress(UnavailableError):
+                    try:
+                        reply = await self.etcd.call(
+                            self.etcd.maintenance.HashKV, rpc.HashKVRequest(), SLOW_CALL_S
+                        )
+                        rejoin.update(copy_hash=(reply.header.revision, reply.hash))
+                    finally:
+                        self._compare_until = min(self._compare_until, monotonic() + _COMPARE_S)
+            self.trusted |= copies_agree(ballot, rejoin.recent(monotonic()))
 
     async def check_copy(self) -> None:
-        """Checks a resumed member's values once it leads. Damage is noted on `etcd`."""
+        """Checks a resumed member's values if it leads, or if the hashes differ. `etcd` notes any damage."""
         while self._unchecked and not self.etcd.damaged:
             await asyncio.sleep(_CHECK_POLL_S)
-            if self._rejoin.own.lead:
+            if self._rejoin.own.lead or (not self.trusted and monotonic() > self._compare_until):
                 with suppress(UnavailableError, codec.DamagedError):
                     async for _ in self.etcd.checked_pairs(0):
                         pass
-                    self._unchecked, self._rest_until = False, 0.0
+                    self._unchecked, self.trusted, self._rest_until = False, True, 0.0
 
     async def note_quorum(self) -> None:
         """Notes on the disk how many votes an election takes, whenever that changes in an open catalog."""

@@ -21,7 +21,7 @@ from weightline.etcd.gossip import (
     ReplicaPhase,
     StoppedMember,
 )
-from weightline.etcd.supervisor.resumption import choose_resumers
+from weightline.etcd.supervisor.resumption import choose_resumers, missing_entries
 from weightline.etcd.supervisor.roster import EtcdMember, voters_needed
 from weightline.records.base import Data
 from weightline.records.levels import LEVEL
@@ -47,7 +47,9 @@ class Join(Data):
 
 
 class Resume(Data):
-    """Start the member on this disk again."""
+    """Append `entries` to the log on this disk, and start its member again."""
+
+    entries: tuple[bytes, ...] = ()
 
 
 class Bootstrap(Data):
@@ -97,6 +99,8 @@ class Rejoin:
 
         Only its first may name resumers, so that no two ballots are acted on at once.
         """
+        self._missing: tuple[bytes, ...] = ()
+        """The log entries that it needs before it resumes under its ballot."""
         self._question: object = None
         self._led_at = 0.0
         self._listed_at = 0.0
@@ -137,7 +141,7 @@ class Rejoin:
             ballot=None,
             lead=None,
         )
-        self.update(member=None, reading=0, lag_s=0.0)
+        self.update(member=None, copy_hash=(), reading=0, lag_s=0.0)
         self.seats, self._backed_another, self._has_backed = (), False, False
 
     def surveyed(self, position: LogPosition, member: StoppedMember | None = None) -> None:
@@ -230,7 +234,8 @@ class Rejoin:
                 self.update(ballot=None)
                 self._has_backed = False
             if news.lead and (invitation := news.lead.invitation) and invitation.run_id == self.own.run_id:
-                self.update(phase=ReplicaPhase.LEARNING, member_id=invitation.member_id, ballot=None)
+                self.update(phase=ReplicaPhase.LEARNING, member_id=invitation.member_id)
+                self.update(ballot=None, member=None)
                 return Join(invitation)
         return None
 
@@ -242,8 +247,8 @@ class Rejoin:
         if override or run_ids != ballot.run_ids or any(other not in (None, ballot) for other in ballots):
             self.update(ballot=None)
         elif self.name in ballot.resumers and self.own.member and None not in ballots:
-            self.update(phase=ReplicaPhase.LEARNING, member_id=self.own.member.id)
-            return Resume()
+            self.update(phase=ReplicaPhase.LEARNING, member_id=self.own.member.id, member=None)
+            return Resume(self._missing)
         return None
 
     def _vote(self, heard: dict[str, ReplicaNews], override: Override | None, wall_s: float) -> Action | None:
@@ -265,6 +270,7 @@ class Rejoin:
         is_first, self._has_backed = not self._has_backed, True
         may_resume = is_first and not override and not self.own.membership.leaving
         if may_resume and (resumers := choose_resumers(heard, controllers, self.promised)):
+            self._missing = missing_entries(self.own, heard[resumers[0]]) if self.name in resumers else ()
             self.update(ballot=Ballot(run_ids, 0, None, resumers))
             return None
 

@@ -117,7 +117,7 @@ class Replica:
     @property
     def etcd(self) -> Etcd | None:
         """This replica's etcd, or None while it would be wrong to read or write through it."""
-        return self.member.etcd if self.member and self.member.opened else None
+        return self.member.etcd if self.member and self.member.opened and self.member.trusted else None
 
     @property
     def members(self) -> tuple[MemberConfig, ...]:
@@ -248,7 +248,8 @@ class Replica:
         return position, member if binary and written_by and not mismatch(binary, written_by) else None
 
     async def _run_member(self, action: Start) -> None:
-        log.info("starting the catalog replica: %s", "as a learner" if isinstance(action, Join) else action)
+        how = {Join: "as a learner", Resume: "as the member that it was"}.get(type(action), action)
+        log.info("starting the catalog replica: %s", how)
         self._failures += 1
         heard, controllers = self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members)
         binary = await self._programs.choose(self.disk.written_by, heard, controllers)
@@ -298,6 +299,7 @@ class Replica:
         chores = [
             asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read)),
             asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run()),
+            asyncio.create_task(member.compare_copy()),
             asyncio.create_task(member.check_copy()),
             asyncio.create_task(member.note_quorum()),
         ]
@@ -316,6 +318,8 @@ class Replica:
 
     def _prepare_copy(self, action: Start) -> Path:
         if isinstance(action, Resume) and self.disk.current:
+            if action.entries:
+                wal.append_entries(_tail_of(self.disk.current), action.entries)
             return self.disk.current
         if not isinstance(action, Bootstrap) or action.term is None or self.disk.current is None:
             return self.disk.new_copy()

@@ -1,13 +1,13 @@
 """Choosing the members that may be started again from their own disks, once all replicas have stopped. Pure.
 
 That spares every replica the wait for a copy of the catalog. Exactly a quorum is started, with the freshest
-log among it. Electing a leader then takes every one of their votes, so the leader holds every acknowledged
-write, whatever the other disks have forgotten. journal/reopening.md has the argument in full.
+log among it. The others first append what they lack of that log, so each holds every acknowledged write
+before it votes, whatever its disk had forgotten. journal/reopening.md has the argument in full.
 """
 
 from collections.abc import Mapping
 
-from weightline.etcd.gossip import LogPosition, ReplicaNews
+from weightline.etcd.gossip import Ballot, LogPosition, ReplicaNews
 
 
 def choose_resumers(heard: Mapping[str, ReplicaNews], controllers: int, promised: int) -> tuple[str, ...]:
@@ -32,9 +32,24 @@ def choose_resumers(heard: Mapping[str, ReplicaNews], controllers: int, promised
     chosen = sorted(able, key=lambda name: (positions[name], name), reverse=True)[:quorum]
     if len(chosen) < quorum or _reach(positions[chosen[0]]) != _reach(best):
         return ()
-    # A disk that is known to lack a committed entry must catch up before it votes.
+    # A disk that is known to lack a committed entry may be of a member that has been removed since.
     committed = max(members[name].committed for name in able)
-    return tuple(chosen) if positions[chosen[-1]].index >= committed else ()
+    # Any later entry may have been acknowledged too, so each must be able to get those from the freshest.
+    told_from = best.index - len(members[chosen[0]].last_entries)
+    return tuple(chosen) if positions[chosen[-1]].index >= max(committed, told_from) else ()
+
+
+def missing_entries(own: ReplicaNews, freshest: ReplicaNews) -> tuple[bytes, ...]:
+    """What a chosen member lacks of the first one's log. Both end in one term, so it only lacks the end."""
+    assert own.position and freshest.position and freshest.member
+    entries = freshest.member.last_entries
+    return entries[len(entries) - (freshest.position.index - own.position.index) :]
+
+
+def copies_agree(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> bool:
+    """Whether the resumed members hold the same keys and values. Then the outage damaged none of them."""
+    hashes = [news.copy_hash for news in heard.values() if news.ballot == ballot and news.copy_hash]
+    return len(hashes) == len(ballot.resumers) > 1 and len(set(hashes)) == 1
 
 
 def _reach(position: LogPosition) -> tuple[int, int, int]:

@@ -1,4 +1,4 @@
-"""Reading how far a stopped etcd member's write-ahead log goes, and preparing it to found a cluster.
+"""Reading how far a stopped etcd member's write-ahead log goes, and preparing it to resume or to found.
 
 A segment is a run of frames: an 8-byte length, a protobuf record (type, running CRC-32C, data), padding.
 """
@@ -6,8 +6,8 @@ A segment is a run of frames: an 8-byte length, a protobuf record (type, running
 import json
 import os
 from collections import deque
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from google_crc32c import extend
@@ -36,6 +36,17 @@ class Tail:
     index: int = 0
     latest_term: int = 0
     committed: int = 0
+    entries: list[memoryview] = field(default_factory=list)
+    """The last entries, without a gap."""
+
+    def uncommitted(self, most_bytes: int) -> tuple[bytes, ...]:
+        """The entries after `committed`, or as many of the last as fit."""
+        found: list[bytes] = []
+        for entry in reversed(self.entries):
+            if (most_bytes := most_bytes - len(entry)) < 0 or len(found) >= self.index - self.committed:
+                break
+            found.append(bytes(entry))
+        return tuple(reversed(found))
 
 
 def read_tail(data_dir: Path) -> Tail | None:
@@ -60,11 +71,18 @@ def commit_tail(tail: Tail, term: int) -> None:
     context = json.dumps({"id": tail.member_id, "isPromote": True}).encode()
     promotion = _encode({2: _ADD_VOTER, 3: tail.member_id, 4: context})
     index = tail.index + 1
+    entry = _encode({1: _CONF_CHANGE, 2: term, 3: index, 4: promotion})
+    _append(tail, [(_ENTRY, entry), (_STATE, _encode({1: term, 2: tail.member_id, 3: index}))])
+
+
+def append_entries(tail: Tail, entries: Iterable[bytes]) -> None:
+    """Adds the entries that follow this log in another member's, as if their leader had sent them."""
+    _append(tail, ((_ENTRY, entry) for entry in entries))
+
+
+def _append(tail: Tail, records: Iterable[tuple[int, bytes]]) -> None:
     crc, frames = tail.crc, b""
-    for kind, data in (
-        (_ENTRY, _encode({1: _CONF_CHANGE, 2: term, 3: index, 4: promotion})),
-        (_STATE, _encode({1: term, 2: tail.member_id, 3: index})),
-    ):
+    for kind, data in records:
         crc = extend(crc, data)
         frames += _frame(kind, crc, data)
     with open(tail.segment, "r+b") as file:
@@ -128,10 +146,13 @@ def _read_segment(segment: Path, tail: Tail) -> bool:
             if follows and crc != extend(tail.crc, bytes(data)):
                 break
             fields = decode(data)[0]
+            if start != tail.offset or (kind == _ENTRY and fields[3] != tail.index + 1):
+                tail.entries.clear()
             if kind == _ENTRY:
                 tail.term, tail.index, has_entry = fields[2], fields[3], True
-            elif kind == _SNAPSHOT:
-                tail.term, tail.index = max((tail.term, tail.index), (fields[2], fields[1]))
+                tail.entries.append(data)
+            elif kind == _SNAPSHOT and (fields[2], fields[1]) > (tail.term, tail.index):
+                tail.term, tail.index, tail.entries = fields[2], fields[1], []
             elif kind == _STATE:
                 tail.latest_term, tail.committed = fields[1], fields.get(3, 0)
             elif kind == _METADATA:
