@@ -272,15 +272,18 @@ def test_metrics_count_the_servers_and_show_that_a_clean_fetch_is_not_read_again
         text = urllib.request.urlopen(f"http://{config_of(cluster).metrics_address}/metrics").read().decode()
         return dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
 
-    # The kernel may move a file's pages at any time, which rightly costs a read, so it has three chances.
-    for attempt in range(3):
-        publish(cluster, large := f"{version}-{attempt}", 6_000_000, warm=0)
+    read_again = []
+    for fetch in range(3):
+        publish(cluster, large := f"{version}-{fetch}", 6_000_000, warm=0)
         before = scrape()
         (start,) = run_replicas(cluster, large)
-        values, reread = scrape(), "weightline_agent_reread_bytes_total"
+        values = scrape()
         client.stop(start.id)
-        if (read_bytes := float(values[reread]) - float(before[reread])) < 1000:
-            break
-    assert read_bytes < 1000, "more than its small file was read"
-    assert float(values['weightline_agent_starts{phase="ready"}']) >= 1
-    assert float(values["weightline_agent_fetched_bytes_total"]) >= 1_000_000
+        reread, fetched = (
+            float(values[name]) - float(before[name])
+            for name in ("weightline_agent_reread_bytes_total", "weightline_agent_fetched_bytes_total")
+        )
+        read_again.append(reread)
+        assert float(values['weightline_agent_starts{phase="ready"}']) >= 1 and fetched >= 1_000_000
+    # The kernel may move a file's pages at any time, which rightly costs a read. One fetch may meet that.
+    assert sorted(read_again)[1] < 1000, "more than the small file was read"

@@ -18,11 +18,16 @@ def test_a_late_call_is_refused_and_a_controller_without_the_catalog_names_the_w
     address = urlsplit(cluster.nodes(Kind.CONTROLLER)[0].url).netloc
 
     cluster.fault("pause", "c0")
-    with closing(HTTPConnection(address)) as connection:
+    with closing(HTTPConnection(address)) as connection, closing(HTTPConnection(address)) as slow:
         connection.request("POST", "/v1/starts", json.dumps({"version": "m:1"}), headers)
-        time.sleep(ANSWER_WITHIN_S + 0.2)
+        time.sleep(1.5)
+        # Its body never comes. It is read with time left, and its deadline must count what it has waited.
+        slow.request("POST", "/v1/starts", None, headers | {"Content-Length": "10"})
+        sent_at = time.monotonic()
+        time.sleep(ANSWER_WITHIN_S - 1.3)
         cluster.fault("resume", "c0")
         assert connection.getresponse().status == 429
+        assert slow.getresponse().status >= 400 and time.monotonic() - sent_at < 10
     with cluster.client() as client:
         assert list(client.starts()) == []
 
