@@ -52,7 +52,7 @@ def test_a_large_stop_takes_them_all_and_its_late_copy_takes_none_that_came_sinc
         eventually(stop)
         assert {start.state for start in client.lookup(start.id for start in first)} == {"stopped"}
         later = [start.id for start in client.start("slow:1", MANY, gpus=0, runtime="pin")]
-        eventually(stop)
+        assert sorted(item["id"] for item in eventually(stop)) == [start.id for start in first]
         assert [start.id for start in client.starts(state="live")] == later
         assert sorted(start.id for start in client.stop(version="slow:1")) == later
         assert not list(client.starts(state="live"))

@@ -1,17 +1,19 @@
 """Calls that stop starts. The leader gets a slice at a time, so that no stop holds it up."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import count, repeat
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.starts import known_starts, page_of
+from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.policy.scheduler.scheduler import STOP_SLICE
 from weightline.records import views
 from weightline.records.commands import StopStarts
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.starts import ENDED_STATES, Request, Start, State
 from weightline.records.views import Page, StartView
 
 _STOPPED_OR_STOPPING = {State.STOPPING, *ENDED_STATES}
@@ -34,13 +36,18 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
     """
     starts = {start.name: start for start in await known_starts(api, body.ids)}
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
+    keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
         api.version(body.version)
         newest, older = await _stop_newest(api, body.version, key)
+        if key and len(newest) >= STOP_SLICE:
+            earlier, slices = await _earlier_slices(api, key)
+            newest |= {start.name: start for start in await api.read_starts(earlier)}
+            keys = (_slice_key(key, number) for number in count(slices))
         live = [name for name in dict.fromkeys((*live, *older)) if name not in newest]
         starts |= newest
     if live:
-        task = asyncio.create_task(_stop_in_slices(api, live, begun=body.version is not None))
+        task = asyncio.create_task(_stop_in_slices(api, live, keys, begun=body.version is not None))
         _unfinished.add(task)
         task.add_done_callback(_forget)
         starts |= await asyncio.shield(task)
@@ -62,17 +69,34 @@ async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[st
     return newest, older[::-1]
 
 
-async def _stop_in_slices(api: Api, ids: Sequence[str], begun: bool) -> dict[str, Start]:
-    """Stops starts by id, a slice at a time. It needs no key, since a late repeat can undo nothing."""
+def _slice_key(key: str, number: int) -> str:
+    return f"{key}/{number}"
+
+
+async def _earlier_slices(api: Api, key: str) -> tuple[list[str], int]:
+    """The older starts that earlier copies of this call stopped, and how many slices that took."""
+    ids: list[str] = []
+    number = 0
+    while found := await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + _slice_key(key, number)]):
+        ids += found.popitem()[1].all_start_ids
+        number += 1
+    return ids, number
+
+
+async def _stop_in_slices(
+    api: Api, ids: Sequence[str], keys: Iterator[str | None], begun: bool
+) -> dict[str, Start]:
+    """Stops starts by id, a slice at a time. A late repeat can undo nothing, so keys only record the ids."""
     stopped: dict[str, Start] = {}
     for first in range(0, len(ids), STOP_SLICE):
         part = tuple(ids[first : first + STOP_SLICE])
         try:
-            latest = {start.name: start for start in (await api.core.submit(StopStarts(part))).starts}
+            outcome = await api.core.submit(StopStarts(part), next(keys))
         except WeightlineError as error:
             if first or begun:
                 raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"only some were stopped: {error}") from None
             raise
+        latest = {start.name: start for start in outcome.starts}
         latest.update((s.name, s) for s in await api.read_starts([id for id in part if id not in latest]))
         # The leader passes over a start that a restored catalog lacks, although its server may be running.
         if any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in part):
