@@ -40,7 +40,10 @@ The rules are in `etcd/supervisor/resumption.py` and `rejoin.py`:
 3. **No election was under way.** Every term that had a leader shows on some sound disk. If none shows a term beyond the freshest entry's, the new leader's term is unused.
 4. **Nobody has promised a later era.** That era's founder could come back and outrank what is written now.
 5. **A replica backs one resumption for each run id, and only before any founding.** So two are never acted on at once.
-6. **No disk resumes that lacks an entry which is known to be committed.** Safety does not need this. It keeps the rule that an old disk catches up before it votes.
+6. **No disk resumes that lacks an entry which is known to be committed.** Its member may have been removed since.
+7. **Each first appends what it lacks of the freshest log.** All of these logs end in one term, so that is what their leader would have sent. The entries travel in the
+   freshest replica's news, up to 256 KiB. If more is missing, a new cluster is founded.
+8. **None answers before its copy is known to be sound.** Either etcd's hash of the keys and values is the same on all of them, or it has checked every value.
 
 The other replicas join as new members, as after any restart. The leader first checks all its values, because its database would replace their good copies.
 Meanwhile the catalog is open, but has no member to spare. We considered resuming the others too once a leader is elected. They have usually
@@ -82,7 +85,18 @@ The final rules passed 5,000 runs, half with three replicas and half with five, 
 
 So those last four rest on the argument above, and the model does not show that they are enough.
 
-`tests/catalog/test_resumption.py` has a case for each rule but the fifth, and real members with rolled-back and damaged disks.
+`tests/catalog/test_resumption.py` and `test_resumption_rules.py` therefore have a directed case for each rule, and real members with rolled-back and damaged disks.
+We took 26 conditions out of the code, one at a time, and these cases noticed 25. The other repeats a check that is made again before a member starts.
+
+## What a second reading found
+
+It found no way to lose an acknowledged write, but rules 7 and 8 were missing. Each fault was first shown with real members.
+
+- **A record was reported as missing.** Only the leader checked its values, and only before others copied them, since each value is checked when it is read. But etcd
+  indexes a record whose key is damaged under that key, so no read meets it. A full check on every member would have added 5 s, so they compare hashes first.
+  If the hashes differ and every checksum is right, as when the mark of a deletion is damaged, the copy is still trusted. A founder has that limit too.
+- **An old disk voted before it had caught up.** The commit index on a disk lags, so rule 6 let through a disk that lacked only the last acknowledged writes. Its vote
+  could only elect a complete log, so nothing was lost. Requiring equal logs would have been simpler, but a leader that stops last usually has an entry more, and each such outage would need a founding.
 
 ## Which etcd
 
