@@ -346,6 +346,12 @@ def test_spare_machines_read_the_origin(stripes: int) -> None:
     assert {child for parent, child in world.edges() if parent is None} <= world.idle
 
 
+def test_a_large_version_has_few_stripes_on_a_fast_link() -> None:
+    world = World(1, version_of(9 * 10**9, files=8), Fanout(25e9 / 8), stripes=8)
+    world.add(3)
+    assert {plan.stripes for plan in world.plan().values()} == {8}
+
+
 @pytest.mark.parametrize("racks", [1, 4])
 @pytest.mark.parametrize("holders", [0, 1])
 def test_a_large_version_has_stripes_for_capped_connections_and_shares_the_work(

@@ -17,6 +17,12 @@ A feed is one stripe of one receiver.
 LARGE_BYTES = 4 * 1024**3
 WIDE_STRIPES = 24
 """The stripes of a large version. They fill a link that caps each connection at a twentieth, as EC2 does."""
+FAST_LINK_BYTES_PER_S = 2e9
+FAST_LINK_STRIPES = 8
+"""On such a link the processor is the limit, and 24 stripes take a quarter longer (journal/native-runs.md).
+
+Eight connections of 5 Gbit/s, which is EC2's cap, carry about as much as an agent can relay.
+"""
 MAX_FEEDS = 12_000
 """The most feeds that a burst aims for.
 
@@ -24,18 +30,15 @@ Reports and plans grow with them, so a very large one has fewer stripes.
 """
 
 
-def choose_stripes(version_bytes: int, receivers: int) -> int:
+def choose_stripes(version_bytes: int, receivers: int, link_bytes_per_s: float) -> int:
     """How many stripes a version is cut into for a burst.
 
     Each stripe is one connection and one thread, so more of them can fill a faster link. But a hop takes one
     chunk's time for every stripe, which is negligible only for a large version.
     """
     least = stripe_count(version_bytes)
-    return (
-        max(min(WIDE_STRIPES, MAX_FEEDS // max(receivers, 1)), least)
-        if version_bytes >= LARGE_BYTES
-        else least
-    )
+    most = FAST_LINK_STRIPES if link_bytes_per_s >= FAST_LINK_BYTES_PER_S else WIDE_STRIPES
+    return max(min(most, MAX_FEEDS // max(receivers, 1)), least) if version_bytes >= LARGE_BYTES else least
 
 
 class Fanout:
@@ -45,11 +48,12 @@ class Fanout:
         self,
         link_bytes_per_s: float | None = None,
         rack_bytes_per_s: float | None = None,
-        stripes_for: Callable[[int, int], int] = choose_stripes,
+        stripes_for: Callable[[int, int, float], int] = choose_stripes,
     ) -> None:
         """The rates are only hints, since real ones are measured from the reports."""
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
+        self._best_seen_bytes_per_s = 0.0
         self._uplink_links = (
             rack_bytes_per_s / link_bytes_per_s if rack_bytes_per_s and link_bytes_per_s else None
         )
@@ -85,6 +89,7 @@ class Fanout:
         if len(receivers) > at_once:
             yield None
         burst.arrange(self._link_bytes_per_s or 0, now)
+        self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, burst.stragglers.link_bytes_per_s)
         unrouted, burst.unrouted = list(dict.fromkeys(burst.unrouted)), []
         for first in range(0, len(unrouted), at_once):
             if len(receivers) > at_once:
@@ -116,7 +121,10 @@ class Fanout:
             return burst.stripes
         reported = (each.work.detail.stripes for each in receivers.values() if each.work and each.work.detail)
         in_use = [len(stripes) for stripes in reported if any(stripe.measured_s for stripe in stripes)]
-        return mode(in_use) if in_use else self._stripes_for(version.manifest.bytes, len(receivers))
+        if in_use:
+            return mode(in_use)
+        link_bytes_per_s = self._link_bytes_per_s or self._best_seen_bytes_per_s
+        return self._stripes_for(version.manifest.bytes, len(receivers), link_bytes_per_s)
 
     def _load_apart_from(self, version_name: str, machine: str) -> int:
         members = (burst.members.get(machine) for name, burst in self._bursts.items() if name != version_name)
