@@ -4,6 +4,7 @@ import asyncio
 import random
 import socket
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from weightline.common.config import is_loopback
@@ -11,7 +12,7 @@ from weightline.common.threads import in_thread
 from weightline.records.reasons import Code, WeightlineError
 
 PORTS = range(15_000, 20_000)
-"""Below the kernel's ephemeral range, so that no outgoing connection takes one while a server loads."""
+_EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _LOOK_UP_EVERY_S = 10.0
 
 
@@ -29,8 +30,11 @@ class Port:
 
     @classmethod
     def choose(cls) -> "Port":
-        first = random.randrange(len(PORTS))
-        for number in (*PORTS[first:], *PORTS[:first]):
+        """Ports in the kernel's ephemeral range come last, since a connection may take one at any time."""
+        low, high = map(int, _EPHEMERAL_RANGE.read_text().split())
+        safe = [number for number in PORTS if not low <= number <= high] or PORTS
+        first = random.randrange(len(safe))
+        for number in (*safe[first:], *safe[:first], *PORTS):
             with suppress(OSError), socket.socket() as trial:
                 trial.bind(("", number))
                 return cls(number)
