@@ -67,3 +67,35 @@ the registers. It had only ever been timed with AVX-512. On Zen 5, held to AVX2,
 | The same with Clang kept from merging rotations | 3.1 |
 | Zig's standard library, with AVX2; with AVX-512 | 1.9; 2.4 |
 | Ours with AVX-512; the `blake3` package | 7.3; 7.3 |
+
+## Fewer wake-ups
+
+A profile of three cold starts put 12% of all processor time in waking threads. A receiver woke for a frame's header, and then for each half megabyte. Within a run it
+now sleeps until a whole chunk has come. Alternating, on 8 cores of Zen 5, where the bare loop gave 4.8 GB/s:
+
+| Stripes | Before: GB/s; s a GB | After |
+|---|---|---|
+| 8 | 3.67, 3.93; 1.35, 1.38 | 4.31, 4.32; 1.14, 1.16 |
+| 24 | 3.72, 3.07; 1.40, 1.52 | 3.55, 3.58; 1.33, 1.37 |
+
+Two smaller changes were not timed alone: a mutex around each file's writes, so that threads do not spin on the inode's lock, and one shared view of a fetch's stripes in place of one for each.
+
+## How many stripes
+
+With cheaper runs, 24 stripes became affordable, and links that cap each connection need that many. I first gave them to every large version, and that was wrong for fast links. Single runs:
+
+| Case, over the floor | 8 stripes | 24 stripes |
+|---|---|---|
+| 4.4 GB from a holder to three, 3 Gbit/s, each connection capped at a twentieth (a busy host) | 2.81 | 1.18; 2.28 on overloaded cores |
+| 9 GB from the origin to three, 50 Gbit/s (Zen 3) | 3.42 | 4.54 |
+| 6 GB of BF16 from a holder to three, 25 Gbit/s (Zen 3) | 1.26 | 1.47 |
+| 9 GB from a far origin, 25 Gbit/s (Zen 3) | 1.27 | 1.30 |
+
+So links of 16 Gbit/s or more keep 8. That is enough for EC2's real cap of 5 Gbit/s, but a fast link with a lower cap is not filled.
+Detecting a cap from the reports was not built: stripes that the processor limits also run at equal rates below the link's, and only the sender can tell the two apart.
+
+## What is left
+
+- On Zen 3 the hash is the largest cost, then the three copies in the kernel. A sampled relay on Zen 5 still waited for the interpreter lock for about a quarter of its threads' time.
+- From the origin, the first machine to be planned appeared to read most stripes, and was then held to its cores while the others waited. Its first seconds were spent on small ranges. Neither was mended.
+- New tmpfs pages cost 0.5 to 0.9 s a GB, in the bare copy too.
