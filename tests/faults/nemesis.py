@@ -22,6 +22,8 @@ from tests.faults.scenario import all_controllers_vote
 from tests.faults.slowness import Slowness
 
 CLOCK_JUMPS_S = [-3600, -90, 90, 3600, 2 * 86400, 8 * 86400]
+# TCP retransmits after 26 s of silence, and next after 52.
+LONG_CUT_S = 29
 # Kinds of fault, and how often each is drawn.
 ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out": 1, "full_disk": 1}
 ANY_NODE |= {"stall_disk": 1, "bad_link": 1, "delay": 2, "loss": 1, "slow_link": 1, "slow_disk": 1}
@@ -32,7 +34,7 @@ CONTROLLER = (
     ANY_NODE
     | NOT_ORIGIN
     | {"torn_log": 1, "lose_a_write": 2, "kill_most": 1, "kill_all": 1, "sever": 2, "depose": 2}
-    | {"replace": 2, "large_commit": 1, "fill_catalog": 4, "stampede": 4}
+    | {"long_cut": 1, "replace": 2, "large_commit": 1, "fill_catalog": 4, "stampede": 4}
 )
 # These give up some writes, so they are drawn only on request.
 DISASTERS = {"restore": 8, "accept_loss": 8}
@@ -44,7 +46,16 @@ ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4, "lose_at_origin": 3, "tri
 # A fetch can escape these only to a well origin, so they take turns with its faults.
 NEED_THE_ORIGIN = {"trickle", "firewall"}
 # 0.3.0 does not withstand these.
-NEWER = {*SLOW_KINDS, "kill_keeper", "clone", "large_commit", "fill_catalog", "stampede", "lose_at_origin"}
+NEWER = {
+    *SLOW_KINDS,
+    "long_cut",
+    "kill_keeper",
+    "clone",
+    "large_commit",
+    "fill_catalog",
+    "stampede",
+    "lose_at_origin",
+}
 
 
 class Lane:
@@ -92,6 +103,13 @@ class Lane:
 
     async def cut(self, node: str) -> None:
         await self._break("cut", "heal", node)
+
+    async def long_cut(self, node: str) -> None:
+        """It ends when TCP has backed off far, so only new connections bring the controller back soon."""
+        with self._noted("cut", node, long=True):
+            await self.local.act("cut", node)
+            await asyncio.sleep(LONG_CUT_S)
+            await self.local.act("heal", node)
 
     async def cut_in(self, node: str) -> None:
         await self._break("cut-in", "heal", node)

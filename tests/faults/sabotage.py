@@ -115,6 +115,14 @@ SAFEGUARDS = {
         ("--hosts",),
         seconds=150,
     ),
+    "keepalive": Sabotage(
+        "etcd/supervisor/keepalive.py",
+        {"while running():": "while False:"},
+        ["long_cut"],
+        {"slow_rejoin"},
+        ("--hosts",),
+        seconds=10,
+    ),
     "mount-scan": Sabotage(
         "policy/agent/holdings.py",
         {"self.versions(PINNING) | self.pods.mounted": "self.versions(PINNING)"},

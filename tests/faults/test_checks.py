@@ -188,6 +188,10 @@ BROKEN = [
     ),
     ("slow_return", [fault(10, 20, "kill", "c0"), through_client(36, LIVE, sent=11)]),
     ("slow_return", [through_client(at, LIVE, status=None, sent=at - 9) for at in (20, 30)]),
+    (
+        "slow_rejoin",
+        [fault(50, 80, "cut", "c0") | {"long": True}, call(96, LIVE), call(85, LIVE, controller="c1")],
+    ),
     ("slow_fetch", [*CRAWLING, fault(100, 125, "trickle", "m1"), fault(100, 125, "firewall")]),
     ("silent_start", [*(call(at, LIVE, start("placed")) for at in (105, 111, 117)), fault(100, 130, "cut")]),
     ("stuck_start", [*PLACED_FOR_LONG, fault(100, 130, "slow-disk")]),
@@ -302,6 +306,7 @@ SOUND = [
     [fault(10, 20, "kill", "c0"), through_client(34, LIVE, sent=11)],
     [*CRAWLING, fault(100, 115, "trickle", "origin")],
     [*CRAWLING, fault(100, 115, "slow-link")],
+    [fault(50, 80, "cut", "c0") | {"long": True}, call(94, LIVE)],
     [server(129, "unwell")],
     [SILENCED, fault(130, 131, "pause", "c2")],
     [patch(5, "version", "v:1"), patch(6, "replicas", 2, version="v:1")],

@@ -81,6 +81,18 @@ def slow_return(history: History) -> Iterator[Violation]:
             yield Violation("slow_return", f"unserved for {seconds:.1f} s with no fault, until {call}")
 
 
+def slow_rejoin(history: History) -> Iterator[Violation]:
+    """A controller that was cut off for long answers again soon after."""
+    for cut in (one for one in history.faults if one.get("long")):
+        reads = (call for call in history.calls("GET /v1/starts", 200) if call["controller"] in cut["nodes"])
+        back_at = next((call["at"] for call in reads if call["at"] > cut["at"]), math.inf)
+        again = min(
+            (one["began"] for one in _controller_faults(history) if one["began"] > cut["at"]), default=back_at
+        )
+        if min(back_at, again) - cut["at"] > RETURN_S:
+            yield Violation("slow_rejoin", f"no answer until {back_at:.2f} after {cut}")
+
+
 def reopenings(history: History) -> Iterator[float]:
     """From the restart of the last controller, after all were down at once, to the first answered read."""
     reads = history.calls("GET /v1/starts", 200)
@@ -135,4 +147,4 @@ def slow_fetch(history: History) -> Iterator[Violation]:
             )
 
 
-CHECKS = [slow_minority, slow_return, slow_fetch]
+CHECKS = [slow_minority, slow_return, slow_rejoin, slow_fetch]

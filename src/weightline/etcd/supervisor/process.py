@@ -18,6 +18,7 @@ from weightline.etcd.gossip import Invitation
 from weightline.etcd.supervisor.binary import etcd_version, mismatch
 from weightline.etcd.supervisor.disk import ReplicaDisk
 from weightline.etcd.supervisor.hosts import HostsFile
+from weightline.etcd.supervisor.keepalive import shorten_keepalive_while
 from weightline.etcd.supervisor.roster import peer_url
 from weightline.net.channel import split_address
 from weightline.net.pki.identity import Credentials
@@ -160,6 +161,7 @@ class EtcdProcess:
                 env={name: value for name, value in os.environ.items() if name.startswith("GO")},
             )
         self._hosts.refresh_while(lambda: child.returncode is None)
+        shorten_keepalive_while(child.pid, lambda: child.returncode is None)
         return child
 
     async def restart(self) -> None:
