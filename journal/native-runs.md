@@ -97,5 +97,6 @@ Detecting a cap from the reports was not built: stripes that the processor limit
 ## What is left
 
 - On Zen 3 the hash is the largest cost, then the three copies in the kernel. A sampled relay on Zen 5 still waited for the interpreter lock for about a quarter of its threads' time.
-- From the origin, the first machine to be planned appeared to read most stripes, and was then held to its cores while the others waited. Its first seconds were spent on small ranges. Neither was mended.
+- In one sample of three starts from the origin, on only 16 cores, one machine ended up reading most stripes while the others waited. Verdicts of slowness probably moved them, since the processor
+  held every feed below the link's rate. That was not confirmed or mended.
 - New tmpfs pages cost 0.5 to 0.9 s a GB, in the bare copy too.
