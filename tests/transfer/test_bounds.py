@@ -131,8 +131,10 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
     # This does not grow with the number of reads that may be in flight, which need no thread each.
     origin_client_threads = origin_reader.client_threads() + 96
     assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
-    # A connection that waits holds one sealed chunk. The fetches and the interpreter take the rest.
-    assert peak_bytes < upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES + 350e6
+    # A connection that waits holds one sealed chunk. A stripe holds at most its share of this file.
+    sending_bytes = upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES
+    fetching_bytes = pool.MAX_THREADS * 4 * chunks.MAX_CHUNK_BYTES
+    assert peak_bytes < sending_bytes + fetching_bytes + 81e6
     for copy in Path(busy.config.dir).iterdir():
         assert copy.read_bytes() == model.content[model.digest("w")]
         copy.unlink()
