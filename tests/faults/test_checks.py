@@ -180,6 +180,12 @@ BROKEN = [
     ("revocation_undone", [{"kind": "forgotten", "at": 5, "view": {"name": "x1"}}]),
     ("needless_outage", NO_STOPS),
     ("needless_outage", NO_READS),
+    (
+        "needless_outage",
+        [VOTING, *(error(at, "POST /v1/starts", 429, "overloaded", body=BODY) for at in range(10, 25))],
+    ),
+    ("slow_minority", [VOTING, SLOW_C1, *(error(at, LIVE, 429, "overloaded") for at in range(16, 21))]),
+    ("key_broken", [error(90, "POST /v1/starts", 429, "overloaded", body=BODY), event(91, start("queued"))]),
     ("slow_minority", [VOTING, SLOW_C1, call(20, LIVE, sent=16)]),
     ("slow_minority", [VOTING, SLOW_C1, through_client(20, "POST /v1/stops", sent=16, body={"ids": []})]),
     (

@@ -2,11 +2,12 @@
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tests.faults.checks.answers import LIMIT_S
-from tests.faults.checks.history import SETTLING_S, History, Violation, route
+from tests.faults.checks.history import SETTLING_S, History, Violation, is_turned_away, route
 from tests.faults.checks.spans import Span, gaps, merged
+from tests.faults.record import Entry
 
 STOPS = ("POST /v1/stops", "DELETE /v1/starts/")
 WRITES = ("POST /v1/starts", "PUT /v1/deployments/", *STOPS)
@@ -18,11 +19,10 @@ READ_PERIOD_S = 2
 STOPPING_S = 5 + 10
 
 
-def outages(history: History, routes: tuple[str, ...] = WRITES) -> Iterator[Span]:
-    """Stretches in which such calls were turned away, and none was served. A full catalog must still stop."""
-    refusals = (503, 429) if routes is not WRITES else (503,)
+def outages(history: History, routes: tuple[str, ...], is_refused: Callable[[Entry], bool]) -> Iterator[Span]:
+    """Stretches in which such calls were turned away, and none was served."""
     answered = [call for call in history.of["call"] if route(call).startswith(routes) and call["status"]]
-    for refused, run in itertools.groupby(answered, lambda call: call["status"] in refusals):
+    for refused, run in itertools.groupby(answered, is_refused):
         if refused:
             calls = list(run)
             yield calls[0]["at"], max(call["sent"] for call in calls)
@@ -30,7 +30,8 @@ def outages(history: History, routes: tuple[str, ...] = WRITES) -> Iterator[Span
 
 def closed(history: History) -> list[Span]:
     """The outages of writes, each with the time before it was seen and the time to catch up after it."""
-    return [(begin - LIMIT_S, end + SETTLING_S) for begin, end in outages(history) if end - begin > 1]
+    spans = outages(history, WRITES, lambda call: call["status"] == 503)
+    return [(begin - LIMIT_S, end + SETTLING_S) for begin, end in spans if end - begin > 1]
 
 
 def without_majority(history: History) -> list[Span]:
@@ -62,7 +63,9 @@ def without_majority(history: History) -> list[Span]:
 def outages_with_majority(history: History) -> list[tuple[float, Span]]:
     """Each outage of writes, stops or reads, with its longest part in which most controllers were well."""
     spared = without_majority(history)
-    spans = {span for routes in (WRITES, STOPS, READS) for span in outages(history, routes)}
+    spans = set(outages(history, WRITES, is_turned_away))
+    for routes in (STOPS, READS):  # Even a full catalog must serve these.
+        spans.update(outages(history, routes, lambda call: call["status"] in (503, 429)))
     return [(max(gaps(*span, spared)), span) for span in sorted(spans)]
 
 

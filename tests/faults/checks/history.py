@@ -77,6 +77,13 @@ def is_mild(fault: Entry) -> bool:
     )
 
 
+def is_turned_away(call: Entry) -> bool:
+    """The caller has to try again. A full catalog's refusal is an answer, though."""
+    if call["status"] == 429:
+        return call["reply"]["reason"].get("cause") != "catalog_full"
+    return call["status"] == 503
+
+
 def starts_in(call: Entry) -> list[Entry]:
     path = call["path"]
     has_starts = path.startswith(("/v1/starts", "/v1/stops", "/v1/lookups")) or path.endswith("/endpoints")

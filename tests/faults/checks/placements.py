@@ -79,6 +79,15 @@ def start_lost(history: History) -> Iterator[Violation]:
                 break
 
 
+def refusal_had_effect(history: History) -> Iterator[Violation]:
+    """A request that got 429 made no start, so none is seen before another try is sent."""
+    for tries in history.requests.values():
+        accepted_from = next((call["sent"] for call in tries if call["status"] != 429), 0)
+        for start in {start["id"] for call in tries for start in starts_in(call)}:
+            if (first := history.sightings[start][0]).at < accepted_from:
+                yield Violation("key_broken", f"{first}, when every try had got 429: {tries[0]}")
+
+
 def key_broken(history: History) -> Iterator[Violation]:
     """A key makes its starts once, whole, and for one body. Only keys and deployments make starts."""
     for key, tries in history.requests.items():
@@ -207,6 +216,7 @@ CHECKS = [
     went_backwards,
     start_lost,
     key_broken,
+    refusal_had_effect,
     launched_twice,
     gpu_used_twice,
     gpu_booked_twice,

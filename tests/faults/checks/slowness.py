@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from tests.faults.checks.answers import has_deadline
 from tests.faults.checks.delays import closed, without_majority
-from tests.faults.checks.history import RETURN_S, SETTLING_S, History, Sighting, Violation, by
+from tests.faults.checks.history import RETURN_S, SETTLING_S, History, Sighting, Violation, by, is_turned_away
 from tests.faults.checks.spans import Span, gaps
 from tests.faults.record import Entry
 
@@ -41,12 +41,12 @@ def _in_effect(fault: Entry) -> float:
 
 
 def _waits(history: History, since: float, until: float) -> Iterator[tuple[Entry, float, float]]:
-    """A 503 is no answer, so such a wait lasts until its controller next gives one to that kind of call."""
+    """A refusal is no answer, so the wait lasts until its controller next gives one to that kind of call."""
     calls = [one for one in history.exchanges if one["sent"] < until and since < one["at"]]
     unanswered: dict[tuple[str, bool], float] = {}
     for call in filter(has_deadline, calls):
         kind = call["controller"], call["method"] == "GET"
-        if call["status"] == 503:
+        if is_turned_away(call):
             yield call, min(call["sent"], unanswered.setdefault(kind, call["sent"])), call["at"]
         else:
             unanswered.pop(kind, None)
