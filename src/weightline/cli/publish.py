@@ -1,4 +1,4 @@
-"""Putting versions into the origin, and taking them out."""
+"""The `publish` and `purge` commands, which put a version's bytes into the origin and delete them."""
 
 import sys
 from collections.abc import Callable, Iterator

@@ -40,7 +40,10 @@ _KEPT_CAPABILITIES = {
 }
 """What a root agent's servers keep. None of these gets past a mount."""
 _BYTES_PER_FILE = 16 * 1024
-"""A file costs the kernel about 1 kB that tmpfs does not count, so the number of files is bounded too."""
+"""A server's tmpfs may hold one file for each this many bytes of its size.
+
+Each file costs the kernel about 1 kB that tmpfs does not count.
+"""
 _FEWEST_FILES = 256
 
 

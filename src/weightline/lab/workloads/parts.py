@@ -6,7 +6,7 @@ from weightline.lab.workloads.model import Fleet, Model, ModelFile, StartEvent, 
 
 _SHARDS = 4
 _SMALL_FILES = {"config.json": 700, "tokenizer.json": 20_000}
-# Each takes the GPUs that the one before it leaves, so every machine of 8 gets exactly one of each.
+# A version, its GPUs and its share of a disk. The GPUs add up to 8, so every machine of 8 gets one of each.
 _FILLERS = (("other-a:1", 5, 0.45), ("other-b:1", 2, 0.35), ("other-c:1", 1, 0.10))
 
 
