@@ -83,6 +83,7 @@ def run(
         local.run_nodes_at(nice, priority)
     if quota_mb:
         local.shrink_catalog(quota_mb << 20)
+        Recorder(folder / "record" / "setup.jsonl").note("small_quota")
     local.crowd = crowd
 
     async def faults(load: Load) -> None:

@@ -166,7 +166,12 @@ DROPPED = [
 ]
 CLONE = fault(10, 25, "clone") | {"address": "127.9.0.101", "took_over": False, "notices": []}
 FLOOD = {"kind": "flood", "at": 5, "key": "f", "status": 200, "replicas": 9, "count": 9, "ids": "a"}
+SMALL_QUOTA = {"kind": "small_quota", "at": 0}
+LATE_FLOOD = FLOOD | {"sent": 150, "at": 151}
+EXPIRED = error(170, "POST /v1/starts", 410, "starts_expired", body=BODY)
 BROKEN = [
+    ("key_broken", [EXPIRED, LATE_FLOOD]),
+    ("key_broken", [EXPIRED, SMALL_QUOTA, FLOOD | {"sent": 4}]),
     ("saw_other_copy", [server(131, "snoop", found=["../other@v/config.json"])]),
     ("retirement_ignored", [RETIRED, loss(40, 60)]),
     ("version_lost", [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING]),
@@ -291,6 +296,7 @@ BROKEN = [
 ]
 SOUND = [
     [],
+    [EXPIRED, SMALL_QUOTA, LATE_FLOOD],
     [loss(133, 134), call(135, LIVE)],
     [loss(133, 134), UNADOPTED, fault(135, 136, "cut")],
     [error(20, LIVE, 503, "catalog_unavailable", sent=9), fault(10, 12, "pause", "c0")],

@@ -174,8 +174,15 @@ class History:
     def may_have_expired(self, start: str, at: float) -> bool:
         """A catalog that has been filled keeps few ended starts. An expired one is never shown again."""
         seen = self.sightings.get(start, [])
-        gone = any(one.stage == ENDED for one in seen) and all(one.sent <= at for one in seen)
-        return gone and any(fault["began"] < at for fault in self.troubles["catalog"])
+        ended = next((one for one in seen if one.stage == ENDED), None)
+        if not ended or any(one.sent > at for one in seen):
+            return False
+        # Under a small quota, the largest request alone pushes out the starts that ended before it.
+        pushed_out = bool(self.of["small_quota"]) and any(
+            flood["status"] != 413 and flood["sent"] < at and ended.at < flood["at"]
+            for flood in self.of["flood"]
+        )
+        return pushed_out or any(fault["began"] < at for fault in self.troubles["catalog"])
 
     def known_from(self, start: str) -> float:
         """When the first call that showed this start was sent, or else its first event came."""
