@@ -7,7 +7,7 @@ With only etcd's leader delayed by 600 ms, healthy controllers answered 503 for 
 Round trips between controllers would miss a slow disk, and a disk probe would miss a slow link. So each supervisor times empty writes through its own
 member, and tells the others. A slow follower lags alone. A slow leader makes all lag, and hands over to the quickest. etcd abandons a handover after one election
 timeout, which a slow link cannot meet, so the supervisor then pauses its member for 1.1 s and the others elect. The wait before a move grows with the number
-of recent elections, since a cluster that is slow everywhere gains nothing from one.
+of recent elections, since a cluster that is slow everywhere gains nothing from one. They are forgotten once most replicas have been quick for 5 s: without that, a [run of slow faults](fault-testing.md#on-one-host) kept a slow leader for 17 s.
 
 Five controllers on one overloaded host (load 120 to 180 on 32 cores), with proxies that delay Raft's messages from the holders of both leads, and the
 controllers' messages to them. Eight callers read and write for 14 s. One run each; no call failed. Slow disks, loss and capped links were not measured.

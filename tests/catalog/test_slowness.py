@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, until
 from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
-from weightline.etcd.supervisor.slowness import choose_heir, slow_minority
+from weightline.etcd.supervisor.slowness import Backoff, choose_heir, slow_minority
 from weightline.net.channel import split_address
 
 
@@ -93,6 +93,16 @@ async def test_a_catalog_whose_members_are_all_slow_still_works(delayed: Delayed
 def heard(*lags_s: float) -> dict[str, ReplicaNews]:
     news = partial(ReplicaNews, ReplicaPhase.VOTING, "run_id", Membership(0, ()))
     return {f"c{i}": news(member_id=i, lag_s=lag_s) for i, lag_s in enumerate(lags_s)}
+
+
+@pytest.mark.parametrize(("quick_for_s", "wait_s"), [(0, 19.2), (3, 19.2), (6, 0.3)])
+def test_elections_delay_a_handover_only_until_a_leader_proves_quick(quick_for_s: int, wait_s: float) -> None:
+    backoff = Backoff()
+    for second in range(5):
+        backoff.note_election(second)
+    for second in range(20):
+        backoff.note_pace(5 + second, second % 10 < quick_for_s, 1.0)
+    assert backoff.wait_s(25) == pytest.approx(wait_s)
 
 
 def test_only_a_minority_is_called_slow() -> None:

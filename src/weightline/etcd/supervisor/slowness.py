@@ -7,6 +7,7 @@ its connections too seldom for those writes to show it, so a replica on one coun
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -26,14 +27,20 @@ LAGGING_AFTER_S = 1.25
 _TURN_S = 0.05
 _REST_S = 0.2
 _REMEMBER_ELECTIONS_S = 60.0
+_PROVEN_QUICK_S = 5.0
 _ELECTION_S = ELECTION_MS / 1000
 log = logging.getLogger(__name__)
 
 
 def slow_minority(heard: Mapping[str, ReplicaNews], controllers: int) -> frozenset[str]:
     """The replicas that lag, provided that a majority does not."""
+    most_are_quick = _most_are_quick(heard, controllers)
+    return frozenset(name for name, news in heard.items() if news.lag_s and most_are_quick)
+
+
+def _most_are_quick(heard: Mapping[str, ReplicaNews], controllers: int) -> bool:
     quick = sum(news.phase == ReplicaPhase.VOTING and not news.lag_s for news in heard.values())
-    return frozenset(name for name, news in heard.items() if news.lag_s and 2 * quick > controllers)
+    return 2 * quick > controllers
 
 
 def choose_heir(own_name: str, heard: Mapping[str, ReplicaNews], controllers: int) -> ReplicaNews | None:
@@ -43,6 +50,31 @@ def choose_heir(own_name: str, heard: Mapping[str, ReplicaNews], controllers: in
     if 2 * len(others) > controllers and (heard[own_name].lag_s or 2 * lagging > controllers):
         return min(others, key=lambda news: (news.lag_s, news.run_id))
     return None
+
+
+class Backoff:
+    """How long a slow leader waits before it hands over.
+
+    If one leader after another is slow, then all are, and each further move would only cost time. A leader
+    that proves quick shows that this is not so, and the elections before it no longer count.
+    """
+
+    def __init__(self) -> None:
+        self._elections: deque[float] = deque(maxlen=7)
+        self._quick_since = math.inf
+
+    def note_election(self, now: float) -> None:
+        self._elections.append(now)
+        self._quick_since = math.inf
+
+    def note_pace(self, now: float, most_are_quick: bool, stretch: float) -> None:
+        self._quick_since = min(self._quick_since, now) if most_are_quick else math.inf
+        if now - self._quick_since >= _PROVEN_QUICK_S * stretch:
+            self._elections.clear()
+
+    def wait_s(self, now: float) -> float:
+        elections = sum(now - at < _REMEMBER_ELECTIONS_S for at in self._elections)
+        return 0.3 * 4.0 ** max(0, elections - 2)
 
 
 class LagWatch:
@@ -56,7 +88,7 @@ class LagWatch:
         self._slow_writes: deque[tuple[float, float]] = deque(maxlen=16)
         """When each ended, and how long it took."""
         self._leader = etcd.leader
-        self._elections: deque[float] = deque(maxlen=7)
+        self._backoff = Backoff()
         self._stepped_down = False
 
     async def run(self) -> None:
@@ -96,7 +128,7 @@ class LagWatch:
         if self._leader == self._etcd.leader:
             return False
         if self._leader[0]:
-            self._elections.append(monotonic())
+            self._backoff.note_election(monotonic())
         self._leader = self._etcd.leader
         was_slow, self._stepped_down = self._stepped_down, False
         if not was_slow:
@@ -114,12 +146,12 @@ class LagWatch:
         while True:
             await asyncio.sleep(_TURN_S * rejoin.stretch)
             now, controllers = monotonic(), len(rejoin.own.membership.members)
-            heir = rejoin.own.lead and choose_heir(rejoin.name, rejoin.recent(now), controllers)
-            # If one leader after another is slow, then all are, and each further move would only cost time.
-            elections = sum(now - at < _REMEMBER_ELECTIONS_S for at in self._elections)
+            heard = rejoin.recent(now)
+            heir = rejoin.own.lead and choose_heir(rejoin.name, heard, controllers)
+            self._backoff.note_pace(now, _most_are_quick(heard, controllers), rejoin.stretch)
             if not heir:
                 content_at = now
-            elif now - content_at >= 0.3 * 2 ** max(0, 2 * (elections - 2)):
+            elif now - content_at >= self._backoff.wait_s(now):
                 await self._step_down(heir.member_id)
                 content_at = monotonic()
 
