@@ -246,6 +246,44 @@ Logs were being copied off the machines during the second burst of 950.
 One more burst of 950 tried ten files of 60 MB, whose chunks are 256 KiB instead of 1 MiB, so that trees would fill sooner. It took 1.29 at the median and 1.39 at p99, with 1.33 copies from
 the origin, and its first machine ended no sooner. By mistake it began while 45 killed machines were still down, and they came back during it, so it does not settle the chunk size.
 
+## On 1,000 virtual machines again, after the time budget
+
+Commit `2f62488`, with etcd 3.5, after the work in [the time budget](fan-out-time-budget.md). The fleet had the same shape, caps and origin as above, but other machines, and plain TCP was not
+measured on them. So the old and new commits did not alternate. libtorrent's median, 1.175 against 1.181 before, suggests that the two fleets were alike.
+These are all the runs, in order. The first is the agents' first transfer. In the bursts with deaths, 50 machines and the leader were killed at 24 s and started again 45 s later.
+
+| Case | Fastest | Median | p90 | p99 | Slowest | Copies from the origin | Bytes over those needed |
+|---|---|---|---|---|---|---|---|
+| 950 at once | 1.124 | 1.163 | 1.180 | 1.203 | 1.209 | 1.07 | 1.05 |
+| 950, BF16 | 0.745 | 0.776 | 0.786 | 0.793 | 0.814 | 1.18 | 1.05 |
+| 300 in four steps | 0.677 | 0.906 | 1.112 | 1.130 | 1.177 | 1.04 | 1.74 |
+| 900, with deaths | 1.104 | 1.152 | 1.176 | 1.195 | 1.212 | 1.07 | 1.07 |
+| 950 at once | 1.090 | 1.146 | 1.184 | 1.198 | 1.204 | 1.06 | 1.05 |
+| 950, BF16 | 0.736 | 0.769 | 0.779 | 0.788 | 0.800 | 1.14 | 1.05 |
+| 300 in four steps | 0.685 | 0.910 | 1.104 | 1.117 | 1.125 | 1.04 | 1.64 |
+| 900, with deaths | 1.105 | 1.163 | 1.183 | 1.195 | 1.200 | 1.06 | 1.07 |
+| 950 at once | 1.102 | 1.155 | 1.174 | 1.188 | 1.198 | 1.06 | 1.05 |
+| 950, BF16 | 0.752 | 0.775 | 0.808 | 0.822 | 0.827 | 1.12 | 1.05 |
+| 300 in four steps | 0.697 | 0.920 | 1.109 | 1.118 | 1.122 | 1.03 | 1.71 |
+| 900, with deaths | 1.109 | 1.143 | 1.163 | 1.189 | 1.196 | 1.06 | 1.07 |
+| libtorrent on 950 | 1.068 | 1.175 | 1.268 | 1.357 | 1.494 | 4.3 | |
+
+Every replica became ready. SHA-256 matched on all 9,935 copies on the disks of all 996 agents, which is every fetch that their logs report as finished.
+
+**Every case is 0.06 to 0.15 faster at p99 than the same run of `27c8b85`, but the clean burst still misses 1.15, by 0.04 to 0.05.** Steps and deaths now meet their targets, BF16 does in two runs of three,
+and our median is 0.01 to 0.03 better than that of libtorrent's one run.
+
+- The fastest machine of a clean burst takes 1.09 to 1.12, and the p99 is only 0.08 to 0.11 later. So more than half of the loss is still shared by all machines. Chunks were not traced.
+- Deaths cost nothing that three runs can show.
+- Only BF16 takes more than 1.1 copies from the origin. TCP there resent 1,263 to 1,986 segments in those bursts, against 364 to 549 in the others, and the copies rise with that count.
+  The likely cause is that readers of packed stripes ask more of the origin's capped link. We did not confirm it.
+- Steps fetched 1.64 to 1.74 times the bytes needed, up from 1.56 to 1.58. In each run 585 machines began a fetch for the 300 replicas, and 322 to 428 finished it.
+- In the first burst, 996 machines began 1,040 fetches, so some began twice, in its first 2 s. No later clean burst did that.
+- Receivers left a source 60 times because it had no such file, all about 60 s into the bursts in steps, when forecast fetches were probably being called off.
+- No agent logged an error or a traceback, nor did two of the controllers. The third's log was too large to copy, and was lost with the machines.
+  The only frequent warning was "still trying to join", about ten times an agent in the seconds before the controllers listened. The agents had connected about 4 s after that.
+- During libtorrent's run, four idle agents were reported silent. That shows in the controllers' logs, and it happened to no living agent during our own bursts.
+
 ## Wrong guesses
 
 - That the request window of 50 ms was too short for a queueing link. It is never under five chunks, which is far more.
@@ -257,3 +295,4 @@ the origin, and its first machine ended no sooner. By mistake it began while 45 
   0.4 s from a machine's last chunk to a ready server. The rest was 1.5 s to fill the trees, and 10.9 MB/s where 11.8 was allowed.
 - That more stripes, being shallower, would ride out lulls better. They were worse until the clamp, and no better after it.
 - That 996 machines would take about 0.02 longer than 50, for their three more hops. The median was 0.07 to 0.09 later.
+- That 996 machines would add 0.015 to 0.03 to what 264 took, for a p99 of 1.16 to 1.19. They added 0.04 to 0.05.
