@@ -1,17 +1,19 @@
 """A member that is slow, not dead."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, until
 from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
-from weightline.etcd.supervisor.slowness import Backoff, choose_heir, slow_minority
+from weightline.etcd.supervisor.slowness import WINDOW_S, Backoff, LagWatch, choose_heir, slow_minority
 from weightline.net.channel import split_address
 
 
@@ -115,3 +117,14 @@ def test_the_lead_goes_to_the_quickest_and_only_if_the_rest_are_a_majority() -> 
     assert choose_heir("c0", heard(0.6, 1.8, 1.2, 1.3, 1.3), 5).member_id == 2
     assert choose_heir("c0", heard(0, 1.8, 0), 3) is None
     assert choose_heir("c0", heard(0.6, 1.2), 3) is None
+
+
+async def test_a_new_leader_does_not_hand_over_on_lag_from_before_its_election() -> None:
+    rejoin = Mock(stretch=1.0, recent=lambda _: heard(0.6, 1.8, 1.2))
+    rejoin.name, rejoin.own.membership.members = "c0", ("c0", "c1", "c2")
+    handed_over, began = asyncio.Event(), time.monotonic()
+    etcd = Mock(call=AsyncMock(side_effect=lambda *_: handed_over.set()))
+    watch = asyncio.create_task(LagWatch(etcd, Mock(), rejoin, lambda: False).run())
+    await handed_over.wait()
+    watch.cancel()
+    assert time.monotonic() - began >= WINDOW_S

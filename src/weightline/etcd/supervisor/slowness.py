@@ -142,14 +142,17 @@ class LagWatch:
         self._rejoin.update(lag_s=lag_s or SLOW_WRITE_S * self._lossy())
 
     async def _leave_if_slow(self) -> None:
-        rejoin, content_at = self._rejoin, monotonic()
+        rejoin, content_at, followed_at = self._rejoin, monotonic(), monotonic()
         while True:
             await asyncio.sleep(_TURN_S * rejoin.stretch)
             now, controllers = monotonic(), len(rejoin.own.membership.members)
             heard = rejoin.recent(now)
             heir = rejoin.own.lead and choose_heir(rejoin.name, heard, controllers)
             self._backoff.note_pace(now, _most_are_quick(heard, controllers), rejoin.stretch)
-            if not heir:
+            if not rejoin.own.lead:
+                followed_at = now
+            # For one window, the replicas' lag may still be the last leader's doing.
+            if not heir or now - followed_at < WINDOW_S:
                 content_at = now
             elif now - content_at >= self._backoff.wait_s(now):
                 await self._step_down(heir.member_id)
