@@ -428,6 +428,98 @@ With their inputs and outputs placed against unreadable pages, all three instruc
 | The slow disk in `test_slow.py` | The last flush is no longer part of a fetch, so the check of its progress went. `test_flushing.py` and `test_waits.py` have it, though each for one half only |
 | `test_deaths_move_few_connections` | **Looser:** it allows 30 changed connections instead of 20, and bounds the depth in return. That is a [chosen trade](fan-out-at-scale.md) and no promise. The bound fits its seed, which gives 28; seven others gave 23 to 34 on e0db4bf |
 
+## The closing check of 0.5.0
+
+### What the checks gained
+
+| Check | Gap | Change |
+|---|---|---|
+| `ended_without_cause` | A host notes its faults by its own clock, so a fault could seem to follow its effect | On separate machines only, a fault may begin up to 0.2 s after the failure was seen. That is the error that the other checks allow |
+| Reopenings | They were timed only if one fault killed all controllers | Any moment at which all were down counts, and each is printed. The time runs from the last boot. A host now swaps its disk before it notes its boot |
+| `slow_minority`, `needless_outage` | A 429 counted as an answer, and controllers now shed load with it | It counts as a 503 does, unless the catalog is full |
+| `key_broken` | Nothing tested that a 429 changes nothing | No start may be seen while every try of its key has got 429 |
+| `last_copy_lost` | It began when `verify` had found the damage | A deleted or shortened file is left unreported for 20 s, and its copy must stay from the twelfth |
+| `slow_rejoin` | No cut lasted over 14 s, and nothing timed a controller's return | New, with `long_cut` and a sabotage |
+| An upgrade from 0.4.0 | It got the faults and promises of 0.3.0 | It gets all |
+| Pins on proof | Four of five shards were too small to be mapped, so their pins re-read them | That threshold is scaled down too |
+
+### On separate machines
+
+Commit 7a248ab with etcd 3.5.30, on 23 virtual machines of two cores (the clients had more), with the load and the kinds of fault [of the last such run](#slow-nodes-on-separate-machines).
+Two clusters ran side by side, once each, for 22 minutes. The first had the scaled-down thresholds, and the second had large files instead.
+**The first was clean, and the second had one violation.** No server read a wrong byte, and no decision was lost or doubled. The stricter reading of 429 came later, and changed neither verdict.
+
+| | Seed 8101 | Seed 8202 |
+|---|---|---|
+| Controllers, agents, and clients in the crowd | 5, 6, 400 | 3, 5, 50 |
+| Faults, starts, servers | 351, 42,798, 24,343 | 268, 37,682, 16,578 |
+| Servers that began before the write-back | 5,456 | 7 |
+| Longest wait beside a slow minority (3 s allowed), and calls timed | 1.8 s, 142,700 | 1.3 s, 20,669 |
+| Longest silence of a start (10 s allowed) | 4.2 s | 6.7 s |
+| From the last controller's boot to the first read (the aim is 5 s), in order of time | 2.7, 2.3, 4.5, 4.3, 3.7, 4.0 s | 2.6, 3.0, 3.3, 3.1, 3.4 s |
+| The same to the first new start, at worst | 4.4 s | 7.0 s |
+| Longest wait of a Python client after a fault (15 s allowed) | 12.4 s | 4.1 s |
+| Violations of three checks with the notes of faults removed | 268 | 110 |
+
+In the 7.0 s, stops and settings were taken from 3.3 s on, and only new starts and the list of machines waited. No controller came back with an old or empty disk, so the slower way of reopening was not timed.
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| **`ended_without_cause` x1:** a server could not bind its port, 18856 | The agent assumed that outgoing connections use ports from 32768. On those hosts they most likely begin at 16384; the setting was not read | Ports outside the host's own range come first. If there are none, the manual says to reserve them |
+| The wait of 12.4 s, which broke no limit | A partition of 15 s had healed while the other two controllers restarted, and the catalog stayed closed for 13 s more | See below |
+
+Neither fix has been run on separate machines.
+
+**etcd 3.5 waits for TCP after a partition.** The same 13 s followed two other partitions. On one host, a controller answered 13.0 and 13.8 s after cuts of 15 s, and 21.2 s after one of 29 s.
+`ss` showed etcd's Raft streams still established, in their sixth back-off. With 3.4.16, the controller was back within 2 s of a first look at 5 s, so the new default had brought this.
+The suite had missed it because its cuts ended at 14 s, and a controller counted as out for as long as it did not vote.
+
+| Option | Finding |
+|---|---|
+| Restart a replica that lags | After a partition with no majority, all would restart, and the catalog would need every controller |
+| Destroy the sockets through netlink | It needs `CAP_NET_ADMIN` |
+| Relay etcd's traffic through the controller | Every commit would then wait for Python |
+| Set keepalive on etcd's sockets, through `pidfd_getfd` | Kept: 3.3 and 3.4 s after cuts of 29 s. Containers' default seccomp profiles forbid the call, so the Helm chart's controllers still wait |
+
+### On one host
+
+Each run lasted 140 to 300 s, on a shared host. A seed ran again only after a fix.
+
+| Seed and options | Commit | Faults | Starts | Servers | Result |
+|---|---|---|---|---|---|
+| 5001, `--link 200MB/s`, with cuts, lies and full disks | 2530cb2 | 94 | 3,846 | 1,544 | Clean |
+| 5002, from 0.4.0 | 98388d1 | 72 | 2,964 | 931 | Clean, but only the controllers were upgraded in the time |
+| 5003, from 0.3.0 | bae4ac1 | 112 | 2,287 | 1,039 | Clean |
+| 5004, with files lost at the origin | bae4ac1 | 107 | 5,011 | 1,591 | Clean |
+| 5005, from 0.4.0, short faults only | eead8a0 | 129 | 4,444 | 1,241 | Clean |
+| 5006, `--hosts --disasters` | d3e41c1 | 63 | 4,643 | 1,440 | Clean |
+| 6001, `--quota-mb 64 --crowd 200 --overlaps` | bf4acc1 | 201 | 8,837 | 4,400 | **`key_broken` x1**, the suite's mistake; see below |
+| 6002, `--hosts --controllers 5 --overlaps --link 1MB/s` | bf4acc1 | 178 | 5,112 | 1,415 | Clean |
+| 6003, `--hosts --disasters` | bf4acc1 | 88 | 6,020 | 1,961 | Clean |
+| 6004, `--hosts --controllers 5`, slow kinds only | bf4acc1 | 35 | 5,847 | 2,252 | **`slow_minority` x13**, up to 4.0 s |
+| 6006, from 0.4.0, short faults only | bf4acc1 | 160 | 6,449 | 2,157 | Clean |
+| 6004 again, after the first fix | b73ce59 | 35 | 5,849 | 2,218 | **`slow_minority` x19**, up to 4.4 s, at another fault |
+| 6007, five controllers, `slow_link` and `delay` | b73ce59 | 44 | 2,734 | 815 | Clean; the longest wait was 1.6 s |
+| 6008, as 6001 | b73ce59 | 189 | 6,275 | 2,640 | Clean |
+| 6009, `--hosts --disasters --overlaps` | b73ce59 | 126 | 5,161 | 1,635 | Clean |
+| 6004 again, after the second fix | 35b31a6 | 34 | 5,190 | 2,038 | Clean; 0.9 s |
+| 6010, five controllers, `slow_link` and `slow_disk` | 35b31a6 | 45 | 4,368 | 1,405 | Clean, narrowly: 2.9 s, when the lead went from one slow member to the other |
+| 6011, three controllers, the four slow kinds | 35b31a6 | 41 | 3,988 | 1,533 | Clean; 0.2 s |
+| 6012, `--hosts --controllers 5 --overlaps --crowd 100` | 35b31a6 | 54 | 3,978 | 1,387 | Clean |
+
+On bf4acc1, Pods with `--disasters` (seed 6005) were clean through 101 faults and six restores, with 630 of 1,182 Pods mounted. The simulation passed 400 seeds from 1,010,000,
+and 200 of `--rollouts` from 1,020,000. All 17 sabotages were caught, and `slow-leader` again on b73ce59. `lasting-facts` also gave a `stuck_start` and a `no_convergence`, which were not looked into.
+
+| Failure | Cause | Change |
+|---|---|---|
+| 6001: a key got 410, 95 s after its start had ended | Ended starts may take an eighth of the quota, and the largest request had just filled that. The check allowed expiry only after `fill_catalog` | Under a small quota it is also allowed for starts that ended before such a request. The same record is then clean |
+| 6004: a leader with a slow link handed over after 17 s | The wait before a handover grows with the elections of the last minute, and earlier faults had caused those. Five give 19.2 s, which fits; etcd's logs were not kept to count them | Elections are forgotten once most replicas have been quick for 5 s |
+| 6004 again: three handovers in 2 s, and then 5 s with no commit | Two well leaders each gave up within 0.4 s, on lag from before their elections, and the lead probably came back to a slow disk. The long waits had hidden this | A leader does not hand over in its first 2 s |
+
+Neither of the last two changes has been run on separate machines, or on a starved host.
+
+The memory bound in `test_bounds.py` was raised from 551 to 685 MB after a failure, because an agent now has 48 fetching threads in place of 32. It is **looser**: the peak rose by only 75 to 95 MB.
+
 ## Not covered
 
 - An origin in a bucket. Every run here uses Weightline's own.
