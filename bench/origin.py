@@ -166,7 +166,7 @@ def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int, passes: i
         for answer in source.receive(asked, 2**22).answers:
             piece = asked.popleft()
             at = piece.chunk * HASH_BYTES
-            assert chunk_lists[piece.file.entry.digest].result().startswith(blake3(answer.data).digest(), at)
+            assert chunk_lists[piece.file.entry.digest].result().startswith(blake3(answer).digest(), at)
     source.close()
 
 

@@ -50,7 +50,7 @@ class Mover:
         answers, start = delivery.answers, 0
         while start < len(answers) and not tally.wrong:
             first, end = asked[start], start + 1
-            if (data := answers[start].data) is None:
+            if (data := answers[start]) is None:
                 tally.kept.append(False)
             elif first.chunk == CHUNK_LIST:
                 self._learn(first, data, tally)
@@ -58,7 +58,7 @@ class Mover:
                 most = run_bytes // first.size if delivery.following else len(answers)
                 while end < min(most, len(asked)) and follows(asked[end], asked[end - 1]):
                     end += 1
-                arrived = [answer.data or b"" for answer in answers[start:end]]
+                arrived = [answer or b"" for answer in answers[start:end]]
                 self._store_run(first, end - start, arrived, delivery.following, tally)
             start = end
 

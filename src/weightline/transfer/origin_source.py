@@ -17,7 +17,7 @@ from weightline.origin.tasks import together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.origin_reader import OriginReader
-from weightline.transfer.source import Answer, Delivery, runs
+from weightline.transfer.source import Delivery, runs
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
@@ -146,14 +146,14 @@ class OriginSource:
                 self._unread_booked = read.booked_bytes
                 self._unread = read.outcome.result()
                 self._measure(read)
-        answers: list[Answer] = []
+        answers: list[Buffer] = []
         # The caller's rate lags behind a rise, and short runs would hold that rise back.
         run_bytes = max(run_bytes, int(min(self._bytes_per_request / 2, RANGE_BYTES)))
         for piece in asked:
             run_bytes -= piece.size
             if not self._unread or (answers and run_bytes < 0):
                 break
-            answers.append(Answer(self._unread[: piece.size], piece.size))
+            answers.append(self._unread[: piece.size])
             self._unread = self._unread[piece.size :]
             self._received_bytes += piece.size
         reported, self._reported_bytes = self._reported_bytes, self._arrived_bytes

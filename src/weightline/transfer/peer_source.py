@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.frames import Kind, ProtocolError
-from weightline.transfer.source import Answer, Delivery, runs
+from weightline.transfer.source import Delivery, runs
 from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import (
     KEEPALIVE_S,
@@ -81,12 +81,10 @@ class PeerSource:
                 raise ProtocolError(f"unexpected {message!r}")
             return Delivery((), arrived_bytes, frame.starved_s, message)
         if frame.kind == Kind.NOT_AVAILABLE and asked[0].stripe != self._stripe:
-            return Delivery([Answer(None, 0)], arrived_bytes, frame.starved_s)
-        if frame.kind != Kind.PIECE or (size := len(frame.body)) > asked[0].size:
+            return Delivery([None], arrived_bytes, frame.starved_s)
+        if frame.kind != Kind.PIECE or len(frame.body) > asked[0].size:
             raise ProtocolError(f"unexpected frame of kind {frame.kind} and {len(frame.body)} bytes")
-        return Delivery(
-            [Answer(frame.body, size)], arrived_bytes, frame.starved_s, None, self._stream.inflow()
-        )
+        return Delivery([frame.body], arrived_bytes, frame.starved_s, None, self._stream.inflow())
 
     def complain(self, piece: Piece) -> None:
         self._stream.send([frame_of(Complaint(piece.file.entry.digest, piece.chunk))])

@@ -9,19 +9,15 @@ from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 
-class Answer(NamedTuple):
-    """The answer to the request for one piece."""
-
-    data: Buffer | None
-    """Its bytes, not yet checked, or None if the source does not have them. If too few, they are packed."""
-    wire_bytes: int
-
-
 class Delivery(NamedTuple):
     """What came in one wait. The bytes are valid until the next."""
 
-    answers: Sequence[Answer] = ()
-    """The answers to the oldest pieces that were asked for, in order."""
+    answers: Sequence[Buffer | None] = ()
+    """The answers to the oldest pieces that were asked for, in order.
+
+    Each is the piece's bytes, not yet checked, or None if the source does not have them. If too few, they are
+    packed.
+    """
     arrived_bytes: int = 0
     """Everything that crossed the link, including parts of pieces that are still to be answered."""
     starved_s: float = 0.0
