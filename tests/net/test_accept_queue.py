@@ -93,6 +93,9 @@ async def test_a_request_has_waited_since_it_reached_the_host_but_not_while_its_
     began = time.monotonic()
     with socket.create_connection(listener.getsockname()) as plain:
         time.sleep(0.3)
+        # The wait counts from the last bytes before the accept, so the handshake must not begin first.
+        while not door._arrived_at:
+            await asyncio.sleep(0)
         with await asyncio.to_thread(credentials.client_context().wrap_socket, plain) as caller:
             await asyncio.sleep(0.5)
             caller.sendall(b"first")
