@@ -2,19 +2,17 @@
 
 import asyncio
 import time
-from contextlib import suppress
 
-from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.bucket import Bucket
+from weightline.origin.listing import leave_witness
 from weightline.records.reasons import WeightlineError
 
 PROBE_EVERY_S = 5.0
 ANSWER_WITHIN_S = 10.0
-_KEY = "v1/probe"
-"""No such object exists. To be told so is an answer."""
 
 
 class OriginProbe:
-    """Asks the origin one small question every few seconds. Two failures in a row raise a notice."""
+    """Looks for the origin's witness every few seconds. Two failures in a row raise a notice."""
 
     def __init__(self, controller: str, bucket: Bucket) -> None:
         self._controller = controller
@@ -34,14 +32,13 @@ class OriginProbe:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(PROBE_EVERY_S)
             try:
                 async with asyncio.timeout(ANSWER_WITHIN_S):
-                    with suppress(Gone):
-                        await self._bucket.head(_KEY)
+                    await leave_witness(self._bucket)
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 self._failures += 1
                 known = isinstance(error, WeightlineError)
                 self._problem = str(error) if known else f"{self._bucket.access.url}: {error!r}"
             else:
                 self._failures, self._answered_at = 0, time.monotonic()
+            await asyncio.sleep(PROBE_EVERY_S)

@@ -163,7 +163,10 @@ class Bucket:
             )
 
     async def pages(self, folder: str, after: str | None = None) -> AsyncIterator[Sequence["ObjectMeta"]]:
-        """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`."""
+        """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`.
+
+        They may end early with no error, so only origin/listing.py can show that a key is absent.
+        """
         with self._errors():
             pages = (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS)
             while page := await asyncio.wait_for(anext(pages, None), _call_s()):

@@ -10,7 +10,8 @@ import msgspec
 from weightline.common.chunks import digest_of
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
-from weightline.origin.layout import FILES, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
+from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
+from weightline.origin.listing import is_beyond, just_before, whole_pages
 from weightline.origin.tasks import SharedCalls, in_parallel
 
 _FEW_FILES = 48
@@ -33,14 +34,18 @@ class Copies:
         self._links: dict[str, ObjectLink | None] = {}
         self._shared_record = SharedCalls(self.record)
 
-    async def find(self, hashes: Collection[str]) -> dict[str, list[StoredCopy]]:
-        """Every copy of each SHA-256, the best first."""
-        wanted = sorted(set(hashes))
+    async def find(self, hashes: Collection[str], surely: bool = True) -> dict[str, list[StoredCopy]]:
+        """Every copy of each SHA-256, the best first.
+
+        Unless `surely` is off, it raises where it cannot show that a hash has none.
+        """
+        wanted = unsettled = sorted(set(hashes))
+        listings: list[dict[str, int]] = []
         if len(wanted) <= _FEW_FILES:
             listings = await in_parallel(lambda sha256: self._bucket.sizes(f"{FILES}/{sha256}"), wanted)
-        else:
-            lanes = [list(lane) for _, lane in groupby(wanted, key=lambda sha256: int(sha256[0], 16) // 4)]
-            listings = await in_parallel(self._skim, lanes)
+            unsettled = [one for one, sizes in zip(wanted, listings, strict=True) if surely and not sizes]
+        lanes = [list(lane) for _, lane in groupby(unsettled, key=lambda sha256: int(sha256[0], 16) // 4)]
+        listings += await in_parallel(self._skim, lanes)
         found = copies_in({key: size for sizes in listings for key, size in sizes.items()})
         return {sha256: found.get(sha256, []) for sha256 in wanted}
 
@@ -49,22 +54,23 @@ class Copies:
         folders = [f"{FILES}/{sha256}" for sha256 in wanted]
         members = set(folders)
         sizes: dict[str, int] = {}
-        # Just before a folder: told to start after its exact name, SeaweedFS skips what is in it.
-        after = folders[0][:-1]
+        after = just_before(folders[0])
         while True:
-            page = await anext(self._bucket.pages(FILES, after), None) or []
-            if page and page[0]["path"] < after:
-                # This server, like Azure's emulator, begins every listing at the first key.
-                everything = await self._bucket.sizes(FILES)
-                return {key: size for key, size in everything.items() if key.rpartition("/")[0] in members}
+            page = await anext(self._bucket.pages(FORMAT, after), None) or []
+            # Some servers, like Azure's emulator, begin every listing at the first key.
+            if not page or page[0]["path"] < after:
+                break
             sizes |= {one["path"]: one["size"] for one in page if one["path"].rpartition("/")[0] in members}
-            if len(page) < PAGE_KEYS:
-                return sizes
             after = page[-1]["path"]
+            if is_beyond(after, folders[-1]):
+                return sizes
+            if len(page) < PAGE_KEYS:
+                break
             if after.rpartition("/")[0] not in members:
-                if (following := bisect_right(folders, after)) == len(folders):
-                    return sizes
-                after = folders[following][:-1]
+                after = just_before(folders[bisect_right(folders, after)])
+        async for rest in whole_pages(self._bucket, FILES, after=after):
+            sizes |= {one["path"]: one["size"] for one in rest if one["path"].rpartition("/")[0] in members}
+        return sizes
 
     async def dependable(self, copies: list[StoredCopy]) -> StoredCopy | None:
         """The first that a new version can count on."""
@@ -76,7 +82,8 @@ class Copies:
     async def _is_whole(self, copy: StoredCopy) -> bool:
         if copy.kind is Kind.INLINE:
             return True
-        if copy.kind is Kind.STORED and layout.age_s(copy.id) > layout.ABANDONED_S / 2:
+        if copy.kind is Kind.STORED:
+            # However new the copy seems here, a purge with another clock may have taken it for abandoned.
             with suppress(Gone):
                 await self._bucket.head(layout.data_mark_key(copy.id))
                 return False

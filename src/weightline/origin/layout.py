@@ -5,7 +5,9 @@
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up
     versions/VERSION    the manifest that owns a name, for ever
+    versions/*.purged   the version of that name has been purged
     hints/HASH          shortcuts for publishers; losing one costs only time
+    witness             an empty object that sorts last, and so shows that a listing is whole
 
 No copy's key is ever used twice. So a delete that arrives late cannot hit a newer upload, and bytes can be
 streamed in before their hash is known, with no rename: only the key under files/ has the hash.
@@ -29,6 +31,7 @@ DATA = f"{FORMAT}/data"
 DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
+WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600
 """An interrupted publish can be resumed for this long."""
@@ -123,8 +126,9 @@ def new_id() -> str:
     return f"{time.time_ns() // 1_000_000:012x}{os.urandom(8).hex()}"
 
 
-def age_s(copy_id: str) -> float:
-    return time.time() - int(copy_id[:12], 16) / 1000
+def made_at(copy_id: str) -> float:
+    """By the clock of whoever made the id."""
+    return int(copy_id[:12], 16) / 1000
 
 
 def data_key(copy_id: str) -> str:
@@ -151,6 +155,10 @@ def holds_folder(version: str) -> str:
 
 def version_key(version: str) -> str:
     return f"{VERSIONS}/{_hashed(version)}.json"
+
+
+def purged_key(version: str) -> str:
+    return f"{VERSIONS}/{_hashed(version)}.purged"
 
 
 def hint_key(fact: str) -> str:

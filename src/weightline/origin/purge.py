@@ -6,7 +6,7 @@ So at least one sees the other, and either the purge spares the copy or the publ
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -15,49 +15,57 @@ from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import ABANDONED_S, Kind, StoredCopy
+from weightline.origin.listing import read_listed, whole_pages, whole_sizes
 from weightline.origin.tasks import in_parallel
 from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, WeightlineError
 
 _VERSIONS_AT_A_TIME = 500
 
 
 class Purge:
-    """The deletion of those files of a version that no other version needs."""
+    """The deletion of those files of a version that no other version needs.
 
-    def __init__(self, bucket: Bucket, copies: Copies) -> None:
+    Every listing is strict, since the purged version has keys under versions/, which sorts after them.
+    """
+
+    def __init__(self, bucket: Bucket, copies: Copies, now: float) -> None:
         self._bucket = bucket
         self._copies = copies
+        self._abandoned_before = now - ABANDONED_S
 
     async def run(self, manifest: Manifest, others: Sequence[Manifest]) -> int:
-        used: set[str] = set()
+        used: dict[str, int] = {}
         known: set[str] = set()
         for count, other in enumerate(others, 1):
-            used.update(file.sha256 for file in other.files)
+            used.update((file.sha256, file.bytes) for file in other.files)
             known.add(layout.holds_folder(other.version))
             if count % _VERSIONS_AT_A_TIME == 0:
                 await asyncio.sleep(0)
-        await in_parallel(
-            self._bucket.delete, await self._bucket.sizes(layout.holds_folder(manifest.version))
-        )
-        doomed = await self._unused(used, {file.sha256 for file in manifest.files})
-        freed = await self._clear_unrecorded()
+        await self._bucket.put(layout.purged_key(manifest.version), b"")
+        own_holds = await whole_sizes(self._bucket, layout.holds_folder(manifest.version), strict=True)
+        await in_parallel(self._bucket.delete, own_holds)
+        doomed, unlisted = await self._survey(used, {file.sha256 for file in manifest.files})
+        freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
         if not doomed:
             return freed
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
-        holds = [key for key in await self._bucket.sizes(layout.HOLDS) if key.rpartition("/")[0] not in known]
-        held = set[str]().union(*await in_parallel(self._held_by, holds))
+        holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True)
+        unknown = [(key, size) for key, size in holds.items() if key.rpartition("/")[0] not in known]
+        held = set[str]().union(*await in_parallel(lambda hold: self._held_by(*hold), unknown))
         unheld = [copy for copy in doomed if copy.sha256 not in held]
         return freed + sum(await in_parallel(self._delete, unheld))
 
-    async def _clear_unrecorded(self) -> int:
+    async def _clear_unrecorded(self, spared_sizes: set[int]) -> int:
         """Deletes the bytes of uploads that ended before their record was written.
 
-        A publisher with a wrong clock may be about to write it, so these too are marked before the last look.
+        If a clock is wrong it may be about to be written, so these too are marked before the last look.
+        Bytes of one of `spared_sizes` may be those of a saved file whose record the origin has lost.
         """
         sizes: dict[str, int] = {}
-        async for page in self._bucket.pages(layout.DATA):
-            ids = {layout.id_in(one["path"]): one["size"] for one in page}
-            sizes |= {id_: size for id_, size in ids.items() if id_ and layout.age_s(id_) > ABANDONED_S}
+        async for page in whole_pages(self._bucket, layout.DATA, strict=True):
+            ids = {layout.id_in(one["path"]): one["size"] for one in page if one["size"] not in spared_sizes}
+            sizes |= {id_: size for id_, size in ids.items() if id_ and self._is_old(id_)}
         if not (unrecorded := await self._without_record(set(sizes))):
             return 0
         await in_parallel(lambda copy_id: self._bucket.put(layout.data_mark_key(copy_id), b""), unrecorded)
@@ -68,23 +76,38 @@ class Purge:
 
     async def _without_record(self, ids: set[str]) -> set[str]:
         if ids:
-            async for page in self._bucket.pages(layout.FILES):
+            async for page in whole_pages(self._bucket, layout.FILES, strict=True):
                 ids = ids - {layout.id_in(one["path"]) for one in page if not layout.is_mark(one["path"])}
         return ids
 
-    async def _unused(self, used: set[str], purged: set[str]) -> list[StoredCopy]:
-        """The purged version's own copies, and those of publishes that never finished."""
-        sizes: dict[str, int] = {}
-        async for page in self._bucket.pages(layout.FILES):
-            sizes |= {one["path"]: one["size"] for one in page if one["path"].split("/")[-2] not in used}
-        copies = (copy for found in layout.copies_in(sizes).values() for copy in found)
-        return [copy for copy in copies if copy.sha256 in purged or layout.age_s(copy.id) > ABANDONED_S]
+    async def _survey(self, used: Collection[str], purged: set[str]) -> tuple[list[StoredCopy], set[str]]:
+        """The copies to delete, and those of the `used` hashes that have no stored copy.
 
-    async def _held_by(self, hold: str) -> list[str]:
+        The first are the purged version's own, and those of publishes that never finished.
+        """
+        sizes: dict[str, int] = {}
+        unlisted = set(used)
+        async for page in whole_pages(self._bucket, layout.FILES, strict=True):
+            listed = {one["path"]: one["size"] for one in page}
+            sizes |= {key: size for key, size in listed.items() if key.split("/")[-2] not in used}
+            unlisted.difference_update(
+                sha256
+                for sha256, found in layout.copies_in(listed).items()
+                if any(copy.kind is Kind.STORED and not copy.unfit for copy in found)
+            )
+        copies = (copy for found in layout.copies_in(sizes).values() for copy in found)
+        return [copy for copy in copies if copy.sha256 in purged or self._is_old(copy.id)], unlisted
+
+    def _is_old(self, made_id: str) -> bool:
+        return layout.made_at(made_id) < self._abandoned_before
+
+    async def _held_by(self, hold: str, size: int) -> list[str]:
+        content = await read_listed(self._bucket, hold, size)
         try:
-            return msgspec.json.decode(await self._bucket.get(hold), type=list[str])
-        except Gone:
-            return []
+            return [] if content is None else msgspec.json.decode(content, type=list[str])
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            message = f"{hold} is damaged at the origin, so the files that it protects are unknown"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def _delete(self, copy: StoredCopy) -> int:
         """Deletes a copy's objects, in an order that lets a repeated purge finish the job."""

@@ -1,5 +1,6 @@
 """The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
+import logging
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
@@ -13,6 +14,7 @@ from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, StoredCopy
+from weightline.origin.listing import read_listed, whole_sizes
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
@@ -21,6 +23,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 _REMEMBER_S = 5.0
 """How long a listing of a file's copies is used for."""
+
+log = logging.getLogger(__name__)
 
 
 class Origin:
@@ -149,28 +153,53 @@ class Origin:
 
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
-        keys = (await self.bucket.sizes(layout.VERSIONS)).keys() - set(map(layout.version_key, known))
-        held = {key.rpartition("/")[0] for key in await self.bucket.sizes(layout.HOLDS)}
-        claims = filter(None, await in_parallel(self._read_claim, sorted(keys)))
-        # A hold is written before its claim, and only a purge takes it away.
-        return [
-            (c.manifest, c.gpus)
-            for c in claims
-            if (layout.holds_folder(c.manifest.version) in held) != purged
-        ]
+        listed = await whole_sizes(self.bucket, layout.VERSIONS)
+        keys = {key for key in listed if key.endswith(".json")} - set(map(layout.version_key, known))
+        if not keys:
+            return []
+        held = {key.rpartition("/")[0] for key in await whole_sizes(self.bucket, layout.HOLDS, strict=True)}
+
+        async def is_purged(manifest: Manifest) -> bool:
+            if layout.purged_key(manifest.version) in listed:
+                return True
+            if layout.holds_folder(manifest.version) in held:
+                return False
+            # Either a release that left no word of a purge took its hold away, or the origin lost that.
+            return not all((await self.copies.find([file.sha256 for file in manifest.files])).values())
+
+        async def read(key: str) -> Claim | None:
+            content = await read_listed(self.bucket, key, listed[key])
+            if (claim := _claim_in(content or b"")) is None:
+                log.warning("the origin's record %s is damaged, so its version cannot be saved again", key)
+            return claim if claim and await is_purged(claim.manifest) == purged else None
+
+        return [(claim.manifest, claim.gpus) for claim in await in_parallel(read, sorted(keys)) if claim]
 
     async def _read_claim(self, key: str) -> Claim | None:
         try:
-            return msgspec.json.decode(await self.bucket.get(key), type=Claim)
-        except (Gone, msgspec.DecodeError, UnicodeDecodeError):
+            return _claim_in(await self.bucket.get(key))
+        except Gone:
             return None
 
-    async def purge(self, manifest: Manifest, others: Iterable[Manifest]) -> int:
+    async def purge(self, manifest: Manifest, others: Iterable[Manifest], now: float | None = None) -> int:
         """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.
 
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
+        `now` is the controllers' time, and by default this host's.
         """
-        return await Purge(self.bucket, self.copies).run(manifest, list(others))
+        purge = Purge(self.bucket, self.copies, time.time() if now is None else now)
+        try:
+            return await purge.run(manifest, list(others))
+        except Gone:
+            message = f"{self.bucket.access.url} answers 404 to a write"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
+
+def _claim_in(content: bytes) -> Claim | None:
+    try:
+        return msgspec.json.decode(content, type=Claim)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 def name_taken(version: str, path: str | None = None) -> WeightlineError:

@@ -104,7 +104,7 @@ class Storing:
         alike: dict[str, list[int]] = {}
         for index, (file, hashes) in enumerate(zip(files, hashed, strict=True)):
             alike.setdefault(_as_stated(file, hashes).sha256, []).append(index)
-        found = await self._copies.find(alike)
+        found = await self._copies.find(alike, surely=False)
 
         async def store_one(sha256: str) -> None:
             first = alike[sha256][0]
@@ -196,7 +196,7 @@ class Storing:
             await self._bucket.create(hint, bytes.fromhex(hashes.sha256))
 
     async def _look_up(self, sha256: str, link: ObjectLink | None = None) -> StoredCopy | None:
-        return await self._reusable((await self._copies.find([sha256]))[sha256], link)
+        return await self._reusable((await self._copies.find([sha256], surely=False))[sha256], link)
 
     async def _reusable(self, copies: list[StoredCopy], link: ObjectLink | None = None) -> StoredCopy | None:
         """A stored copy that this publish can use.

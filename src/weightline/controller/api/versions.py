@@ -95,12 +95,13 @@ async def retire_version(api: Api, version: str, query: RetireQuery) -> VersionV
 @routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
 async def purge_version(api: Api, version: str, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses."""
+    api.require_all_versions()
     await api.core.submit(PurgeVersion(version), key)
     if not api.version(version).purged:
         raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
     others = [each.manifest for each in api.state.versions.values() if not each.purged]
     manifest = (await api.whole_version(version)).manifest
-    return views.Purged(version, await api.core.origin.purge(manifest, others=others))
+    return views.Purged(version, await api.core.origin.purge(manifest, others, api.core.now()))
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)

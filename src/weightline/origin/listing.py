@@ -1,0 +1,88 @@
+"""Listings of the origin that can show that something is absent.
+
+obstore reads any markup, such as a gateway's maintenance page, as a last page with no keys. So the end of a
+listing proves nothing. These listings run on beyond their folder instead: keys come in order, so a later key
+shows that none was missed. The witness is an object that sorts last, so that there always is a later key.
+"""
+
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.layout import FORMAT, WITNESS
+from weightline.records.reasons import Code, WeightlineError
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
+
+
+async def whole_pages(
+    bucket: Bucket, folder: str, strict: bool = False, after: str = ""
+) -> AsyncIterator[list["ObjectMeta"]]:
+    """Every object in the folder that sorts after `after`, or an error.
+
+    `strict` is for a caller that knows of a later key, and so does not accept a bucket that has none.
+    """
+    inside, last = f"{folder}/", after
+    for final in False, True:
+        try:
+            async for page in bucket.pages(FORMAT, last or just_before(folder)):
+                # Some servers begin every listing at the first key.
+                yield [one for one in page if one["path"].startswith(inside) and one["path"] > last]
+                last = max(last, page[-1]["path"])
+                if is_beyond(last, folder):
+                    return
+        except Gone:
+            raise _unbelievable(bucket, "it answers 404 to a listing") from None
+        # If the witness is there, it may have been written just after the first listing.
+        if not (final or strict or await _has_witness(bucket)):
+            return
+    raise _unbelievable(bucket, f"its listing of {folder} ends too early")
+
+
+async def whole_sizes(bucket: Bucket, folder: str, strict: bool = False) -> dict[str, int]:
+    return {one["path"]: one["size"] async for page in whole_pages(bucket, folder, strict) for one in page}
+
+
+async def read_listed(bucket: Bucket, key: str, size: int) -> bytes | None:
+    """An object that a listing showed with that size, or None if it has been deleted since."""
+    try:
+        if len(data := await bucket.get(key)) == size:
+            return data
+    except Gone:
+        if key not in await whole_sizes(bucket, key.rpartition("/")[0]):
+            return None
+    raise _unbelievable(bucket, f"it lists {key} but does not send it")
+
+
+async def leave_witness(bucket: Bucket) -> None:
+    """Raises if the origin does not answer, but not if it only refuses the write."""
+    if not await _has_witness(bucket):
+        with suppress(Gone, WeightlineError):
+            await bucket.put(WITNESS, b"")
+
+
+def just_before(folder: str) -> str:
+    """Where to begin a listing. Told to start after a folder's exact name, SeaweedFS skips what is in it."""
+    return folder[:-1]
+
+
+def is_beyond(key: str, folder: str) -> bool:
+    return key > f"{folder}/" and not key.startswith(f"{folder}/")
+
+
+async def _has_witness(bucket: Bucket) -> bool:
+    """A gateway that answers everything with its own page seems to have it."""
+    try:
+        await bucket.head(WITNESS)
+    except Gone:
+        return False
+    return True
+
+
+def _unbelievable(bucket: Bucket, problem: str) -> WeightlineError:
+    return WeightlineError(
+        Code.ORIGIN_UNAVAILABLE,
+        f"cannot use {bucket.access.url}: {problem}, as when a gateway answers with a page of its own",
+    )
