@@ -53,7 +53,8 @@ async def serve(monkeypatch):
 async def test_passing_trouble_costs_only_time(origin, serve, steps):
     url, ranges = serve(*steps)
     assert await read_all(origin.reader(), await upload(url, origin.writer())) == {"a b.dat": CONTENT}
-    assert ranges[-1].startswith("bytes=0-") == ("dropped" not in steps)
+    # The last request only looks whether the file has changed.
+    assert ranges[-2].startswith("bytes=0-") == ("dropped" not in steps)
 
 
 @pytest.mark.parametrize(

@@ -39,16 +39,17 @@ async def together(*work: Awaitable[object]) -> None:
 
 
 class SharedCalls(Generic[T, R]):
-    """Callers that want the same thing at the same time wait for one call."""
+    """Callers that want the same thing at the same time, on the same event loop, wait for one call."""
 
     def __init__(self, call: Callable[[T], Awaitable[R]]) -> None:
         self._call = call
-        self._running: dict[T, asyncio.Future[R]] = {}
+        self._running: dict[tuple[asyncio.AbstractEventLoop, T], asyncio.Future[R]] = {}
         self._waiting: Counter[asyncio.Future[R]] = Counter()
 
-    async def __call__(self, key: T) -> R:
+    async def __call__(self, wanted: T) -> R:
+        key = asyncio.get_running_loop(), wanted
         if key not in self._running or self._running[key].done():
-            self._running[key] = asyncio.ensure_future(self._call(key))
+            self._running[key] = asyncio.ensure_future(self._call(wanted))
         running = self._running[key]
         self._waiting[running] += 1
         try:

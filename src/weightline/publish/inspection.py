@@ -13,17 +13,11 @@ import msgspec
 from weightline.common.chunks import Buffer
 from weightline.origin.tasks import in_parallel
 from weightline.publish.completeness import Completeness, beside
-from weightline.publish.formats import BrokenFile, Contents, Reader, read_contents
+from weightline.publish.formats import WEIGHTS, WITH_HEADERS, BrokenFile, Contents, Reader, read_contents
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
 
-_WITH_HEADERS = (
-    *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
-    *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
-)
-"""Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
-WEIGHTS = (*_WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
 _INDEX = re.compile(r"\.index(\.\w+)?\.json$")
 """Diffusers puts a variant's name, such as fp16, before .json."""
@@ -45,6 +39,9 @@ class _Index(msgspec.Struct):
 async def inspect(
     source: Source, files: Sequence[SourceFile], left_out: Collection[str], allow_incomplete: bool = False
 ) -> None:
+    gaps = await source.unfinished(files)
+    if not allow_incomplete:
+        _refuse(gaps)
     suspects = [file for file in files if _is_model_file(file.path) or file.bytes in _POINTER_SIZES]
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
@@ -56,7 +53,6 @@ async def inspect(
     sizes = {file.path: file.bytes for file in files}
     _check_external_data(contents, sizes)
     completeness = Completeness(sizes, left_out)
-    gaps: list[tuple[str, str]] = []
     for file in files:
         if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
             (text,) = await source.read_whole([file])
@@ -64,7 +60,12 @@ async def inspect(
     gaps += completeness.of_downloads(WEIGHTS)
     gaps += completeness.of_names(WEIGHTS)
     gaps += completeness.of_headers(contents)
-    if gaps and not allow_incomplete:
+    if not allow_incomplete:
+        _refuse(gaps)
+
+
+def _refuse(gaps: list[tuple[str, str]]) -> None:
+    if gaps:
         path, problem = gaps[0]
         raise bad_file(path, f"{problem}; complete the model, or add --allow-incomplete if this is meant")
 
@@ -100,7 +101,7 @@ async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> 
 def _check_beginning(name: str, head: bytes) -> None:
     if _ERROR_PAGE.match(head):
         raise BrokenFile("is an error page, not weights")
-    if name.endswith(_WITH_HEADERS) or re.search(r"(pytorch|adapter)_model[^/]*\.bin$", name):
+    if name.endswith(WITH_HEADERS) or re.search(r"(pytorch|adapter)_model[^/]*\.bin$", name):
         if not head:
             raise BrokenFile("is empty")
         if not any(head):

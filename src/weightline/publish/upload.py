@@ -1,17 +1,21 @@
 """From a source to the origin: list, select, inspect, store, and check that nothing changed meanwhile."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Iterable
+from contextlib import aclosing
 
 from msgspec.structs import replace
 
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
-from weightline.publish.inspection import WEIGHTS, inspect
+from weightline.publish.formats import WEIGHTS
+from weightline.publish.inspection import inspect
 from weightline.publish.selection import Selection, way_to
 from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
-from weightline.publish.storing import Storing
+from weightline.publish.storing import PART_BYTES, Storing
 from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_folders, check_paths
 from weightline.records.names import shown
@@ -71,7 +75,9 @@ async def upload(
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
         matched = await _match(files, saved, storing) if saved else files
         entries = [] if saved and saved.purged else await storing.store(matched)
-        await _check_unchanged(opened, selection, files)
+        # The files of a saved version have been checked against its hashes.
+        if saved is None:
+            await _check_unchanged(opened, selection, files, entries)
         return entries
     finally:
         await opened.close()
@@ -172,8 +178,21 @@ async def _match(files: list[SourceFile], saved: VersionView, storing: Storing) 
     return await in_parallel(match_one, files, 8)
 
 
-async def _check_unchanged(source: Source, selection: Selection, files: list[SourceFile]) -> None:
-    """Otherwise a version could hold some files of one checkpoint and some of the next."""
+async def _check_unchanged(
+    source: Source, selection: Selection, files: list[SourceFile], entries: list[FileEntry]
+) -> None:
+    """Otherwise a version could hold some bytes of one checkpoint and some of the next."""
+    stored = {entry.path: entry for entry in entries}
+
+    async def read_again(file: SourceFile) -> None:
+        entry, chunk_list = stored[file.path], bytearray()
+        async with aclosing(source.parts(file, PART_BYTES, 2)) as parts:
+            async for part in parts:
+                chunk_list += await asyncio.to_thread(hash_chunks, part, entry.chunk_bytes)
+        if digest_of(bytes(chunk_list)) != entry.digest:
+            raise changed(file.path)
+
+    await in_parallel(read_again, [file for file in files if not source.vouches_for(file)], 8)
     now = {file for file in await source.files() if selection.wants(file.path)}
     if different := now.symmetric_difference(files):
         raise changed(min(file.path for file in different))

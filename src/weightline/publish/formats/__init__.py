@@ -3,10 +3,23 @@
 They read a few blocks of a file, wherever it is, and never run anything that it holds.
 """
 
+import re
+
 from weightline.publish.formats import archives, gguf, onnx, safetensors
 from weightline.publish.formats.base import BrokenFile, Contents, Reader
 
-__all__ = ["BrokenFile", "Contents", "Reader", "read_contents"]
+__all__ = ["WEIGHTS", "WITH_HEADERS", "BrokenFile", "Contents", "Reader", "read_contents"]
+
+WITH_HEADERS = (
+    *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
+    *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
+)
+"""Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
+WEIGHTS = (*WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
+_MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, archives.TORCH_MAGIC, archives.HDF5_MAGIC)
+_LENGTH_BYTES = 8
+_ARCHIVE = re.compile(rb"\x1f\x8b\x08(?!\0{5}\{)|.{257}ustar(\x0000|  \0)", re.DOTALL)
+"""A safetensors header of 559,903 bytes begins like gzip."""
 
 
 def read_contents(path: str, head: bytes, file: Reader) -> Contents:
@@ -14,6 +27,13 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
 
     The format is told from the first bytes, as loaders do. A file in no known format passes.
     """
+    name = path.lower()
+    if name.endswith(WITH_HEADERS) and any(magic != head and magic.startswith(head) for magic in _MAGICS):
+        raise BrokenFile("is cut short inside its header")
+    if name.endswith((".safetensors", ".sft")) and len(head) < _LENGTH_BYTES:
+        raise BrokenFile("is cut short inside its header")
+    if name.endswith((".safetensors", ".sft", ".gguf", ".onnx")) and _ARCHIVE.match(head):
+        raise BrokenFile("is a tar or gzip archive, not the weights in it")
     if head.startswith(gguf.MAGIC):
         return gguf.read(file)
     if head.startswith(archives.ZIP_MAGIC):
@@ -22,8 +42,8 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         archives.check_legacy_torch(file)
     elif head.startswith(archives.HDF5_MAGIC):
         archives.check_hdf5(file)
-    elif path.lower().endswith(".onnx") and onnx.BEGINNING.match(head):
+    elif name.endswith(".onnx") and onnx.BEGINNING.match(head):
         return onnx.read(file)
-    elif path.lower().endswith((".safetensors", ".sft")) and safetensors.begins(head):
+    elif name.endswith((".safetensors", ".sft")) and safetensors.begins(head):
         return safetensors.read(file)
     return Contents()

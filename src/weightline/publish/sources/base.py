@@ -76,6 +76,14 @@ class Source(ABC):
                 read.cancel()
             await asyncio.gather(*reads, return_exceptions=True)
 
+    async def unfinished(self, files: Sequence[SourceFile]) -> list[tuple[str, str]]:
+        """Paths, and how each shows that the source is still being written. Call it before any read."""
+        return []
+
+    def vouches_for(self, file: SourceFile) -> bool:
+        """Whether a stated digest or the next listing will show any change. If not, it is read twice."""
+        return True
+
     async def fingerprint(self, file: SourceFile) -> str | None:
         """Recognises a file that was published before: probably if the source is local, else surely."""
         return None

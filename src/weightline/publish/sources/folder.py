@@ -3,21 +3,30 @@
 import asyncio
 import mmap
 import os
+import posixpath
 import stat
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
 
 from weightline.common.chunks import Buffer
+from weightline.publish.formats import WEIGHTS
 from weightline.publish.selection import Selection
+from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.sources.writers import Writers
 from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
+_STAMP_STEP_S = 2.0
+"""A write that follows another within this long may leave the time stamps as they are."""
+_FORK_S = 0.2
+"""A child process has its parent's open files until it runs its own program."""
 _SAMPLES = 4
 _SAMPLE_BYTES = 4096
 
@@ -38,12 +47,43 @@ class Folder(Source):
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
         self._selection = selection
+        self._listed: list[SourceFile] = []
+        self._watched: set[str] = set()
 
     async def files(self) -> list[SourceFile]:
         self.folders: list[str] = []
-        if self._only:
-            return list(self._visit(self._only, ()))
-        return await asyncio.to_thread(lambda: list(self._visit("", ())))
+        self._listed = await asyncio.to_thread(lambda: list(self._visit(self._only or "", ())))
+        return self._listed
+
+    async def unfinished(self, files: Sequence[SourceFile]) -> list[tuple[str, str]]:
+        return await asyncio.to_thread(lambda: [*self._downloads(), *self._open_for_writing(files)])
+
+    def vouches_for(self, file: SourceFile) -> bool:
+        return f"{self._root}/{file.path}" in self._watched
+
+    def _downloads(self) -> Iterable[tuple[str, str]]:
+        root, paths = Path(self._root).resolve(), [file.path for file in self._listed]
+        found = () if self._only else hub_downloads.unfinished(root, paths, self._selection.wants)
+        return ((os.path.relpath(path, root), problem) for path, problem in found)
+
+    def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
+        # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.
+        hidden = (
+            file
+            for file in self._listed
+            if self._selection.hidden_at(file.path) == file.path
+            and posixpath.splitext(file.path)[0].endswith(WEIGHTS)
+            and not self._selection.excludes(file.path)
+        )
+        paths = {f"{self._root}/{file.path}": file.path for file in (*files, *hidden)}
+        writers, settled_before = Writers(), time.time() - _STAMP_STEP_S
+        busy, watched = writers.survey(paths)
+        with suppress(OSError):
+            self._watched = {path for path in watched if os.stat(path).st_ctime < settled_before}
+        if busy:
+            time.sleep(_FORK_S)
+            busy, _ = writers.survey(busy)
+        return ((paths[path], "is open for writing, so it may not be finished") for path in sorted(busy))
 
     def _visit(self, path: str, ancestors: tuple[tuple[int, int], ...]) -> Iterator[SourceFile]:
         """Lists one entry of the folder. It follows links, since a Hugging Face snapshot holds only links."""
@@ -51,7 +91,9 @@ class Folder(Source):
         try:
             status = os.stat(full)
             if stat.S_ISREG(status.st_mode):
-                yield SourceFile(path, status.st_size, f"{status.st_ino}-{status.st_mtime_ns}")
+                # A program can set the date of modification back, as `cp -a` does, but not that of change.
+                token = f"{status.st_ino}-{status.st_mtime_ns}-{status.st_ctime_ns}"
+                yield SourceFile(path, status.st_size, token)
             elif not stat.S_ISDIR(status.st_mode):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:

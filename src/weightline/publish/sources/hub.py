@@ -1,7 +1,9 @@
 """A model on the Hugging Face Hub. Its revision is resolved once, so every file is of the same commit."""
 
+import hashlib
 import re
-from collections.abc import Mapping
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing
 from typing import TypeVar
 from urllib.parse import quote, unquote
 
@@ -9,6 +11,7 @@ import msgspec
 from huggingface_hub import constants, hf_hub_url
 from huggingface_hub.utils import build_hf_headers, parse_ratelimit_headers  # type: ignore[attr-defined]
 
+from weightline.common.chunks import Buffer
 from weightline.publish.sources.base import SourceFile, bad_file
 from weightline.publish.sources.web import Web
 
@@ -45,6 +48,8 @@ class Hub(Web):
             raise bad_file(url, "is not of the form hf://ORG/REPO")
         super().__init__(build_hf_headers(library_name="weightline"))
         self._remote_paths: dict[str, str] = {}
+        self._git_ids: dict[str, str] = {}
+        """Of the files that Git holds itself. The id of any other is that of its LFS pointer."""
         self._files: list[SourceFile] | None = None
 
     async def files(self) -> list[SourceFile]:
@@ -85,7 +90,24 @@ class Hub(Web):
         self._remote_paths[path] = entry.path
         # A gated repository shows asterisks in place of its hashes to those who lack access.
         sha256 = entry.lfs.oid if entry.lfs and "*" not in entry.lfs.oid else None
+        if entry.lfs is None and re.fullmatch("[0-9a-f]{40}", entry.oid):
+            self._git_ids[path] = entry.oid
         return SourceFile(path, entry.size, entry.oid, sha256)
+
+    def vouches_for(self, file: SourceFile) -> bool:
+        return file.sha256 is not None or file.path in self._git_ids
+
+    async def _stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[Buffer]:
+        """A whole file's last piece is given only once the file has matched its id."""
+        stated = self._git_ids.get(file.path) if (start, end) == (0, file.bytes) else None
+        blob, left = hashlib.sha1(b"blob %d\0" % file.bytes), end - start
+        async with aclosing(super()._stream(file, start, end)) as pieces:
+            async for piece in pieces:
+                if stated:
+                    blob.update(piece)
+                    if not (left := left - len(piece)) and blob.hexdigest() != stated:
+                        raise bad_file(file.path, "came with other bytes than the hub lists; try again")
+                yield piece
 
     def url_of(self, file: SourceFile) -> str:
         return hf_hub_url(self._repo, self._remote_paths[file.path], revision=self._revision)

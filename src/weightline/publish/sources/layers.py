@@ -9,8 +9,11 @@ import posixpath
 import shutil
 import tarfile
 import zlib
+from collections.abc import Iterator
+from gzip import BadGzipFile
+from lzma import LZMAError
 from tempfile import TemporaryFile
-from typing import IO
+from typing import IO, NamedTuple, Self
 
 from weightline.publish.selection import way_to
 from weightline.publish.sources.base import SourceFile, bad_file
@@ -18,59 +21,72 @@ from weightline.publish.sources.base import SourceFile, bad_file
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 _MAX_LINKS = 40
 _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+_BLOCK_BYTES = 1024 * 1024
 
 
-class _Folder:
-    pass
+class _HardLink(NamedTuple):
+    target: str
 
 
-_Entry = tuple[int, int] | str | _Folder | None
-"""A file's offset and size, a link's target, a folder, or anything else."""
+_Entry = range | str | dict[str, "_Entry"] | None
+"""Where a file's bytes are, a link's target, a folder's entries, or anything else."""
+
+
+class _Member(tarfile.TarInfo):
+    @classmethod
+    def fromtarfile(cls, archive: tarfile.TarFile) -> Self:
+        """After the first member, tarfile takes any header that it cannot read for the archive's end."""
+        source = archive.fileobj
+        start = source.tell()
+        try:
+            return super().fromtarfile(archive)
+        except tarfile.HeaderError:
+            source.seek(start)
+            # Reading to the end also checks a compressed layer's checksum.
+            while rest := source.read(_BLOCK_BYTES):
+                if rest.strip(b"\0"):
+                    raise tarfile.ReadError(f"the header at byte {start} is damaged") from None
+            raise
 
 
 class Layers:
-    """An image's layers, unpacked into a temporary folder."""
+    """An image's layers, unpacked into a temporary file."""
 
     def __init__(self) -> None:
         self._bytes = TemporaryFile()  # noqa: SIM115
-        self._entries: dict[str, _Entry] = {}
+        self._root: dict[str, _Entry] = {}
 
     def add(self, name: str, archive: IO[bytes], inside: str) -> None:
-        """Keeps only what is in the folder `inside`."""
+        """Keeps only what is in the folder `inside`, or on the way to it."""
         archive.seek(0)
         if archive.read(len(_ZSTD_MAGIC)) == _ZSTD_MAGIC:
             raise bad_file(name, "is compressed with zstd; push the layer with gzip, or uncompressed")
         archive.seek(0)
-        added: dict[str, _Entry] = {}
+        added: list[tuple[str, _Entry | _HardLink]] = []
         try:
-            with tarfile.open(fileobj=archive) as members:
+            with tarfile.open(fileobj=archive, tarinfo=_Member) as members:
                 for member in members:
                     path = _normal(member.name)
-                    folder, _, base = path.rpartition("/")
-                    if base == _OPAQUE:
-                        self._remove_below(folder)
-                    elif base.startswith(_WHITEOUT):
-                        self._remove(posixpath.join(folder, base.removeprefix(_WHITEOUT)))
-                    elif path.startswith(inside) and path:
-                        if not member.isdir() and isinstance(self._entries.get(path), _Folder):
-                            self._remove(path)
-                        added[path] = self._keep(members, member, added)
-        except (tarfile.TarError, EOFError, zlib.error) as error:
+                    if path.rpartition("/")[2].startswith(_WHITEOUT):
+                        self._white_out(path)
+                    elif path and (path.startswith(inside) or inside.startswith(f"{path}/")):
+                        added.append((path, self._keep(members, member)))
+        except (tarfile.TarError, EOFError, zlib.error, BadGzipFile, LZMAError) as error:
             raise bad_file(name, f"is not a whole tar archive ({str(error).splitlines()[0]})") from None
         self._bytes.flush()
-        self._entries |= added
+        # Only now, since a whiteout hides what the lower layers have, wherever it stands in its own.
+        for path, entry in added:
+            self._put(path, self._at(entry.target) if isinstance(entry, _HardLink) else entry)
 
     def files(self, inside: str) -> list[SourceFile]:
         return [
-            self._describe(path.removeprefix(inside), entry)
-            for path, entry in self._entries.items()
-            if not isinstance(entry, _Folder)
+            self._describe(path, inside)
+            for path, entry in _walk(self._folder(inside))
+            if not isinstance(entry, dict)
         ]
 
     def folders(self, inside: str) -> list[str]:
-        filled = {above for path in self._entries for above in way_to(path)[:-1]}
-        folders = (path for path, entry in self._entries.items() if isinstance(entry, _Folder))
-        return [path.removeprefix(inside) for path in folders if path not in filled]
+        return [path for path, entry in _walk(self._folder(inside)) if entry == {}]
 
     def read(self, file: SourceFile, start: int, end: int) -> bytes:
         return os.pread(self._bytes.fileno(), end - start, int(file.token) + start)
@@ -78,33 +94,88 @@ class Layers:
     def close(self) -> None:
         self._bytes.close()
 
-    def _keep(self, members: tarfile.TarFile, member: tarfile.TarInfo, added: dict[str, _Entry]) -> _Entry:
+    def _keep(self, members: tarfile.TarFile, member: tarfile.TarInfo) -> _Entry | _HardLink:
         if member.isdir():
-            return _Folder()
+            return {}
         if member.issym():
-            return _normal(posixpath.join(posixpath.dirname(member.name), member.linkname))
+            return member.linkname
         if member.islnk():
-            return added.get(target := _normal(member.linkname)) or self._entries.get(target)
+            return _HardLink(_normal(member.linkname))
         if not member.isfile() or not (content := members.extractfile(member)):
             return None
         offset = self._bytes.tell()
-        shutil.copyfileobj(content, self._bytes, 1024 * 1024)
-        return offset, member.size
+        shutil.copyfileobj(content, self._bytes, _BLOCK_BYTES)
+        return range(offset, offset + member.size)
 
-    def _describe(self, path: str, entry: _Entry) -> SourceFile:
-        for _ in range(_MAX_LINKS):
-            entry = self._entries.get(entry) if isinstance(entry, str) else entry
-        if isinstance(entry, tuple):
-            return SourceFile(path, entry[1], str(entry[0]))
+    def _white_out(self, path: str) -> None:
+        above, _, base = path.rpartition("/")
+        if isinstance(folder := self._find(above), dict):
+            if base == _OPAQUE:
+                folder.clear()
+            folder.pop(base.removeprefix(_WHITEOUT), None)
+
+    def _put(self, path: str, entry: _Entry) -> None:
+        """A folder is merged with a folder. Anything else replaces all that had its name."""
+        *way, base = path.split("/")
+        folder = self._root
+        for name in way:
+            if not isinstance(inner := folder.setdefault(name, {}), dict):
+                raise bad_file(
+                    f"/{path}", f"lies under {name!r}, which is no folder; runtimes differ on that"
+                )
+            folder = inner
+        if not (isinstance(entry, dict) and isinstance(folder.get(base), dict)):
+            folder[base] = entry
+
+    def _find(self, path: str) -> _Entry:
+        """Follows no links."""
+        entry: _Entry = self._root
+        for name in filter(None, path.split("/")):
+            entry = entry.get(name) if isinstance(entry, dict) else None
+        return entry
+
+    def _at(self, path: str) -> _Entry:
+        """What a hard link to that path is."""
+        return None if isinstance(entry := self._find(path), dict) else entry
+
+    def _folder(self, inside: str) -> dict[str, _Entry]:
+        for above in way_to(inside.rstrip("/")):
+            if isinstance(link := self._find(above), str):
+                meant = _normal(posixpath.join(posixpath.dirname(above), link) + inside.removeprefix(above))
+                raise bad_file(f"/{above}", f"is a link in the image; name its target, as in :TAG/{meant}")
+        return folder if isinstance(folder := self._find(inside), dict) else {}
+
+    def _describe(self, path: str, inside: str) -> SourceFile:
+        if isinstance(entry := self._follow(inside + path), range):
+            return SourceFile(path, len(entry), str(entry.start))
         return SourceFile(path, 0, problem="is not a file, or a link to one in the same folder; exclude it")
 
-    def _remove(self, path: str) -> None:
-        if not isinstance(self._entries.pop(path, None), tuple):
-            self._remove_below(path)
+    def _follow(self, path: str) -> _Entry:
+        """As the kernel does, name by name, since `..` after a link leaves the link's target."""
+        names, way, links = path.split("/")[::-1], [self._root], 0
+        while names and links <= _MAX_LINKS:
+            name = names.pop()
+            if name == "..":
+                way = way[:-1] or way
+            elif isinstance(entry := way[-1].get(name), dict):
+                way.append(entry)
+            elif isinstance(entry, str):
+                links += 1
+                names += entry.split("/")[::-1]
+                way = way[:1] if entry.startswith("/") else way
+            elif name not in ("", "."):
+                return None if names else entry
+        return None
 
-    def _remove_below(self, folder: str) -> None:
-        below = f"{folder}/" if folder else ""
-        self._entries = {path: entry for path, entry in self._entries.items() if not path.startswith(below)}
+
+def _walk(top: dict[str, _Entry]) -> Iterator[tuple[str, _Entry]]:
+    waiting = [("", top)]
+    while waiting:
+        above, folder = waiting.pop()
+        for name, entry in folder.items():
+            yield above + name, entry
+            if isinstance(entry, dict):
+                waiting.append((f"{above}{name}/", entry))
 
 
 def _normal(name: str) -> str:

@@ -52,9 +52,10 @@ class Objects(Source):
 
     async def files(self) -> list[SourceFile]:
         folder = f"{self._prefix}/" if self._prefix else ""
+        # A marker has lost its slash, and must not replace an object of that name.
         listed = {
             meta["path"].removeprefix(folder): meta
-            for meta in await self._list(folder)
+            for meta in sorted(await self._list(folder), key=lambda meta: meta["size"])
             if meta["path"].startswith(folder) and meta["path"] != folder
         }
         filled = {above for path in listed for above in way_to(path)[:-1]}
@@ -145,6 +146,9 @@ class Objects(Source):
         if not _same(reply.meta, meta):
             raise changed(file.path)
         return reply
+
+    def vouches_for(self, file: SourceFile) -> bool:
+        return bool(self._listed[file.path]["e_tag"])
 
     async def fingerprint(self, file: SourceFile) -> str | None:
         # A file that is recognised is never read, so its encoding is checked here.

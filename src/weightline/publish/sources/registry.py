@@ -11,6 +11,7 @@ from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing
 from pathlib import Path
 from tempfile import TemporaryFile
+from typing import TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import aiohttp
@@ -22,6 +23,8 @@ from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.publish.sources.layers import Layers
 from weightline.publish.sources.web import Web
 
+T = TypeVar("T")
+
 _REFERENCE = re.compile(
     r"oci://(?P<host>[^/@]+)/(?P<repository>[a-z0-9._/-]+?)"
     r"(?:(?=[:@])(?::(?P<tag>\w[\w.-]*))?(?:@(?P<digest>sha256:[0-9a-f]{64}))?(?:/(?P<path>.*))?)?"
@@ -32,6 +35,15 @@ _MANIFESTS = (
     "application/vnd.docker.distribution.manifest.list.v2+json, */*"
 )
 _TITLE, _FILE_PATH = "org.opencontainers.image.title", "org.cncf.model.filepath"
+_IMAGE_CONFIGS = (
+    "application/vnd.oci.image.config.v1+json",
+    "application/vnd.docker.container.image.v1+json",
+)
+_MODEL_LAYERS = ("application/vnd.cncf.model.", "application/vnd.kitops.", "application/vnd.docker.ai.")
+"""In these formats a layer's type says whether it is an archive, whatever its annotations."""
+_ZSTD_TWIN = "io.github.containers.compression.zstd"
+"""Podman lists the same image again with this, for those who can read zstd."""
+_MAX_INDEXES = 8
 _MODEL_FOLDER = "models"
 """Where KServe looks for the model in an image."""
 _PART_BYTES = 8 * 1024 * 1024
@@ -51,12 +63,26 @@ class _Descriptor(msgspec.Struct, rename="camel"):
     @property
     def is_archive(self) -> bool:
         """ORAS gives a plain file the media type of a tar layer, and marks the folders that it packs."""
-        if _TITLE in self.annotations and _FILE_PATH not in self.annotations:
-            return self.annotations.get("io.deis.oras.content.unpack") == "true"
+        if self.annotations.get("io.deis.oras.content.unpack") == "true":
+            return True
+        is_titled = _TITLE in self.annotations and _FILE_PATH not in self.annotations
+        return self.is_tar and (not is_titled or self.media_type.startswith(_MODEL_LAYERS))
+
+    @property
+    def is_tar(self) -> bool:
         return bool(re.search(r"[.+]tar([.+]|$)", self.media_type))
 
 
+class _RootFileSystem(msgspec.Struct):
+    diff_ids: list[str] | None = None
+
+
+class _Config(msgspec.Struct):
+    rootfs: _RootFileSystem | None = None
+
+
 class _Manifest(msgspec.Struct):
+    config: _Descriptor | None = None
     layers: list[_Descriptor] = []
     manifests: list[_Descriptor] = []
 
@@ -85,16 +111,17 @@ class Registry(Web):
 
     async def files(self) -> list[SourceFile]:
         if self._files is None:
-            layers = [
-                layer for layer in await self._layers() if not layer.media_type.endswith("empty.v1+json")
-            ]
-            is_image = not any(layer.name for layer in layers)
+            manifest = await self._resolve()
+            layers = [layer for layer in manifest.layers if not layer.media_type.endswith("empty.v1+json")]
+            is_image = not any(layer.name for layer in layers) or await self._is_runnable(manifest)
             within = (self._within or (_MODEL_FOLDER if is_image else "")).strip("/")
             inside = f"{within}/" if within else ""
             blobs = []
             for layer in layers:
-                if layer.is_archive:
+                if layer.is_tar if is_image else layer.is_archive:
                     await self._unpack(layer, inside)
+                elif is_image and layer.name:
+                    raise bad_file(self._url, f"is an image, but {layer.name!r} is not a tar layer")
                 elif not layer.name:
                     raise bad_file(self._url, f"has a layer of the type {layer.media_type} with no file name")
                 elif (path := layer.name.removeprefix("./")).startswith(inside):
@@ -104,24 +131,41 @@ class Registry(Web):
                 raise bad_file(self._url, f"has no files in /{within}; name the folder, as in :TAG/FOLDER")
         return self._files
 
-    async def _layers(self) -> list[_Descriptor]:
-        manifest = await self._manifest(self._reference)
-        if choices := [each for each in manifest.manifests if each.platform.get("os") != "unknown"]:
-            if len(choices) > 1 and not all(each.platform for each in choices):
-                raise bad_file(self._url, f"holds several artifacts; name one, as in @{choices[0].digest}")
+    async def _resolve(self) -> _Manifest:
+        reference = self._reference
+        for _ in range(_MAX_INDEXES):
+            manifest = await self._fetch("manifests", reference, _Manifest)
+            if not (choices := [each for each in manifest.manifests if each.platform.get("os") != "unknown"]):
+                return manifest
+            choices = [each for each in choices if _ZSTD_TWIN not in each.annotations] or choices
             # Weights are the same for every processor.
             chosen = min(choices, key=lambda each: each.platform.get("architecture") != "amd64")
-            manifest = await self._manifest(chosen.digest)
-        return manifest.layers
+            rivals = {each.digest for each in choices if each.platform in (chosen.platform, {})}
+            if len(rivals) > 1 or (not chosen.platform and len(choices) > 1):
+                raise bad_file(self._url, f"holds several artifacts; name one, as in @{chosen.digest}")
+            reference = chosen.digest
+        raise bad_file(self._url, "is an index of indexes without end; name a manifest by its digest")
 
-    async def _manifest(self, reference: str) -> _Manifest:
-        text, _ = await self.document(self._url, f"{self._api}/manifests/{reference}")
+    async def _is_runnable(self, manifest: _Manifest) -> bool:
+        """Whether it is a container image, whose layers are archives even if they have files' names.
+
+        The config's type alone does not tell, since ORAS is given it for registries that take no other.
+        """
+        config = manifest.config
+        if not (config and config.size and config.media_type in _IMAGE_CONFIGS):
+            return False
+        rootfs = (await self._fetch("blobs", config.digest, _Config)).rootfs
+        return bool(rootfs and rootfs.diff_ids)
+
+    async def _fetch(self, place: str, reference: str, kind: type[T]) -> T:
+        text, _ = await self.document(self._url, f"{self._api}/{place}/{reference}")
+        noun = "manifest" if kind is _Manifest else "config"
         if ":" in reference and reference != f"sha256:{hashlib.sha256(text).hexdigest()}":
-            raise bad_file(self._url, "came with a manifest that does not match its digest")
+            raise bad_file(self._url, f"came with a {noun} that does not match its digest")
         try:
-            return msgspec.json.decode(text, type=_Manifest)
+            return msgspec.json.decode(text, type=kind)
         except (msgspec.DecodeError, UnicodeDecodeError):
-            raise bad_file(self._url, "is not in a registry: the reply is no manifest") from None
+            raise bad_file(self._url, f"is not in a registry: the reply is no {noun}") from None
 
     async def _unpack(self, layer: _Descriptor, inside: str) -> None:
         blob, sha256 = _as_file(layer.name or layer.digest, layer), hashlib.sha256()

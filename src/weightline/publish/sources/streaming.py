@@ -44,10 +44,12 @@ class Streams:
         """Exactly that range, on as many connections as it takes."""
         at, failures, pace = start, 0, _Pace(self, name)
         while at < end:
-            opened_at, too_slow = at, False
+            opened_at, too_slow, began = at, False, time.monotonic()
+            opening_s = None
             with suppress(BrokeOff):
                 async with aclosing(open_at(at)) as pieces:
                     await anext(pieces, None)
+                    opening_s = time.monotonic() - began
                     while at < end and not too_slow:
                         piece = await pace.wait_for(anext(pieces, None))
                         if piece:
@@ -59,6 +61,8 @@ class Streams:
             failures = 0 if at > opened_at or too_slow else failures + 1
             if failures == ATTEMPTS:
                 raise bad_file(name, f"keeps breaking off after {at} bytes")
+            if at < end and not too_slow:
+                pace.note_break(time.monotonic() - began if opening_s is None else opening_s)
             if failures:
                 await pause(failures)
 
@@ -75,15 +79,23 @@ class _Pace:
 
     async def wait_for(self, arriving: Awaitable[Buffer | None]) -> Buffer | None:
         began, piece = time.monotonic(), None
-        with suppress(TimeoutError):
-            async with asyncio.timeout(WINDOW_S):
-                piece = await arriving
-        self._waited_s += time.monotonic() - began
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WINDOW_S):
+                    piece = await arriving
+        finally:
+            self._waited_s += time.monotonic() - began
         self._bytes += len(piece or b"")
         self._streams.received += len(piece or b"")
         rate = self._bytes / max(self._waited_s, WINDOW_S / 10)
         self._streams.best_bytes_per_s = max(self._streams.best_bytes_per_s, rate)
         return piece
+
+    def note_break(self, opening_s: float) -> None:
+        """Counts the time that a broken connection took to open. Raises as `is_too_slow` does."""
+        # At most a window, since the server may have asked for a pause of minutes.
+        self._waited_s += min(opening_s, WINDOW_S)
+        self.is_too_slow()
 
     def is_too_slow(self) -> bool:
         """Whether to try a new connection. Raises if that has not helped, and no other is faster."""

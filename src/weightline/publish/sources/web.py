@@ -1,6 +1,7 @@
 """Files behind HTTP: one URL, or the files of a hub or a registry."""
 
 import asyncio
+import re
 import sys
 import time
 from collections.abc import AsyncGenerator, Mapping
@@ -108,6 +109,9 @@ class Web(Source):
                         position += len(await reply.content.readexactly(min(at - position, 1024 * 1024)))
                 yield None
                 while position < end and (piece := await reply.content.readany()):
+                    beyond = position + len(piece) - file.bytes
+                    if beyond > 0 or (beyond == 0 and await reply.content.read(1)):
+                        raise bad_file(file.path, f"came with more than its {file.bytes} bytes; try again")
                     yield piece[: end - position]
                     position += len(piece)
             except (*_CONNECTION_ERRORS, asyncio.IncompleteReadError):
@@ -193,24 +197,27 @@ class OneUrl(Web):
         super().__init__({}, as_stored=saved_as is not None)
         self._url = url
         self._saved_as = saved_as
-        self._file: SourceFile | None = None
+        self._is_strong = False
 
     async def files(self) -> list[SourceFile]:
-        if self._file is None:
-            typed = _last_segment(self._url)
-            called = typed or self._url.partition("?")[0].rpartition("@")[2]
-            # Not HEAD: a signed URL is good for one method only.
-            async with await self.request(called, self._url, None) as reply:
-                name = typed if typed == self._saved_as else _name_of(reply, typed)
-                if not name:
-                    raise bad_file(called, "names no file, and HTTP has no listings")
-                if reply.content_type in ("text/html", "application/xhtml+xml"):
-                    raise bad_file(name, "is a web page; give the URL that downloads the file")
-                self.check_encoding(name, reply)
-                if (size := extent_of(reply)[1]) is None or size < 0:
-                    raise bad_file(name, "comes with no size; download it and publish the file")
-                self._file = SourceFile(name, size, _validator(reply))
-        return [self._file]
+        typed = _last_segment(self._url)
+        called = typed or self._url.partition("?")[0].rpartition("@")[2]
+        # Not HEAD: a signed URL is good for one method only.
+        async with await self.request(called, self._url, None) as reply:
+            name = typed if typed == self._saved_as else _name_of(reply, typed)
+            if not name:
+                raise bad_file(called, "names no file, and HTTP has no listings")
+            if reply.content_type in ("text/html", "application/xhtml+xml"):
+                raise bad_file(name, "is a web page; give the URL that downloads the file")
+            self.check_encoding(name, reply)
+            if (size := extent_of(reply)[1]) is None or size < 0:
+                raise bad_file(name, "comes with no size; download it and publish the file")
+            self._is_strong = not reply.headers.get("etag", "W/").startswith("W/")
+            return [SourceFile(name, size, _validator(reply))]
+
+    def vouches_for(self, file: SourceFile) -> bool:
+        """Only a strong ETag does. A date has whole seconds, and a copy can keep it."""
+        return self._is_strong
 
     def url_of(self, file: SourceFile) -> str:
         return self._url
@@ -227,11 +234,14 @@ class OneUrl(Web):
 
 def extent_of(reply: aiohttp.ClientResponse) -> tuple[int, int | None]:
     """Where in the file the body begins, and the file's size if the reply tells."""
-    if reply.status == 200:
+    stated = re.fullmatch(r"(?:bytes )?(\d+)-(\d+)/(?:(\d+)|\*)", reply.headers.get("content-range", ""))
+    if stated is None:
+        return 0, reply.content_length if reply.status == 200 else -1
+    first, last = int(stated[1]), int(stated[2])
+    # Some servers send a slice with the status 200, and some repeat the range but send the whole file.
+    if reply.status == 200 and reply.content_length not in (None, last + 1 - first):
         return 0, reply.content_length
-    span, _, size = reply.headers.get("content-range", "").removeprefix("bytes ").partition("/")
-    first = span.partition("-")[0]
-    return (int(first), int(size) if size.isdecimal() else None) if first.isdecimal() else (0, -1)
+    return first, int(stated[3]) if stated[3] else None
 
 
 def _name_of(reply: aiohttp.ClientResponse, typed: str) -> str:
