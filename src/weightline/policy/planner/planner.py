@@ -145,6 +145,12 @@ class Planner:
             host.usable = usable
             self._fleet.reindex(host)
 
+    def set_silent(self, machine: str, silent: bool) -> None:
+        host = self._fleet.by_name.get(machine)
+        if host and silent != bool(self._fleet.silent & host.bit):
+            self._fleet.silent ^= host.bit
+            self._index.dirty_versions |= self._requests.in_force
+
     def set_slow(self, name: str, machines: Collection[str]) -> None:
         version = self._index.version(name)
         # One that was slow and has been relieved of its fetch must not be given it again.

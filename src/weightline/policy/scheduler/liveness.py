@@ -91,6 +91,7 @@ class Liveness:
             self._undecided[name] = None
         else:
             self._undecided.pop(name, None)
+        self._planner.set_silent(name, silent)
         on_duty = machine is not None and machine.duty is Duty.ACTIVE and not machine.set_aside_until
         usable = alive and reconciled and on_duty and not silent
         if usable != (name in self.usable):

@@ -57,17 +57,36 @@ class Requests:
         return list(islice(filter(None, map(self._shortage, self.in_force)), 10))
 
     def _shortage(self, version: VersionState) -> str | None:
-        fleet, wanted = self._fleet, max(self._counts(version)[:2])
-        room = (version.holders & fleet.staying).bit_count()
-        others = without(fleet.staying & fleet.not_known_cramped((version,)), version.holders)
-        roomy = (i for i in members(others) if fleet.hosts[i].has_room((version,)))
-        if (room := room + len(list(islice(roomy, max(0, wanted - room))))) >= wanted:
+        fleet, (keep, asked, last) = self._fleet, self._counts(version)
+        name = f"copies of {version.name} ({format_bytes(version.room_bytes)})"
+        wanted = self._rescued(version, last)
+        if (room := self._room(version, wanted, fleet.dependable, fleet.dependable)) < wanted:
+            return (
+                f"{name}: the origin has lost it, so {wanted} machines should keep it, but there is room on "
+                f"{room}; repair the origin, stop servers, or keep fewer copies of other versions"
+            )
+        wanted = max(keep, asked)
+        if (room := self._room(version, wanted, fleet.staying, fleet.usable)) >= wanted:
             return None
+        closed = without(fleet.staying, fleet.usable | version.holders).bit_count()
         return (
-            f"copies of {version.name} ({format_bytes(version.room_bytes)}): {wanted} asked for, but there "
-            f"is room on {room} of {fleet.staying.bit_count()} machines; ask for fewer with "
-            "`weightline warm`, or keep fewer of other versions"
+            f"{name}: {wanted} asked for, but there is room on {room} of {fleet.staying.bit_count()} machines"
+            + f", since {closed} are cordoned, silent or set aside" * bool(closed)
+            + "; ask for fewer with `weightline warm`, or keep fewer of other versions"
         )
+
+    def _room(self, version: VersionState, wanted: int, counted: Mask, able: Mask) -> int:
+        """How many of the `counted` machines have it, and of the `able` ones could, up to `wanted`."""
+        fleet, held = self._fleet, (version.holders & counted).bit_count()
+        passed_over = version.holders | self._warmer.stalled.get(version, 0)
+        others = without(able & fleet.not_known_cramped((version,)), passed_over)
+        roomy = (i for i in members(others) if fleet.hosts[i].has_room((version,)))
+        return held + len(list(islice(roomy, max(0, wanted - held))))
+
+    def _rescued(self, version: VersionState, last: int) -> int:
+        """How many dependable machines should have a version that the origin has lost."""
+        rescuable = version.startable and version.holders & self._fleet.alive
+        return min(last, self._fleet.dependable.bit_count()) if rescuable else 0
 
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether copies are still missing."""
@@ -103,13 +122,14 @@ class Requests:
             self._index.dirty_machines |= {fleet.hosts[i]: None for i in members(version.holders)}
         if asked:
             self._asks[version].met |= held >= asked
-        rescuable = version.startable and version.holders & fleet.alive
-        rescued = min(last, fleet.staying.bit_count()) if rescuable else 0
-        wanted = max(keep, asked if asked and not self._asks[version].met else 0, rescued)
-        self._fetch(version, wanted - held - (version.incoming & fleet.staying).bit_count(), now)
+        wanted = max(keep, asked if asked and not self._asks[version].met else 0)
+        missing = wanted - held - (version.incoming & fleet.staying).bit_count()
+        unrescued = self._rescued(version, last) - (version.holders & fleet.dependable).bit_count()
+        unsought = unrescued - (version.incoming & fleet.dependable).bit_count()
+        self._fetch(version, max(missing, unsought) if last else missing, unsought, now)
         if not (keep or asked or last):
             del self.in_force[version]
-        return held < wanted
+        return held < wanted or unrescued > 0
 
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
@@ -117,23 +137,29 @@ class Requests:
         protected = version.protected if self._index.leading else version.reported_protected
         staying = version.holders & fleet.staying
         leaving = without(version.holders, staying) if last or not staying else 0
-        groups = (staying, leaving & fleet.alive, without(leaving, fleet.alive))
+        silent = staying & fleet.silent if last else 0
+        groups = (without(staying, silent), leaving & fleet.alive, silent, without(leaving, fleet.alive))
         # Those that are protected already stay so.
         order = (part for group in groups for part in (group & protected, without(group, protected)))
         chosen = sum(1 << i for i in islice(chain.from_iterable(map(members, order)), max(keep, last)))
         for index in members(chosen ^ version.protected):
             self._index.set_protected(fleet.hosts[index], version, bool(chosen >> index & 1))
 
-    def _fetch(self, version: VersionState, missing: int, now: float) -> None:
-        """Makes up the missing copies, across racks, or calls off those that are no longer asked for."""
+    def _fetch(self, version: VersionState, missing: int, rescues: int, now: float) -> None:
+        """Makes up the missing copies, across racks, or calls off those that are no longer asked for.
+
+        So many of them are `rescues`, which go to a cordoned machine if no other can take them.
+        """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
         for fetch in idle[max(0, len(idle) + missing) :]:
             warmer.call_off(fetch, now)
-        for _ in range(missing if missing > 0 and warmer.origin_has_room(version) else 0):
+        for begun in range(missing if missing > 0 and warmer.origin_has_room(version) else 0):
             roomy = fleet.large_enough(version.room_bytes) & fleet.not_known_cramped((version,))
             able = warmer.lacking(version) & roomy
             best = fleet.emptiest(prefer(shun(able, fleet.slow_disks), warmer.suited(version)))
+            if not best and begun < rescues:
+                best = warmer.lacking(version, fleet.dependable) & roomy
             if not best or self._index.effort <= 0:
                 return
             racks_used = racks_used if without(best, racks_used) else 0

@@ -64,15 +64,16 @@ class Values:
     def disk_victims(
         self, host: MachineEntry, version: VersionState, now: float, forced: bool
     ) -> list[VersionState] | None:
-        """What a fetch that no start waits for should evict: the least started for each copy that it has."""
-        present = version.bytes - self._index.missing_bytes(host, version)
-        lack = version.room_bytes - present - host.free_bytes()
-        if lack <= 0:
+        """What a fetch that no start waits for should evict, or None if it would not fit."""
+        if version.room_bytes <= host.free_bytes():
             return []
+        return host.first_to_evict(self.evictable(host, now, forced), version)
+
+    def evictable(self, host: MachineEntry, now: float, forced: bool) -> list[VersionState]:
+        """Its idle copies. The least started for each copy that their version has come first."""
         spared = {*host.live, *host.protected, *(() if forced else self.asked)}
         idle = [other for other in host.held if other not in spared]
-        idle.sort(key=lambda other: (other in self.asked, self.starts_a_copy(other, now)))
-        return _first_to_free(idle, lack)
+        return sorted(idle, key=lambda other: (other in self.asked, self.starts_a_copy(other, now)))
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:
         history = self.histories.get(version)

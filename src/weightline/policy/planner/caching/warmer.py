@@ -34,11 +34,10 @@ class Warmer:
         # The machines that suited it may have gone since.
         return (self._fleet.suited(spec) & self._fleet.alive if spec else 0) or self._fleet.registered
 
-    def lacking(self, version: VersionState) -> Mask:
-        """Machines that lack it and whose link is idle."""
-        return without(
-            self._fleet.usable, version.holders | self.index.fetching | self.stalled.get(version, 0)
-        )
+    def lacking(self, version: VersionState, among: Mask | None = None) -> Mask:
+        """Machines that lack it and whose link is idle. By default, only usable ones."""
+        busy = version.holders | self.index.fetching | self.stalled.get(version, 0)
+        return without(self._fleet.usable if among is None else among, busy)
 
     def beside_gpus(self, version: VersionState) -> Mask:
         """Healthy machines that could start it now."""
@@ -74,7 +73,9 @@ class Warmer:
             return None
         _, host, victims = best
         self.make_way(host, now)
-        index.begin_fetch(host, version, why, now).victims = tuple(victims)
+        # Only the agent knows which copies it can give up safely. It takes no more than it needs.
+        offered = self.values.evictable(host, now, asked) if why is Purpose.OPERATOR else victims
+        index.begin_fetch(host, version, why, now).victims = tuple(offered)
         index.dirty_versions[version] = None
         if not asked:
             # A guess that a disk could have served, or that evicts a copy in demand, must not pay for more.

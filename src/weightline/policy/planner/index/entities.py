@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from weightline.policy.footprint import Footprint, footprint
+from weightline.policy.footprint import Footprint, Room, footprint
 from weightline.policy.planner.index.masks import Mask, assign, without
 from weightline.records.machines import Machine, MachineSpec
 from weightline.records.reports import Report
@@ -101,6 +102,24 @@ class MachineEntry:
         stored = sum([version.room_bytes for version in self.held])
         return self.spec.disk_bytes - min(stored, self.report.used_bytes or stored)
 
+    def first_to_evict(self, order: list[VersionState], wanted: VersionState) -> list[VersionState] | None:
+        """The first copies in this order that make room for `wanted`, or None if all of them would not.
+
+        A shared file is freed only with the last copy that has it, and not at all if `wanted` has it too.
+        """
+        stored = room_for(self.held)
+        lack = room_for({*self.held, wanted}) - self.spec.disk_bytes
+        lack -= stored - min(stored, self.report.used_bytes or stored)
+        links = Counter(digest for version in {*self.held, wanted} for digest in version.needs().shared)
+        victims = []
+        for version in order:
+            if lack > 0:
+                victims.append(version)
+                own, shared = version.needs()
+                links.subtract(shared.keys())
+                lack -= own.bytes + sum([room.bytes for digest, room in shared.items() if not links[digest]])
+        return victims if lack <= 0 else None
+
     def has_room(self, wanted: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
         """Whether the versions fit beside what cannot be evicted. `pinned` replaces what is pinned now."""
         fixed = {*wanted, *(self.live if pinned is None else pinned), *self.protected}
@@ -182,6 +201,11 @@ class VersionState:
             self._room_bytes = footprint(self.record.manifest).total.bytes
         return self._room_bytes
 
+    def needs(self) -> Footprint:
+        if self.footprint is None and self.record:
+            self.footprint = footprint(self.record.manifest)
+        return self.footprint or Footprint(Room(), {})
+
     def files(self) -> dict[str, int]:
         return {file.digest: file.bytes for file in self.record.manifest.files} if self.record else {}
 
@@ -192,8 +216,7 @@ def room_for(versions: Collection[VersionState]) -> int:
         return next(iter(versions)).room_bytes
     own, shared = 0, {}
     for version in versions:
-        if version.record:
-            version.footprint = version.footprint or footprint(version.record.manifest)
-            own += version.footprint.own.bytes
-            shared.update(version.footprint.shared)
+        needs = version.needs()
+        own += needs.own.bytes
+        shared.update(needs.shared)
     return own + sum([room.bytes for room in shared.values()])

@@ -50,6 +50,7 @@ class Fleet:
         self.alive: Mask = 0
         self.staying: Mask = 0
         """Neither dead nor draining, so their copies can be counted on."""
+        self.silent: Mask = 0
         self.usable: Mask = 0
         self.slow: Mask = 0
         """Found slow in a fan-out that is still under way."""
@@ -79,6 +80,11 @@ class Fleet:
         self._disk_digits = 0
         self._uncounted: dict[MachineEntry, None] = {}
 
+    @property
+    def dependable(self) -> Mask:
+        """Those that stay and are heard, whether or not they take starts."""
+        return without(self.staying, self.silent)
+
     def host(self, name: str) -> MachineEntry:
         """Records arrive in any order, so a machine exists from its first mention."""
         if (host := self.by_name.get(name)) is None:
@@ -94,6 +100,7 @@ class Fleet:
         """Frees the bit of a machine that nothing refers to any more."""
         del self.by_name[host.name], self.hosts[host.bit.bit_length() - 1]
         self._taken ^= host.bit
+        self.silent = without(self.silent, host.bit)
         self.freed.pop(host, None)
         self.room_changed(host)
 
