@@ -47,7 +47,7 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
     state, passes = SchedulerCache(), []
     state.write(Version("m:1", manifest("m:1"), 1, 0.0))
 
-    async def damage_in(files, read, closely):
+    async def damage_in(files, read, closely, known):
         passes.append(answer := asyncio.get_running_loop().create_future())
         return await answer
 

@@ -29,6 +29,10 @@ class Unauthorized(WeightlineError):
     """The server does not accept the credentials."""
 
 
+class Denied(WeightlineError):
+    """The server knows the credentials, and refuses them this request."""
+
+
 class OddKey(WeightlineError):
     """A listing has a key, such as one with `//`, on which obstore gives up."""
 
@@ -39,6 +43,8 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
         return OddKey
     if "status code: 401 " in text:
         return Unauthorized
+    if "<Code>AccessDenied</Code>" in text:
+        return Denied
     if timed_out(error):
         return TooSlow if uploading else WeightlineError
     retried = re.search(r"after \d+ retries", text)
@@ -72,6 +78,11 @@ def cause_of(error: Exception) -> str:
     if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
         return f"its certificate was refused ({certificate[1]})"
     return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
+
+
+def is_archived(error: Exception) -> bool:
+    """Whether the object is in a tier from which somebody must restore it before it can be read."""
+    return bool(re.search(r"<Code>(InvalidObjectState|BlobArchived|BlobBeingRehydrated)</Code>", str(error)))
 
 
 def timed_out(error: Exception) -> bool:

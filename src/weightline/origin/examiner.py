@@ -1,90 +1,152 @@
 """Finding out whether the origin still has a file, and marking the copies that are damaged.
 
 The mark is the one that a purge uses: no publisher or controller, of any release, counts on a marked copy.
-So the origin itself knows which files are damaged, whichever versions share them and whatever the catalog
-forgets. A marked copy counts as sound again only once it has been read and found right.
+A marked copy counts as sound again only once it has been read and found right. So does any earlier copy of
+a file whose damage is on record, since a backup of the origin may have been put back without the marks.
 """
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import datetime
 
 from weightline.common.chunks import HASH_BYTES, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
-from weightline.origin.layout import Kind, StoredCopy
+from weightline.origin.errors import Denied
+from weightline.origin.layout import Kind, StoredCopy, new_id
 from weightline.origin.tasks import in_parallel, together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
 
 _FILES_AT_ONCE = 16
-_RANGES_AT_ONCE = 4
 _RANGE_BYTES = 8 * 1024 * 1024
 _RANGE_S = 120.0
+
+
+class Unfinished(WeightlineError):
+    """Some files could not be looked at, so they are neither sound nor damaged."""
+
+    def __init__(self, cause: WeightlineError, unknown: Collection[str], damage: list[Damage]) -> None:
+        super().__init__(cause.reason.code, cause.reason.message)
+        self.unknown = unknown
+        """SHA-256s."""
+        self.damage = damage
+        """What was found in the other files."""
 
 
 class Examiner:
     """Checks a version's files at the origin, by size or by content."""
 
-    def __init__(self, bucket: Bucket, copies: Copies, may_mark: bool = True) -> None:
+    def __init__(
+        self, bucket: Bucket, copies: Copies, may_mark: bool = True, ranges_at_once: int = 4
+    ) -> None:
+        self.on_read: Callable[[int], None] = lambda count: None
         self._may_mark = may_mark
         self._bucket = bucket
         self._copies = copies
-        self._reading = asyncio.Semaphore(_RANGES_AT_ONCE)
+        self._ranges_at_once = ranges_at_once
+        self._reading = asyncio.Semaphore(ranges_at_once)
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
 
     async def damage_in(
-        self, files: Sequence[FileEntry], read: Collection[str] = (), closely: bool = False
+        self,
+        files: Sequence[FileEntry],
+        read: Collection[str] = (),
+        closely: bool = False,
+        known: Mapping[str, Damage] | None = None,
     ) -> list[Damage]:
-        """The files that have no sound copy. Sizes are compared, and bytes too for the SHA-256s in `read`.
+        """The files that have no sound copy. It raises `Unfinished` unless all the others are sound.
 
-        `closely` also checks each chunk list, and reads files of one chunk and those that were written again.
+        Sizes are compared and one byte is fetched, and the SHA-256s in `read` are read in full. `closely`
+        also checks each chunk list, and reads files of one chunk and those that were written again.
+        `known` is the damage on record, by SHA-256.
         """
         distinct = {file.sha256: file for file in reversed(files) if file.bytes}
         try:
             found = await self._copies.find(distinct)
         except Gone:
             found = {}
+        unknown: dict[str, WeightlineError] = {}
 
         async def examine(file: FileEntry) -> Damage | None:
-            marked = True
-            for copy in found.get(file.sha256, ()):
-                if copy.digest == file.digest:
-                    if await self._is_sound(copy, file.sha256 in read, closely):
-                        return None
-                    marked &= copy.marked or (self._may_mark and await self._mark(copy))
-            return Damage(file.path, file.sha256, marked)
+            copies = [copy for copy in found.get(file.sha256, ()) if copy.digest == file.digest]
+            try:
+                if len(unknown) >= _FILES_AT_ONCE:  # The origin is away, and each file would wait for it.
+                    raise next(iter(unknown.values()))
+                doubt = (known or {}).get(file.sha256)
+                return await self._examine(file, copies, file.sha256 in read, closely, doubt)
+            except WeightlineError as error:
+                unknown[file.sha256] = error
+                return None
 
-        damage = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)
-        return sorted(filter(None, damage), key=lambda each: each.path)
+        findings = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)
+        damage = sorted(filter(None, findings), key=lambda each: each.path)
+        if unknown:
+            raise Unfinished(next(iter(unknown.values())), unknown.keys(), damage)
+        return damage
 
-    async def _is_sound(self, copy: StoredCopy, read: bool, closely: bool) -> bool:
-        if copy.kind is Kind.INLINE and not (read or closely or copy.unfit):
-            return True  # The listing has shown its size.
+    async def _examine(
+        self, file: FileEntry, copies: list[StoredCopy], read: bool, closely: bool, known: Damage | None
+    ) -> Damage | None:
+        marked, trouble = True, None
+        for copy in copies:
+            doubted = known is not None and not (known.newest and copy.id > known.newest and not copy.unfit)
+            try:
+                if await self._is_sound(copy, read, closely, doubted):
+                    return None
+            except WeightlineError as error:
+                trouble = error
+            else:
+                marked &= copy.marked or (self._may_mark and await self._mark(copy))
+        if trouble:
+            raise trouble
+        newest = max([(known and known.newest) or new_id(), *(copy.id for copy in copies)])
+        return Damage(file.path, file.sha256, marked, newest)
+
+    async def _is_sound(self, copy: StoredCopy, read: bool, closely: bool, doubted: bool) -> bool:
         try:
             place = await self._copies.place(copy)
-            if closely and copy.kind is Kind.INLINE and not copy.unfit:
+            if copy.kind is Kind.INLINE and (read or closely) and not (copy.unfit or doubted):
                 return await self._reads_right(copy, place)
+            if not await self._is_served(copy, place):
+                return False
+            if not (copy.unfit or doubted or closely):
+                return not read or await self._reads_right(copy, place)
             head = asyncio.ensure_future(place.bucket.head(place.key, place.version))
             recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if closely else None
             await together(*filter(None, (head, recorded_at)))
             meta = head.result()
-            if meta["size"] != copy.bytes:
-                return False
             # An upload writes the bytes no later than the record, and never writes either again.
             rewritten = (
                 recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
             )
-            if not (copy.unfit or rewritten):
+            if not (copy.unfit or doubted or rewritten):
                 return not read or await self._reads_right(copy, place)
             stamp = meta["e_tag"], meta["last_modified"]
-            if read or self._verdicts.get(copy.id, (None,))[0] != stamp:
+            read_as, was_right = self._verdicts.get(copy.id, (None, False))
+            if read or read_as != stamp or (doubted and was_right):
                 self._verdicts[copy.id] = stamp, await self._reads_right(copy, place)
             return self._verdicts[copy.id][1]
         except Gone:
             return False
+
+    async def _is_served(self, copy: StoredCopy, place: Place) -> bool:
+        """Fetches one byte, since an archived object answers HEAD as before."""
+        try:
+            async with asyncio.timeout(_RANGE_S):
+                async for _ in place.bucket.stream(place.key, 0, 1, copy.bytes, place.version, True):
+                    pass
+        except Denied:
+            if copy.kind is not Kind.LINKED:
+                raise
+            # To those who may not list it, a bucket gives this answer for an object that has gone. The
+            # origin has just listed the link, so it is not the nodes' credentials that have lapsed.
+            return False
+        except TimeoutError:
+            raise _too_slow(place) from None
+        return True
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:
         """Raises Gone unless the copy's chunk list is intact."""
@@ -101,16 +163,16 @@ class Examiner:
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
                 raise Gone("has wrong bytes")
+            self.on_read(length)
 
         try:
             async with asyncio.timeout(_RANGE_S):
                 chunk_list = (await self._copies.record(copy)).chunk_list
-            await in_parallel(check, range(0, copy.bytes, _RANGE_BYTES), _RANGES_AT_ONCE)
+            await in_parallel(check, range(0, copy.bytes, _RANGE_BYTES), self._ranges_at_once)
         except Gone:
             return False
         except TimeoutError:
-            message = f"{place.bucket.access.url} sends too slowly to be checked"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+            raise _too_slow(place) from None
         return True
 
     async def _mark(self, copy: StoredCopy) -> bool:
@@ -123,3 +185,8 @@ class Examiner:
         except (Gone, WeightlineError):
             return False
         return True
+
+
+def _too_slow(place: Place) -> WeightlineError:
+    message = f"{place.bucket.access.url} sends too slowly to be checked"
+    return WeightlineError(Code.ORIGIN_UNAVAILABLE, message)

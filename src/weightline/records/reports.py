@@ -82,6 +82,10 @@ class Report(Data, tag="report"):
     """Its disk has lately been so slow that starts should go elsewhere if they can."""
     lost_at_origin: tuple[str, ...] = ()
     """Copies that it was about to evict, and kept because the origin lacks their files."""
+    lost_files: tuple[str, ...] = ()
+    """The SHA-256s that it has lately found missing or wrong at the origin, in a fetch or in a look."""
+    remains: tuple[str, ...] | None = None
+    """Versions of which it may have good files but no listed copy. None from an agent that cannot vouch."""
     protected: tuple[str, ...] = ()
     """The copies that it was last told never to evict, so that every controller knows the leader's choice."""
 

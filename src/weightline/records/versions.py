@@ -17,7 +17,9 @@ class Damage(Data):
     path: str
     sha256: str
     marked: bool = False
-    """Its bad copies are marked at the origin. Until then, only reading a copy can show that it is sound."""
+    """Its bad copies are marked at the origin, so that no publisher counts on them."""
+    newest: str = ""
+    """A copy with a later id than this is a new upload. Any other counts as sound only once it is read."""
 
 
 class Archived(Data):

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, 
 from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
-from weightline.origin.examiner import Examiner
+from weightline.origin.examiner import Examiner, Unfinished
 from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
@@ -69,6 +69,8 @@ class Audit:
         """Versions that the leader examines at once."""
         self._changed_files: set[str] = set()
         """SHA-256s that one version has lost or regained, and that others may share."""
+        self._heeded: set[tuple[str, str]] = set()
+        """The machines and SHA-256s of the agents' findings that have been looked into."""
         self._to_read: asyncio.Queue[str] = asyncio.Queue()
         """Versions with one damaged file, whose other files are then read too."""
         self._passes: dict[object, tuple[asyncio.Task[_Findings], bool]] = {}
@@ -93,6 +95,8 @@ class Audit:
             elif isinstance(version := new or old, Version):
                 before = old.damage if isinstance(old, Version) else ()
                 self._changed_files.update(each.sha256 for each in {*before} ^ {*version.damage})
+                if version.damage != before and MAX_DAMAGE in (len(before), len(version.damage)):
+                    self._changed_files.update(file.sha256 for file in version.manifest.files)
                 if new and version.origin_broken and not version.purged:
                     if version.name not in self._broken or version.damage != before:
                         self._due.add(version.name)
@@ -121,17 +125,42 @@ class Audit:
             f"SOURCE`, where SOURCE is {source}; to give the version up, retire and purge it"
         )
 
-    async def examine(self, name: str, read: Collection[str] = (), closely: bool = False) -> list[Damage]:
-        """Checks the sizes of a version's files, and the bytes of those in `read` or under suspicion."""
+    async def examine(
+        self, name: str, read: Collection[str] = (), closely: bool = False, only: Collection[str] = ()
+    ) -> list[Damage]:
+        """Checks the sizes of a version's files, and the bytes of those in `read` or under suspicion.
+
+        What is on record of a file stays if it cannot be looked at, or if `only` names other SHA-256s.
+        """
         version = self._catalog.state.versions.get(name)
         if version is None or version.purged:
             return []
-        damage = await self._examiner.damage_in(version.manifest.files, {*read, *_suspects(version)}, closely)
-        # Those that are not marked at the origin would be forgotten if they were left out.
-        found = tuple(sorted(damage, key=lambda each: each.marked)[:MAX_DAMAGE])
-        if (bool(found), found) != (version.origin_broken, version.damage) and self._catalog.format >= 2:
-            await self._submit(RecordDamage(name, version.damage, found))
+        files = [file for file in version.manifest.files if not only or file.sha256 in only]
+        unseen = {file.sha256 for file in version.manifest.files} - {file.sha256 for file in files}
+        try:
+            damage = await self._examiner.damage_in(files, read, closely, self._known_damage(version))
+        except Unfinished as unfinished:
+            await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
+            raise
+        await self._record(version, damage, unseen)
         return damage
+
+    def _known_damage(self, version: Version) -> dict[str, Damage]:
+        """By SHA-256, whichever version it is on record for."""
+        versions = self._catalog.state.versions
+        recorded = [each for name in self._broken if name in versions for each in versions[name].damage]
+        # The one that trusts the fewest copies comes last.
+        recorded.sort(key=lambda each: (not each.newest, each.newest))
+        return _suspects(version) | {each.sha256: each for each in recorded}
+
+    async def _record(self, version: Version, damage: list[Damage], unseen: Collection[str]) -> None:
+        if unseen and _may_omit_files(version):
+            return
+        damage = [*damage, *(each for each in version.damage if each.sha256 in unseen)]
+        # Those that are not marked at the origin come first, since only this record keeps publishers off.
+        found = tuple(sorted(damage, key=lambda each: (each.marked, each.path))[:MAX_DAMAGE])
+        if (bool(found), found) != (version.origin_broken, version.damage) and self._catalog.format >= 2:
+            await self._submit(RecordDamage(version.name, version.damage, found))
 
     async def settle(self, hashes: Collection[str]) -> None:
         """Returns once each of these files that is under suspicion is known to be sound, or is marked."""
@@ -139,9 +168,9 @@ class Audit:
             async with asyncio.timeout(SAVE_WAITS_S):
                 for name in sorted(self._broken):
                     version = self._catalog.state.versions.get(name)
-                    if version is None or _suspects(version).isdisjoint(hashes):
+                    if version is None or not (suspects := _suspects(version).keys() & hashes):
                         continue
-                    if any(not each.marked and each.sha256 in hashes for each in await self.examine(name)):
+                    if not all(each.marked for each in await self.examine(name, only=suspects)):
                         message = f"{name} has a damaged file, and controllers cannot write to the origin"
                         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
         except TimeoutError:
@@ -216,13 +245,19 @@ class Audit:
             log.info("cannot examine %s at the origin: %s", name, error)
             return None
 
+    async def _having(self, hashes: Collection[str]) -> list[str]:
+        """Every version with one of these files, whether or not a machine holds it."""
+        having = []
+        for name in self._unpurged(self._catalog.state.versions):
+            if any(file.sha256 in hashes for file in self._files(name)):
+                having.append(name)
+            await asyncio.sleep(0)
+        return having
+
     async def _follow_up(self) -> None:
         if changed := self._changed_files:
             self._changed_files = set()
-            for name in {*self._cached(), *self._broken}:
-                if any(file.sha256 in changed for file in self._files(name)):
-                    self._due.add(name)
-                await asyncio.sleep(0)
+            self._due.update(await self._having(changed))
         due, self._due = self._due, set()
         for name in due:
             before = self._catalog.state.versions.get(name)
@@ -235,11 +270,23 @@ class Audit:
             await asyncio.sleep(RETRY_S)
 
     async def _heed_agents(self) -> None:
-        """Examines what agents found wanting when they were about to evict it."""
-        lost = {name for report in self._reports.values() for name in report.lost_at_origin}
+        """Reads what agents have found wanting, in any fetch or when they were about to evict it."""
+        reports = list(self._reports.values())
+        findings = {(report.machine, sha256) for report in reports for sha256 in report.lost_files}
+        self._heeded &= findings
+        unread = {sha256 for _, sha256 in findings - self._heeded}
+        for name in await self._having(unread) if unread else ():
+            # One version's record is enough, since it is passed on to the others.
+            if (own := unread & {file.sha256 for file in self._files(name)}) and (
+                await self._try(name, own) is not None
+            ):
+                unread -= own
+        self._heeded |= {finding for finding in findings if finding[1] not in unread}
+        # An agent of 0.5.0 names only the version.
+        lost = {name for report in reports if not report.lost_files for name in report.lost_at_origin}
         for name in lost - self._broken:
             await self._try(name, closely=True)
-        await asyncio.sleep(RETRY_S if lost - self._broken else POLL_S)
+        await asyncio.sleep(RETRY_S if unread or lost - self._broken else POLL_S)
 
     async def _go_round(self) -> None:
         await asyncio.sleep(ROUND_PAUSE_S)
@@ -265,7 +312,7 @@ class Audit:
             name = random.choice(old)
             file = random.choice(self._files(name))
             with suppress(WeightlineError):
-                if await self._examiner.damage_in([file], [file.sha256]):
+                if await self.examine(name, [file.sha256], only=[file.sha256]):
                     self._to_read.put_nowait(name)
             await asyncio.sleep(file.bytes / SCRUB_BYTES_PER_S)
 
@@ -295,8 +342,14 @@ class Audit:
         return [name for name in names if name in versions and not versions[name].purged]
 
 
-def _suspects(version: Version) -> set[str]:
-    """The files that were reported, of which the origin knows nothing yet. Release 0.3.0 named none."""
-    if version.origin_broken and not version.damage:
-        return {file.sha256 for file in version.manifest.files}
-    return {each.sha256 for each in version.damage if not each.marked}
+def _may_omit_files(version: Version) -> bool:
+    """Whether its record of damage is full, or names no file, as those of release 0.3.0 did."""
+    return version.origin_broken and len(version.damage) in (0, MAX_DAMAGE)
+
+
+def _suspects(version: Version) -> dict[str, Damage]:
+    """The files that are or may be damaged, by SHA-256."""
+    newest = min((each.newest for each in version.damage), default="")
+    others = version.manifest.files if _may_omit_files(version) else ()
+    suspects = (*(Damage(file.path, file.sha256, False, newest) for file in others), *version.damage)
+    return {each.sha256: each for each in suspects}

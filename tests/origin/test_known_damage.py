@@ -1,0 +1,180 @@
+"""Damage at the origin is recorded for every version that has the file, and ends only on proof."""
+
+import asyncio
+import os
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from tests.support.fake_bucket import fake_bucket, refusal
+from tests.support.origin import noise, save, write_folder
+from tests.support.transfer import until
+from weightline.common.config import OriginAccess
+from weightline.controller.leader.audit import Audit
+from weightline.origin.examiner import Examiner
+from weightline.origin.store import Origin
+from weightline.policy.scheduler import versions
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.publish.upload import upload
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Report
+from weightline.records.versions import MAX_DAMAGE, Version
+
+WEIGHTS = noise(3_000_000)
+
+
+class Controllers:
+    """A catalog, and audits of it that share nothing else."""
+
+    def __init__(self, origin: Origin, folder: Path) -> None:
+        self.origin, self.folder = origin, folder
+        self.cache, self.reports = SchedulerCache(), {}
+        self.leader, self.standby = self._audit(), self._audit()
+
+    def _audit(self) -> Audit:
+        async def submit(command):
+            versions.record_damage(self.cache, command)
+
+        catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2)
+        examiner = Examiner(self.origin.bucket, self.origin.copies)
+        audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports)
+        self.cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
+        return audit
+
+    async def publish(self, name: str, **files: bytes) -> Version:
+        manifest = await save(self.origin, name, write_folder(self.folder / name, files))
+        self.cache.write(Version(name, manifest, 1, time.time()))
+        return self.cache.version(name)
+
+    def damaged(self, name: str) -> list[str]:
+        return [each.path for each in self.cache.version(name).damage]
+
+
+@pytest.fixture
+def cluster(origin, tmp_path):
+    return Controllers(origin.writer(), tmp_path)
+
+
+@pytest.fixture
+async def leading(cluster, monkeypatch):
+    """The leader follows up on news, but its round never comes."""
+    monkeypatch.setattr("weightline.controller.leader.audit.POLL_S", 0.01)
+    monkeypatch.setattr("weightline.controller.leader.audit.ROUND_PAUSE_S", 3600.0)
+    running = asyncio.create_task(cluster.leader.run())
+    yield cluster
+    running.cancel()
+    await asyncio.wait([running])
+
+
+@pytest.fixture
+async def on_s3(tmp_path):
+    async with fake_bucket() as bucket:
+        origin = Origin(OriginAccess(url="s3://origin/live", options=bucket.options))
+        yield bucket, Controllers(origin, tmp_path)
+
+
+def rot(path: Path) -> None:
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.seek(-3, os.SEEK_END)
+        file.write(b"rot")
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def refusing(code: str, part: str, methods=("GET",)):
+    async def fault(request):
+        return refusal(403, code) if request.method in methods and part in request.path else None
+
+    return fault
+
+
+async def test_it_outlasts_the_marks_at_the_origin_and_ends_with_an_upload_that_is_not_read(origin, cluster):
+    (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
+    rot(origin.holding(WEIGHTS))
+    await cluster.standby.verify("m:1", ())
+    (copy,) = (await cluster.origin.copies.find([file.sha256]))[file.sha256]
+    await cluster.origin.bucket.delete(copy.mark_key)
+    await cluster.leader.examine("m:1")
+    assert cluster.damaged("m:1") == ["w"]
+
+    await cluster.origin.bucket.delete(copy.mark_key)
+    await cluster.leader.settle({file.sha256})
+    with pytest.raises(WeightlineError, match="no file with the SHA-256"):
+        await cluster.origin.complete_manifest("m:2", [("w", file.bytes, file.sha256)])
+
+    await upload(str(cluster.folder / "m:1"), cluster.origin)
+    sent = await asyncio.to_thread(origin.counter, "sent")
+    await cluster.leader.examine("m:1")
+    assert cluster.damaged("m:1") == []
+    assert await asyncio.to_thread(origin.counter, "sent") - sent < 10_000
+
+
+async def test_a_file_that_is_put_back_wrong_stays_damaged(origin, cluster):
+    await cluster.publish("m:1", w=(small := noise(1000)))
+    (path := origin.holding(small)).rename(away := cluster.folder / "away")
+    await cluster.leader.examine("m:1")
+    rot(away)
+    away.rename(path)
+    assert await cluster.leader.examine("m:1")
+
+
+async def test_an_earlier_read_does_not_clear_a_later_finding(origin, cluster):
+    await cluster.publish("m:1", w=WEIGHTS)
+    (path := origin.holding(WEIGHTS)).rename(away := cluster.folder / "away")
+    assert await cluster.leader.examine("m:1")
+    away.rename(path)
+    assert not await cluster.leader.examine("m:1")
+    rot(path)
+    await cluster.standby.verify("m:1", ())
+    await cluster.leader.examine("m:1")
+    assert cluster.damaged("m:1") == ["w"]
+
+
+async def test_files_beyond_those_that_the_record_can_name_are_not_forgotten(origin, cluster):
+    files = {f"f{n:02}": noise(100, n) for n in range(MAX_DAMAGE + 1)}
+    await cluster.publish("m:1", **files)
+    paths = {origin.holding(content): content for content in files.values()}
+    for path in paths:
+        path.rename(cluster.folder / path.name)
+    await cluster.leader.examine("m:1")
+    for path in paths:
+        (cluster.folder / path.name).rename(path)
+    rot(path)
+    await cluster.leader.examine("m:1")
+    assert cluster.damaged("m:1") == [f"f{MAX_DAMAGE}"]
+
+
+async def test_it_reaches_a_version_that_no_machine_holds(origin, leading):
+    for tag in "12":
+        await leading.publish(f"m:{tag}", w=WEIGHTS, c=tag.encode())
+    rot(origin.holding(WEIGHTS))
+    await leading.standby.verify("m:1", ())
+    await until(lambda: leading.damaged("m:2") == ["w"])
+
+
+async def test_rot_that_an_agent_has_met_is_read_and_recorded(origin, leading):
+    (file,) = (await leading.publish("m:1", w=WEIGHTS)).manifest.files
+    rot(origin.holding(WEIGHTS))
+    leading.reports["m0"] = Report("m0", 1, 1, 0, 0, lost_files=(file.sha256,))
+    await until(lambda: leading.damaged("m:1") == ["w"])
+
+
+async def test_a_refusal_neither_flags_nor_clears_a_file_nor_hides_another(on_s3):
+    bucket, cluster = on_s3
+    await cluster.publish("m:1", w=WEIGHTS, c=b"small")
+
+    async def examine_while_refused() -> list[str]:
+        bucket.fault = refusing("AccessDenied", "/data/", ("GET", "HEAD"))
+        with pytest.raises(WeightlineError, match="403"):
+            await cluster.leader.examine("m:1")
+        bucket.fault = None
+        return cluster.damaged("m:1")
+
+    assert await examine_while_refused() == []
+    bucket.objects = {key: data for key, data in bucket.objects.items() if data != b"small"}
+    assert await examine_while_refused() == ["c"]
+    bucket.objects = {key: data for key, data in bucket.objects.items() if data != WEIGHTS}
+    await cluster.leader.examine("m:1")
+    assert await examine_while_refused() == ["c", "w"]
