@@ -19,6 +19,7 @@ from weightline.policy.agent.actions import (
     Write,
 )
 from weightline.policy.footprint import stored_list_bytes, subfolders
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import FileEntry, Manifest
 
 SYNC_REMOVALS = Sync((layout.STAGING, layout.MANIFESTS, layout.CHUNK_LISTS))
@@ -58,7 +59,14 @@ def make_files(
         if migrated:
             steps.append(Rename(f"{layout.STAGING}/{layout.UNFINISHED_BLOBS}/{file.digest}", path, True))
         steps.append(OwnFile(path, file.bytes))
+    steps.append(Remove(layout.damage_mark(copy_folder(manifest.version))))
     return [*steps, Write(layout.manifest_path(manifest.version), layout.encode_manifest(manifest))]
+
+
+def mark_damaged(versions: Iterable[str]) -> list[Step]:
+    """A mark stays until its folder is deleted, or has become a new copy that is hashed from its start."""
+    marks = (Write(layout.damage_mark(copy_folder(version)), b"") for version in versions)
+    return [*marks, Sync((layout.MANIFESTS,))]
 
 
 def flush(job: int, manifest: Manifest, read_back: bool = False) -> BeginFlush:
@@ -95,4 +103,5 @@ def uncommit(name: str) -> list[Step]:
 
 
 def remove_leftover(name: str) -> list[Step]:
-    return [Remove(f"{top}/{name}") for top in (layout.MANIFESTS, layout.COPIES, layout.STAGING)]
+    paths = [f"{top}/{name}" for top in (layout.MANIFESTS, layout.COPIES, layout.STAGING)]
+    return [Remove(path) for path in (*paths, layout.damage_mark(name))]

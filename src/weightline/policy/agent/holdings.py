@@ -5,7 +5,7 @@ was never launched. Without the record, only the process that granted the pin ma
 A Pod's start takes the same path up to its launch, from where `pods` looks after it.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from math import inf
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.pods import Pods
 from weightline.records.orders import Orders
+from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
@@ -173,19 +174,28 @@ class Holdings:
         hold = self.holds[event.start_id]
         if hold.phase is not Phase.STOPPING:
             hold.reason = event.reason
-        hold.phase, hold.trouble = Phase.EXITED, None
+        hold.phase, hold.trouble, hold.damage = Phase.EXITED, None, None
 
-    def advance(self, incarnation: int, may_be_sound: Callable[[str], bool], blind: bool, now: float) -> None:
+    def advance(
+        self,
+        incarnation: int,
+        may_be_sound: Callable[[str], bool],
+        damaged: Collection[str],
+        blind: bool,
+        now: float,
+    ) -> None:
         """Takes each start to its next step.
 
-        `blind` means that the disk cannot be listed, which does not show that a mounted copy is damaged.
+        The copies of `damaged` have wrong bytes. Others may be unsound only for a stray file. `blind` means
+        that the disk cannot be listed, which does not show that a mounted copy is damaged.
         """
         for hold in self.holds.values():
             sound = all(map(may_be_sound, hold.pin.versions))
+            wrong = next((version for version in hold.pin.versions if version in damaged), None)
             if hold.phase in ALIVE and hold.start.owner:
-                self.pods.watch(hold, sound or (blind and not self.pods.awaits(hold)))
+                self.pods.watch(hold, sound or (blind and not wrong and not self.pods.awaits(hold)))
             elif hold.phase in ALIVE:
-                self._watch(hold, now)
+                self._watch(hold, wrong, now)
             elif hold.phase is not Phase.EXITED:
                 self._consider(hold, incarnation, sound, now)
         self.pods.advance(now)
@@ -207,14 +217,14 @@ class Holdings:
                 phase,
                 endpoint,
                 folder,
-                hold.trouble or hold.reason,
+                hold.damage or hold.trouble or hold.reason,
                 start.deployment,
                 start.owner,
                 cache_dir=hold.cache_dir,
                 runtime_digest=hold.runtime_digest,
             )
 
-    def _watch(self, hold: Hold, now: float) -> None:
+    def _watch(self, hold: Hold, damaged: str | None, now: float) -> None:
         if hold.phase is Phase.STOPPING:
             return
         ordered = self._ordered.get(hold.start.name)
@@ -225,10 +235,21 @@ class Holdings:
         drained = ordered and ordered.state is State.STOPPING and ordered.stop_at is None
         if drained or hold.start.name in self._lost:
             self._stop(hold, None)
+        elif damaged:
+            self._distrust(hold, damaged, ordered)
         elif hold.phase is Phase.STARTING and now >= hold.deadline:
             why = f": {hold.trouble.message}" if hold.trouble else "; see its logs"
             message = f"the server was not ready within {hold.ready_timeout_s:g} s{why}"
             self._stop(hold, Reason(Code.NOT_READY, message))
+
+    def _distrust(self, hold: Hold, version: str, ordered: Start | None) -> None:
+        """Stops a server that will be replaced, or was never offered. Any other is its owner's to stop."""
+        found = f"its copy of {version} was found damaged"
+        if (ordered or hold.start).deployment or (ordered and hold.phase is Phase.STARTING):
+            self._stop(hold, Reason(Code.DISK_ERROR, f"the server was stopped because {found}", COPY_DAMAGED))
+        else:
+            message = f"{found}, so its answers may be wrong; stop it, and the copy is repaired"
+            hold.damage = Reason(Code.DISK_ERROR, message, COPY_DAMAGED)
 
     def _consider(self, hold: Hold, incarnation: int, sound: bool, now: float) -> None:
         start, hold.due = hold.start, False
@@ -265,7 +286,7 @@ class Holdings:
         return [name for name, h in self.holds.items() if h.phase in ALIVE and wanted & set(h.start.gpus)]
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
-        hold.phase, hold.reason, hold.trouble = Phase.STOPPING, reason, None
+        hold.phase, hold.reason, hold.trouble, hold.damage = Phase.STOPPING, reason, None, None
         self._actions_due.add(StopServer(hold.start.name))
 
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:

@@ -19,6 +19,8 @@ Before that, a copy that may be pinned during its write-back has a symbolic link
 STAGING = "staging"
 """Folders that are being filled, repaired or deleted, and what abandoned fetches left."""
 MANIFESTS = "manifests"
+DAMAGED = "!damaged"
+"""Ends the name of a mark in MANIFESTS. No version's name has this character."""
 CHUNK_LISTS = "chunks"
 """By digest, for peers to read. Small files have none."""
 STORE_FOLDERS = (CHUNK_LISTS, MANIFESTS, COPIES, STAGING)
@@ -52,6 +54,11 @@ def chunk_list_path(digest: str) -> str:
 
 def manifest_path(version: str) -> str:
     return f"{MANIFESTS}/{copy_folder(version)}"
+
+
+def damage_mark(name: str) -> str:
+    """An empty file, which says that the copy in the folder of this name has wrong bytes."""
+    return f"{MANIFESTS}/{name}{DAMAGED}"
 
 
 def copy_path(version: str) -> str:

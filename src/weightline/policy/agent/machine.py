@@ -85,7 +85,8 @@ class AgentState:
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
         elif self.store.condition is Condition.BROKEN:
-            self._versions, self._unsynced = tuple(sorted(self.holdings.pinned())), ()
+            in_use = self.holdings.pinned().keys() - self.store.damage.versions
+            self._versions, self._unsynced = tuple(sorted(in_use)), ()
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
         if (versions, unsynced) != self._sent_versions:
             self._sent_versions = versions, unsynced
@@ -159,6 +160,7 @@ class AgentState:
             case events.DiskScanned():
                 self.store.surveyed(event, self.holdings.pinned() | self.holdings.recorded(), now)
             case events.DiskDone():
+                self.store.damage.answered(event.job, now)
                 self.store.disk_done(event)
             case events.StoreReplaced():
                 self.store.survey()
@@ -167,6 +169,7 @@ class AgentState:
             case events.Flushed():
                 self.store.flushed(event, now)
             case events.Failed():
+                self.store.damage.answered(event.job, now, failed=True)
                 self.store.failed(event, now)
             case events.Inspected():
                 versions = self.verifier.inspected(event, self._due(), now)
@@ -206,9 +209,10 @@ class AgentState:
         wants = self._guidance.wants
         if self._guidance is _NO_GUIDANCE:
             wants = Wants(last=tuple(copy.version for copy in self.store.listed_copies()))
-        blind = self.store.condition is Condition.BROKEN
+        blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
         self._reject_hopeless()
-        self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)
+        self.store.damage.advance(self.store.usage.copies, now)
+        self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
@@ -224,7 +228,7 @@ class AgentState:
             self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
             if not all(map(self.store.may_be_sound, pinned)):
                 # No report may show a pin on a copy that was just withdrawn.
-                self.holdings.advance(self.incarnation, self.store.may_be_sound, blind, now)
+                self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
             self._reject_hopeless()
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)

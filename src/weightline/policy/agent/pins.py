@@ -37,6 +37,8 @@ class Hold:
     reason: Reason | None = None
     trouble: Reason | None = None
     """What is wrong with its live server at present, or what holds up its launch."""
+    damage: Reason | None = None
+    """Its server may have read wrong bytes, which no later probe can put right."""
     deadline: float = inf
     ready_timeout_s: float = inf
     runtime_digest: str | None = None

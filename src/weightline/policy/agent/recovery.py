@@ -29,9 +29,17 @@ class Recovery(NamedTuple):
     stray_bytes: int
     """What the account of space includes only until the steps have succeeded."""
     repairs: dict[str, Manifest]
+    damaged: set[str]
+    """The versions whose folders hold wrong bytes, or lack some."""
 
 
-def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], now: float) -> Recovery:
+def recover(
+    survey: DiskScanned,
+    capacity_bytes: int,
+    pinned: Collection[str],
+    now: float,
+    known_damage: Collection[str] = (),
+) -> Recovery:
     usage = DiskUsage(capacity_bytes)
     # By store folder, then by name in it, then by path below that name.
     tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
@@ -53,7 +61,14 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
     folders = tree[layout.COPIES] | {name: tree[layout.STAGING].pop(name) for name in sorted(early)}
 
     found = {m.version: m for m in survey.manifests if copy_folder(m.version) in folders}
-    whole = [m for v, m in sorted(found.items()) if _is_whole(m, folders[copy_folder(v)], survey.files)]
+    damaged = {layout.version_in(name) for name in folders if name + layout.DAMAGED in tree[layout.MANIFESTS]}
+    damaged |= {version for version in known_damage if copy_folder(version) in folders or version in pinned}
+    damaged |= {v for v, m in found.items() if v in pinned and _lacks_files(m, folders[copy_folder(v)])}
+    whole = [
+        manifest
+        for version, manifest in sorted(found.items())
+        if version not in damaged and _is_whole(manifest, folders[copy_folder(version)], survey.files)
+    ]
     stranded = [version for version in pinned if version not in {manifest.version for manifest in whole}]
     names = [copy_folder(version) for version in (*(manifest.version for manifest in whole), *stranded)]
     links = Counter(stamp.inode for name in names for stamp in folders.get(name, {}).values())
@@ -64,12 +79,14 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
         _list(usage, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
-        copy = Copy(manifest, now, Stage.WITHDRAWN, fault="its folder is incomplete")
+        fault = "a file does not match its checksum" if version in damaged else "its folder is incomplete"
+        copy = Copy(manifest, now, Stage.WITHDRAWN, fault=fault)
         if copy_folder(version) in early:
             copy.folder = layout.staged_path(version)
         _strand(usage, copy, folders.get(copy_folder(version), {}), inodes)
 
-    kept = {layout.MANIFESTS: {*names}, layout.CHUNK_LISTS: _listed_digests(whole)}
+    marks = (name + layout.DAMAGED for name in folders)
+    kept = {layout.MANIFESTS: {*names, *marks}, layout.CHUNK_LISTS: _listed_digests(whole)}
     strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
     stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
     usage.used_bytes += stray_bytes
@@ -88,7 +105,12 @@ def recover(survey: DiskScanned, capacity_bytes: int, pinned: Collection[str], n
     if any(tree.values()):
         # The first also covers a commit that the last process did not live to sync.
         steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
-    return Recovery(usage, steps, stray_bytes, {v: m for v, m in found.items() if v not in usage.copies})
+    repairs = {v: m for v, m in found.items() if v not in usage.copies}
+    return Recovery(usage, steps, stray_bytes, repairs, damaged)
+
+
+def _lacks_files(manifest: Manifest, folder: Stamps) -> bool:
+    return any(file.path not in folder or folder[file.path].bytes != file.bytes for file in manifest.files)
 
 
 def _is_whole(manifest: Manifest, folder: Stamps, everything: Stamps) -> bool:

@@ -7,6 +7,7 @@ from math import inf
 from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
+from weightline.policy.agent.damage import KnownDamage
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
@@ -81,6 +82,7 @@ class Store:
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
         self.last_copies = LastCopies(actions_due)
+        self.damage = KnownDamage(actions_due)
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
         self.refusals: dict[str, Reason] = {}
@@ -129,7 +131,7 @@ class Store:
         return copy is not None and copy.exposed and not copy.committed
 
     def may_be_sound(self, version: str) -> bool:
-        return (
+        return version not in self.damage.versions and (
             self.condition is Condition.SURVEYING or self.is_unsynced(version) or bool(self.listed(version))
         )
 
@@ -154,7 +156,9 @@ class Store:
 
     def surveyed(self, survey: DiskScanned, pinned: Collection[str], now: float) -> None:
         if survey.job == self._survey_job:
-            usage, steps, self._stray_bytes, repairs = recover(survey, self.usage.capacity_bytes, pinned, now)
+            found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions)
+            usage, steps, self._stray_bytes, repairs, damaged = found
+            self.damage.surveyed(damaged)
             self._stages = Stages(usage, self._actions_due)
             self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in usage.copies}
             self._tidy_job = self._actions_due.on_disk(steps)
@@ -206,7 +210,13 @@ class Store:
         self.offer([file])
         self.unmap([file])
         for copy, path in list(file.holders.items()):
-            self.withdraw(copy, f"{path} does not match its checksum")
+            self.condemn(copy, f"{path} does not match its checksum")
+
+    def condemn(self, copy: Copy, fault: str) -> None:
+        """Withdraws a copy that would give a server wrong bytes, unlike one with a stray file."""
+        if self.usage.copies.get(copy.version) is copy and (copy.committed or copy.exposed):
+            self.damage.add(copy.version)
+        self.withdraw(copy, fault)
 
     def withdraw(self, copy: Copy, fault: str) -> None:
         """Takes a faulty copy out of use.
@@ -306,7 +316,7 @@ class Store:
                 copy.compared, foreign = saved, not saved.same_bytes(copy.manifest)
                 copy.outdated |= (saved.files, saved.folders) != (copy.manifest.files, copy.manifest.folders)
             if foreign:
-                self.withdraw(copy, "it has other files than the saved version, as from another cluster")
+                self.condemn(copy, "it has other files than the saved version, as from another cluster")
             if self.usage.copies.get(version) is not copy:
                 continue
             if copy.stage is Stage.WITHDRAWN:

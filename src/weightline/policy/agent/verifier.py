@@ -276,7 +276,7 @@ class Verifier:
         """
         unlinked = stamp is None or stamp.links == 1
         if unlinked and len(file.holders) > 1 and all(holder.committed for holder in file.holders):
-            self._store.withdraw(copy, f"{file.holders[copy]} was replaced or deleted")
+            self._store.condemn(copy, f"{file.holders[copy]} was replaced or deleted")
             self._store.unmap([file])
         else:
             self._store.damaged(file)
@@ -289,7 +289,7 @@ class Verifier:
                 file.mark_read(-inf, file.stamp)
             hashed = event.sound.get(running.files[file][1]) if file in running.files else None
             if hashed and (stamp is None or stamp.inode != hashed.inode):
-                self._store.withdraw(copy, f"{path} was replaced or deleted")
+                self._store.condemn(copy, f"{path} was replaced or deleted")
 
     def _begin_next(self, expected: Collection[str], now: float) -> None:
         listed = self._store.listed
