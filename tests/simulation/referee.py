@@ -41,7 +41,8 @@ class Referee(CommitChecker):
     def check_servers(self, machine: str) -> None:
         for name, server in self.agents[machine].servers.items():
             assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
-            assert name in self._told_to_stop or not server.stopping, f"{name} was stopped with no record"
+            may_stop = name in self._told_to_stop or server.has_wrong_bytes
+            assert may_stop or not server.stopping, f"{name} was stopped with no record"
             assert name not in self.ended or self.ended[name].state is State.LOST, (
                 f"{name} runs after its end"
             )

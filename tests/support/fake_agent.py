@@ -42,6 +42,10 @@ class Server:
     ready: bool = False
     stopping: bool = False
 
+    @property
+    def has_wrong_bytes(self) -> bool:
+        return any(file.content == Weights(len(file.content), None) for file in self.files.values())
+
 
 @dataclass
 class FakeAgent:
