@@ -70,4 +70,5 @@ async def test_a_whole_fleet_is_drained_in_slices_unless_one_name_is_unknown():
     api.machine.side_effect = [*[None] * 249, WeightlineError(Code.UNKNOWN_MACHINE, "unknown")]
     with pytest.raises(WeightlineError):
         await fleet.drain(api, MachinesBody(names), "key")
-    api.core.submit.assert_not_called()
+    # Only the key is used up, by a command that does nothing.
+    api.core.submit.assert_called_once_with(StopStarts(), "key")

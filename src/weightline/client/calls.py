@@ -13,6 +13,7 @@ import msgspec
 from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import HEDGE_S, Call, Controllers
 from weightline.client.events import EventStream
+from weightline.client.given_up import GivenUp
 from weightline.client.rolls import wait_until_settled
 from weightline.client.tracker import SETTLED, OnChange, Tracker
 from weightline.records import views
@@ -33,6 +34,10 @@ MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
 LONG_CALL_S = 3600.0
 """For calls that read or delete whole models."""
 _LARGE_STOP = 2_000
+_NO_NAME = "(none)"
+"""No deployment can have this name."""
+_MAX_SEGMENT_BYTES = 4_000
+"""A longer URL is refused before it reaches the API, in a way that looks like a broken controller."""
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +61,9 @@ class Client:
         self._timeout_s = timeout_s
         self._described: ClusterFile | None = None
         self._last_notice = ""
+        self._given_up = GivenUp(
+            lambda key: self.call("DELETE", f"/v1/deployments/{_NO_NAME}", Page[StartView], key=key)
+        )
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
@@ -106,6 +114,7 @@ class Client:
             machine,
         )
         try:
+            self._given_up.settle()
             return self.call("POST", "/v1/starts", Page[StartView], body).items
         except WeightlineError as error:
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
@@ -164,7 +173,7 @@ class Client:
             if len(live) > _LARGE_STOP:
                 bodies += [views.StopBody(batch) for batch in _batches(live, _LARGE_STOP)]
             bodies.append(views.StopBody(version=version))
-        pages = (self.call("POST", "/v1/stops", Page[StartView], body) for body in bodies)
+        pages = (self._change("POST", "/v1/stops", Page[StartView], body) for body in bodies)
         return list({start.id: start for page in pages for start in page.items}.values())
 
     def explain(self, start_id: str) -> views.Explanation:
@@ -229,12 +238,12 @@ class Client:
 
     def warm(self, version: str, copies: int, *, keep: bool = False) -> views.VersionView:
         body = views.WarmBody(copies, keep)
-        return self.call("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
+        return self._change("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
 
     def retire(self, version: str, *, force: bool = False) -> views.VersionView:
         """Is refused while a deployment needs the version to replace replicas, unless forced."""
         path = f"/v1/versions/{_segment(version)}/retire" + ("?force=true" if force else "")
-        return self.call("POST", path, views.VersionView)
+        return self._change("POST", path, views.VersionView)
 
     def purge(self, version: str) -> views.Purged:
         return self._long_call(f"/v1/versions/{_segment(version)}/purge", views.Purged, None)
@@ -282,7 +291,7 @@ class Client:
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"
-        return self.call("PUT", path, views.DeploymentView, body, if_match=if_match)
+        return self._change("PUT", path, views.DeploymentView, body, if_match=if_match)
 
     def update_deployment(
         self, name: str, *, if_match: str | None = None, create: bool = False, **changes: object
@@ -291,7 +300,7 @@ class Client:
         path = f"/v1/deployments/{_segment(name)}" + ("?create=true" if create else "")
         if "with_versions" in changes:
             changes["with"] = changes.pop("with_versions")
-        return self.call("PATCH", path, views.DeploymentView, changes, if_match=if_match)
+        return self._change("PATCH", path, views.DeploymentView, changes, if_match=if_match)
 
     def wait_for_deployment(
         self,
@@ -320,7 +329,7 @@ class Client:
 
     def delete_deployment(self, name: str) -> list[StartView]:
         """Returns the replicas that it stops."""
-        return self.call("DELETE", f"/v1/deployments/{_segment(name)}", Page[StartView]).items
+        return self._change("DELETE", f"/v1/deployments/{_segment(name)}", Page[StartView]).items
 
     # The fleet
 
@@ -333,7 +342,7 @@ class Client:
     def manage(self, action: MachineAction, machines: str | Iterable[str]) -> list[views.MachineView]:
         """Returns those of the machines that still exist afterwards."""
         body = views.MachinesBody((machines,) if isinstance(machines, str) else tuple(machines))
-        return self.call("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
+        return self._change("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
 
     def join_token(self, valid_s: float = DAY_S) -> JoinToken:
         """Makes a token with which any number of machines can enrol for that long."""
@@ -358,6 +367,7 @@ class Client:
         timeout_s: float | None = None,
         hedge_s: float = HEDGE_S,
         if_match: str | None = None,
+        key: str | None = None,
     ) -> Reply:
         """Any call of the API, with failover."""
         headers = dict(self._headers)
@@ -365,7 +375,7 @@ class Client:
             headers["If-Match"] = quote(if_match, safe='*"/, ', errors="replace")
         if method != "GET":
             # A copy of this call may sit in a paused controller, and must not undo a later one.
-            headers["Idempotency-Key"] = _new_key()
+            headers["Idempotency-Key"] = key or _new_key()
             headers["Content-Type"] = "application/json"
         try:
             encoded = None if body is None else msgspec.json.encode(body)
@@ -378,6 +388,14 @@ class Client:
         except msgspec.DecodeError as error:
             message = f"cannot read the reply of {answer.controller.url}: {error}"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
+
+    def _change(
+        self, method: str, path: str, reply: type[Reply], body: object = None, if_match: str | None = None
+    ) -> Reply:
+        """A call that could undo a later one, or be undone by an earlier one."""
+        self._given_up.settle()
+        with self._given_up.watching(key := _new_key()):
+            return self.call(method, path, reply, body, if_match=if_match, key=key)
 
     @cached_property
     def _publisher(self) -> "Publisher":
@@ -433,7 +451,9 @@ def _new_key() -> str:
 def _segment(name: str) -> str:
     if not name:
         raise WeightlineError(Code.BAD_REQUEST, "a name or id is empty")
-    return quote(name, safe=":", errors="replace")
+    if len(segment := quote(name, safe=":", errors="replace")) > _MAX_SEGMENT_BYTES:
+        raise WeightlineError(Code.BAD_REQUEST, f"a name or id of {len(name):,} characters is far too long")
+    return segment
 
 
 def _batches(names: str | Iterable[str], size: int = MAX_PAGE_ITEMS) -> list[tuple[str, ...]]:

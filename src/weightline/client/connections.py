@@ -3,6 +3,7 @@
 import math
 import socket
 import ssl
+import struct
 import time
 from collections import deque
 from contextlib import suppress
@@ -39,6 +40,7 @@ class Connection(HTTPConnection):
         assert self.timeout is not None
         self.sock = lookup.connect(self.host, self.port, self.timeout)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.set_busy(True)
         if self._tls:
             self.sock = self._tls.wrap_socket(
                 self.sock, server_hostname=self.host, do_handshake_on_connect=False
@@ -47,6 +49,11 @@ class Connection(HTTPConnection):
             raise ConnectionAbortedError
         if isinstance(self.sock, ssl.SSLSocket):
             self.sock.do_handshake()
+
+    def set_busy(self, busy: bool) -> None:
+        """Closing a busy connection resets it, or the kernel would go on sending a call that was given up."""
+        if self.sock:
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", busy, 0))
 
     def cut(self) -> None:
         self._cut = True
@@ -91,9 +98,11 @@ class Controller:
         except IndexError:
             connection = Connection(self.host, self._port, self._tls)
         connection.set_timeout(timeout_s)
+        connection.set_busy(True)
         return connection
 
     def keep(self, connection: Connection) -> None:
+        connection.set_busy(False)
         if len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(connection)
         else:

@@ -3,6 +3,7 @@
 import random
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from queue import SimpleQueue
 from typing import Self
@@ -44,9 +45,13 @@ class Tracker:
         self._on_change = on_change
         self._changed = threading.Condition()
         self._followed: dict[str, StartView] = {}
+        self._awaited: Counter[str] = Counter()
+        self._forgotten: set[str] = set()
+        """These stay in `_followed` only while some call of `wait` needs them."""
         self._failure: BaseException | None = None
         self._vanished: set[str] = set()
-        self._outage: tuple[float, WeightlineError] | None = None
+        self._outage: tuple[float, float, WeightlineError] | None = None
+        """When it began, when the last try began, and how that failed."""
         self._closed = threading.Event()
         self._stream: EventStream | None = None
         self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
@@ -68,7 +73,9 @@ class Tracker:
 
     def follow(self, starts: Iterable[StartView]) -> None:
         """Returns at once."""
+        starts = list(starts)
         with self._changed:
+            self._forgotten.difference_update(start.id for start in starts)
             added = [start for start in starts if start.id not in self._followed]
             for start in added:
                 self._accept(start)
@@ -78,8 +85,12 @@ class Tracker:
     def forget(self, ids: Iterable[str]) -> None:
         with self._changed:
             for start_id in ids:
-                self._followed.pop(start_id, None)
-                self._vanished.discard(start_id)
+                if self._awaited[start_id]:
+                    self._forgotten.add(start_id)
+                else:
+                    self._followed.pop(start_id, None)
+                    self._forgotten.discard(start_id)
+                    self._vanished.discard(start_id)
 
     def latest(self, start_id: str) -> StartView:
         return self._followed[start_id]
@@ -95,34 +106,45 @@ class Tracker:
         Raises TimeoutError, or WeightlineError after a long outage or if the catalog does not know a start.
         """
         starts = list(starts)
-        self.follow(starts)
-        pending = [start.id for start in starts]
-        goal = {*until, *ENDED_STATES}
+        ids = [start.id for start in starts]
+        with self._changed:
+            self._awaited.update(ids)
+            try:
+                self.follow(starts)
+                return self._wait(ids, {*until, *ENDED_STATES}, timeout_s)
+            finally:
+                self._awaited -= Counter(ids)
+                self.forget(self._forgotten.intersection(ids))
+
+    def _wait(self, ids: list[str], goal: set[State], timeout_s: float | None) -> list[StartView]:
+        pending, began = list(ids), time.monotonic()
 
         def reached() -> bool:
             while pending and self._followed[pending[-1]].state in goal:
                 pending.pop()
             if pending:
-                self._raise_if_hopeless(pending[-1])
+                self._raise_if_hopeless(pending[-1], began)
             return not pending
 
-        with self._changed:
-            if not self._changed.wait_for(reached, timeout_s):
-                start = self._followed[pending[-1]]
-                raise TimeoutError(f"{start.id} is still {start.state} after {timeout_s:g} s")
-            return [self._followed[start.id] for start in starts]
+        if not self._changed.wait_for(reached, timeout_s):
+            start = self._followed[pending[-1]]
+            raise TimeoutError(f"{start.id} is still {start.state} after {timeout_s:g} s")
+        return [self._followed[start_id] for start_id in ids]
 
-    def _raise_if_hopeless(self, start_id: str) -> None:
+    def _raise_if_hopeless(self, start_id: str, wait_began: float) -> None:
         if self._failure:
             raise self._failure
         if start_id in self._vanished:
             raise WeightlineError(Code.UNKNOWN_START, f"the catalog no longer knows {start_id}")
-        if (outage := self._outage) and time.monotonic() - outage[0] >= PATIENCE_S:
-            raise outage[1]
+        if outage := self._outage:
+            began, tried_at, error = outage
+            # A try from before this wait may have failed in an outage that has ended since.
+            if tried_at >= wait_began and time.monotonic() - began >= PATIENCE_S:
+                raise error
 
     def _accept(self, start: StartView) -> None:
         self._followed[start.id] = start
-        if self._on_change:
+        if self._on_change and start.id not in self._forgotten:
             self._on_change(start)
         self._changed.notify_all()
 
@@ -134,11 +156,12 @@ class Tracker:
                 self._accept(start)
 
     def _listen(self) -> None:
+        tried_at = time.monotonic()
         try:
             self._stream = self._events()
         except WeightlineError as error:
             with self._changed:
-                self._outage = self._outage[0] if self._outage else time.monotonic(), error
+                self._outage = self._outage[0] if self._outage else time.monotonic(), tried_at, error
                 self._changed.notify_all()
             raise
         self._outage = None

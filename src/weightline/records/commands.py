@@ -1,7 +1,7 @@
 """Every change that can be asked of the catalog. The scheduler applies each once for each key."""
 
 from weightline.records.base import Data
-from weightline.records.deployments import DeploymentChanges, RollLimits
+from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
 from weightline.records.pods import PodAccess, PodGroup, PodRequest
@@ -183,3 +183,5 @@ class Outcome(Data):
     """If the key had been used: the ids of the starts that its first use gave."""
     refusal: Reason | None = None
     """If set, nothing that was asked for was done."""
+    deployment: Deployment | None = None
+    """As the command left it. A leader of 0.5.0 does not say."""

@@ -175,6 +175,8 @@ class Request(Data, tag="request"):
     refusal: Reason | None = None
     following: int = 0
     """How many ids follow the last of `start_ids` in a row. From format 2 on, this keeps the record small."""
+    deployment: bytes = b""
+    """The `Deployment` as the request left it, in MessagePack."""
 
     @property
     def all_start_ids(self) -> tuple[str, ...]:

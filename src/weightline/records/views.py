@@ -145,8 +145,11 @@ class VersionView(View):
     """The empty ones."""
 
 
-class VersionBody(View):
-    """Files already uploaded to the origin. Other fields are ignored, so that a reply can be put back."""
+class VersionBody(Body):
+    """Files already uploaded to the origin.
+
+    The fields after `folders` are ignored. They are allowed so that a reply can be put back.
+    """
 
     files: Annotated[tuple[FileView, ...], Meta(min_length=1, max_length=MAX_FILES)]
     version: Name | None = None
@@ -154,6 +157,12 @@ class VersionBody(View):
     gpus: Gpus = 1
     warm: Count | None = None
     folders: Annotated[tuple[str, ...], Meta(max_length=MAX_FILES)] = ()
+    published_at: float = 0.0
+    copies: int = 0
+    keep: int = 0
+    retired: bool = False
+    purged: bool = False
+    origin_broken: bool = False
 
 
 class WarmBody(Body):

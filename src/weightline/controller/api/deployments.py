@@ -1,7 +1,7 @@
 """Calls about deployments."""
 
 from aiohttp import web
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery
@@ -59,8 +59,7 @@ async def set_deployment(
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
     limits.check()
     command = SetDeployment(name, await spec_of(api, body), body.replicas, limits, _if_match(request))
-    await api.core.submit(command, body.key or key)
-    return api.render.deployment(_find(api, name))
+    return await _write(api, command, body.key or key)
 
 
 @routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
@@ -80,8 +79,7 @@ async def change_deployment(
             param: None if value is None else str(value) for param, value in body.params.items()
         }
     command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, _if_match(request))
-    await api.core.submit(command, body.key or key)
-    return api.render.deployment(_find(api, name))
+    return await _write(api, command, body.key or key)
 
 
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
@@ -89,6 +87,18 @@ async def delete_deployment(api: Api, name: str, key: str | None, request: web.R
     """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
     outcome = await api.core.submit(DeleteDeployment(name, _if_match(request)), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
+
+
+async def _write(api: Api, command: SetDeployment | ChangeDeployment, key: str | None) -> DeploymentView:
+    """The reply shows this write, even if another has followed it. A wait or an If-Match rests on that."""
+    written = (await api.core.submit(command, key)).deployment
+    present = api.state.deployments.get(command.name)
+    if present and (written is None or written.etag == present.etag):
+        return api.render.deployment(present)
+    if written is None:
+        message = f"the deployment {command.name} was written, and has been deleted since"
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
+    return replace(api.render.deployment(written), settled=False)
 
 
 def _if_match(request: web.Request) -> tuple[str, ...] | None:

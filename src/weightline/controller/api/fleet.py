@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
+from weightline.controller.api.refusals import final_under
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.records import views
@@ -77,7 +78,8 @@ async def declare_dead(api: Api, body: MachinesBody, key: str | None) -> Page[Ma
 async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
     """Remove machines that have no live starts, and revoke their credentials."""
     await api.catch_up()
-    await api.core.audit.before_losing(body.machines)
+    async with final_under(api, key):
+        await api.core.audit.before_losing(body.machines)
     return await _change(api, ForgetMachines(body.machines), key)
 
 
@@ -142,12 +144,13 @@ async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str |
     Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.
     """
     await api.catch_up()
-    for name in command.machines:
-        api.machine(name)
+    async with final_under(api, key):
+        for name in command.machines:
+            api.machine(name)
     for first in range(0, len(command.machines), SLICE):
         part = replace(command, machines=command.machines[first : first + SLICE])
         try:
-            await api.core.submit(part, key and f"{key}/{first}")
+            await api.core.submit(part, f"{key}/{first}" if key and first else key)
         except WeightlineError as error:
             if not first:
                 raise

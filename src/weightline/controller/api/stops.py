@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterator, Sequence
 from itertools import count, repeat
 
-from weightline.controller.api.context import Api
+from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.starts import known_starts, page_of
@@ -38,7 +38,7 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
     keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
-        api.version(body.version)
+        check_could_exist(body.version)
         newest, older = await _stop_newest(api, body.version, key)
         if key and len(newest) >= STOP_SLICE:
             earlier, slices = await _earlier_slices(api, key)

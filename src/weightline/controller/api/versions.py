@@ -83,12 +83,12 @@ class RetireQuery(views.Body):
 
 
 @routes(f"POST {_VERSION}/retire", "admin", Lane.WRITE)
-async def retire_version(api: Api, version: str, query: RetireQuery) -> VersionView:
+async def retire_version(api: Api, version: str, query: RetireQuery, key: str | None) -> VersionView:
     """Refuse new starts of a version. Running ones stay.
 
     It is refused while a deployment needs the version to replace replicas, unless `force` is set.
     """
-    await api.core.submit(RetireVersion(version, query.force))
+    await api.core.submit(RetireVersion(version, query.force), key)
     return api.render.version(await api.whole_version(version))
 
 

@@ -20,7 +20,16 @@ from weightline.controller.leader.history import MAX_START_KEYS, START_KEY_PREFI
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
-from weightline.records.commands import Command, CreateStarts, Outcome, SaveVersion, SetDeployment, SteerPods
+from weightline.records.commands import (
+    ChangeDeployment,
+    Command,
+    CreateStarts,
+    Outcome,
+    SaveVersion,
+    SetDeployment,
+    SteerPods,
+)
+from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -166,7 +175,8 @@ class Term:
         keys = _keys_of(submit)
         if earlier := next(filter(None, map(used.get, keys)), None):
             if earlier.body_digest == digest:
-                return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal)
+                written = msgpack.decode(earlier.deployment, type=Deployment) if earlier.deployment else None
+                return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal, deployment=written)
             message = "this key was already used for a different request; choose a new key"
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
         if refusal := self._refusal_for_room(submit.command, len(encoded)):
@@ -178,6 +188,10 @@ class Term:
         if refusal is None or refusal.code is not Code.OVERLOADED:
             key = keys[-1] if refusal else keys[0]
             request = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            if refusal is None and isinstance(submit.command, SetDeployment | ChangeDeployment):
+                written = self._scheduler.state.deployments[submit.command.name]
+                outcome = replace(outcome, deployment=replace(written, last_good=None, previous=None))
+                request = replace(request, deployment=msgpack.encode(outcome.deployment))
             used[key] = request.shortened() if self._catalog.format > 1 else request
             changes.append(used[key])
         return outcome

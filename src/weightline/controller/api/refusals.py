@@ -1,0 +1,34 @@
+"""Refusals that a controller makes by itself, before the leader has seen the call."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from weightline.controller.api.context import Api
+from weightline.records.commands import StopStarts
+from weightline.records.reasons import Code, WeightlineError
+
+_NOT_FINAL = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.OVERLOADED)
+
+
+async def use_up(api: Api, key: str) -> bool:
+    """Makes the leader refuse any other command under that key. False if one has it already."""
+    try:
+        await api.core.submit(StopStarts(), key)
+    except WeightlineError as error:
+        if error.reason.code is not Code.KEY_CONFLICT:
+            raise
+        return False
+    return True
+
+
+@asynccontextmanager
+async def final_under(api: Api, key: str | None) -> AsyncIterator[None]:
+    """For checks before a command. If one refuses the call, no late copy of it can pass them and land.
+
+    If another copy has reached the leader first, the refusal is dropped, and the command gets its outcome.
+    """
+    try:
+        yield
+    except WeightlineError as error:
+        if key is None or error.reason.code in _NOT_FINAL or await use_up(api, key):
+            raise
