@@ -19,7 +19,8 @@ from weightline.cli.deployments import scale
 from weightline.etcd import codec
 from weightline.records.reasons import WeightlineError
 
-RELEASES = {"0.3.0": "2a279bf"}
+RELEASES = {"0.3.0": "2a279bf", "0.5.0": "0c1bacd"}
+FORMATS = {"0.3.0": 1, "0.5.0": 2}
 MACHINES = ("gpu1", "gpu2")
 FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}
 SETTLED = ["running", "running", "stopped", "stopped"]
@@ -167,16 +168,17 @@ def test_a_stopped_cluster_opens_whole(old: RealCluster) -> None:
     old.replace("c0", "c3")
 
 
-def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
+def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster, request: pytest.FixtureRequest) -> None:
     backup, servers = old.root / "backup", server_ids(old)
     generation = json.loads(old.run("catalog", "backup", backup, "--json"))["generation"]
     versions = stored(old)["versions"]
 
-    old.release = None
-    with pytest.raises(WeightlineError, match="upgrade a controller first"):
-        scale("demo", replicas=2, cluster=old.setup / "cluster.json")
+    old.release, old_format = None, FORMATS[request.node.callspec.params["release"]]
+    if old_format == 1:
+        with pytest.raises(WeightlineError, match="upgrade a controller first"):
+            scale("demo", replicas=2, cluster=old.setup / "cluster.json")
     for surge, name in enumerate(old.controllers, 1):
-        assert stored_formats(old) == {1}
+        assert stored_formats(old) == {old_format}
         old.stop(name)
         old.start("controller", name)
         old.await_voters()
