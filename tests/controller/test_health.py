@@ -7,7 +7,7 @@ from weightline.controller.health import HOLD_CALLS_IN_OUTAGE_S, HOLD_CALLS_S, I
 
 def test_calls_are_held_briefly_before_the_first_load_and_in_an_outage_by_the_real_clock():
     clock = SimpleNamespace(awake_s=0.0, stretch=1.0, monotonic=lambda: 1000.0)
-    catalog = SimpleNamespace(revision=0, fence=None, members=(), loaded=False, slow=())
+    catalog = SimpleNamespace(generation=0, revision=0, fence=None, members=(), loaded=False, slow=())
     catalog.replica = SimpleNamespace(is_passed_over=False)
     health = Health(clock, catalog, SimpleNamespace(name="c0", pulses={}, unheard_by_s=lambda _: 0.0))
     health.tick()

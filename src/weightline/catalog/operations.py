@@ -59,9 +59,10 @@ async def restore(
             f"the replicas hold generation {current}, and a restore undoes all since the backup; "
             f"to go ahead, add --discard {current}",
         )
-    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster), info.serials)
+    lasting = lasting or Lasting(info.cluster)
+    replica.restoration = Restoration(backup, lasting, info.serials, info.generation < lasting.keys_since)
     try:
-        after = max(info.generation, time())
+        after = max(info.generation, lasting.keys_since, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))
     finally:
         replica.restoration = None

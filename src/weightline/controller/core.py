@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any
 
 from weightline.common.config import ControllerConfig
@@ -24,6 +25,7 @@ from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
+from weightline.net.pki.tokens import TokenFile
 from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
@@ -96,6 +98,10 @@ class Core:
         self._relay.on_news = self._leadership.hear
         self._relay.on_arrival = self._leadership.reconnected
 
+    @cached_property
+    def tokens(self) -> TokenFile:
+        return TokenFile(self.config.tokens_file)
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_scheduling())
@@ -146,6 +152,8 @@ class Core:
         notices += (
             self._origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
         )
+        if problem := self.tokens.problem():
+            notices.append(f"on {self.config.name}, {problem}")
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
             notices.append(
                 f"the clock of {self.config.name} is {skew_s:+.0f} s off from the others'; set it by NTP"
@@ -209,10 +217,8 @@ class Core:
 
     def _begin_generation(self) -> None:
         """After a restore, revisions and incarnations may be lower, so all that agents said is void."""
-        if self._generation is not None:
+        if self._relay.begin_generation(self.catalog.generation):
             self._sessions.disconnect_all()
-            self.telemetry.reports.clear()
-            self.telemetry.inventories.clear()
             self._leadership.start_over()
         self._generation, self._loaded_s = self.catalog.generation, self._clock.awake_s
 

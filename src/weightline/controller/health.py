@@ -33,10 +33,11 @@ class Health:
         self._catalog = catalog
         self._mesh = mesh
         self._slow = False
-        self._revision = 0
+        self._position = 0, 0
+        """The mirror's generation and revision. Each generation counts its revisions afresh."""
         self._advanced_s = 0.0
         self._advanced_at = -math.inf
-        self._goal = 0
+        self._goal = 0, 0
         self._goal_set_s = 0.0
 
     @property
@@ -64,11 +65,14 @@ class Health:
 
     def tick(self) -> None:
         catalog, mesh, awake_s = self._catalog, self._mesh, self._clock.awake_s
-        if catalog.revision != self._revision:
-            self._revision, self._advanced_s = catalog.revision, awake_s
+        position = catalog.generation, catalog.revision
+        if position != self._position:
+            self._position, self._advanced_s = position, awake_s
             self._advanced_at = self._clock.monotonic()
-        ahead = max((pulse.revision for name, pulse in mesh.pulses.items() if mesh.hears(name)), default=0)
-        if catalog.revision >= self._goal or ahead < self._goal:
+        # A mirror that is not loaded may be of an earlier generation than its controller's disk.
+        mirrors = (pulse for name, pulse in mesh.pulses.items() if pulse.loaded and mesh.hears(name))
+        ahead = max(((pulse.replica.generation, pulse.revision) for pulse in mirrors), default=(0, 0))
+        if position >= self._goal or ahead < self._goal:
             self._goal, self._goal_set_s = ahead, awake_s
         behind = awake_s - self._goal_set_s > BEHIND_S
         leader = catalog.fence.leader if catalog.fence else mesh.name

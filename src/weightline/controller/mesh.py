@@ -110,6 +110,11 @@ class Mesh:
         channel.on_message = lambda message: self._receive(name, message)
         channel.on_close = lambda: self._drop(self._inbound, name)
 
+    def hang_up(self) -> None:
+        """Makes the others dial again, and so repeat all that they say on a new connection."""
+        for channel in list(self._inbound.values()):
+            channel.close()
+
     def pulse(self) -> None:
         self._pulsed_at = self._clock.monotonic()
         hears = tuple(filter(self.hears, self._inbound))

@@ -28,6 +28,8 @@ class AgentNews(Data, tag="agents"):
     silent: tuple[str, ...] = ()
     inventories: tuple[Inventory, ...] = ()
     reports: tuple[Report, ...] = ()
+    generation: int = 0
+    """That of the catalog under which the agents said this, if the sender knows and says."""
 
 
 class Guide(Data, tag="guide"):

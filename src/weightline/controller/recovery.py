@@ -58,8 +58,7 @@ class Recovery:
     def catalog_changed(self, transitions: list[Transition]) -> None:
         facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
         if facts.retired or facts.revoked or facts.cluster != self._lasting.cluster:
-            self._unsaved.append(facts)
-            self._to_save.set()
+            self.remember(facts)
 
     def notices(self) -> list[str]:
         if not self._catalog.recovering:
@@ -79,6 +78,24 @@ class Recovery:
                 for key in await self._origin.bucket.sizes(f"{_FOLDER}/{cluster}"):
                     known = (known or Lasting()).merged(await self._download(key))
         return known
+
+    async def take_over(self, facts: Lasting, generation: int) -> Lasting:
+        """Notes that this cluster goes on from a lost one's backup of that generation. Returns all facts.
+
+        The note goes to the origin first, so that it also holds if an old backup is restored again later.
+        """
+        since = max(self._catalog.generation, generation + 1)
+        facts = facts.merged(Lasting(revoked=self._lasting.revoked, keys_since=since))
+        key = f"{_FOLDER}/{facts.cluster}/{self._config.name}/{layout.new_id()}.json"
+        # A restore must work without the origin too.
+        with suppress(WeightlineError, Gone):
+            if facts.cluster:
+                await self._origin.bucket.put(key, msgspec.json.encode(facts))
+        return facts
+
+    def remember(self, facts: Lasting) -> None:
+        self._unsaved.append(facts)
+        self._to_save.set()
 
     @property
     def cluster(self) -> str:
@@ -103,8 +120,7 @@ class Recovery:
                     )
                     await self._submitter.submit(command)
             await self._repeat(facts)
-            self._unsaved.append(facts)
-            self._to_save.set()
+            self.remember(facts)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)

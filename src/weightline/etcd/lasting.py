@@ -28,14 +28,19 @@ class Lasting(Data):
     revoked: frozenset[tuple[str, str]] = frozenset()
     """Pairs of a machine's name and a credential."""
     purged: frozenset[str] = frozenset()
+    keys_since: int = 0
+    """Earlier generations were those of a lost cluster, whose machines enrol again with new keys."""
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
-        cluster = newer.cluster or self.cluster
         return Lasting(
-            cluster, self.retired | newer.retired, self.revoked | newer.revoked, self.purged | newer.purged
+            newer.cluster or self.cluster,
+            self.retired | newer.retired,
+            self.revoked | newer.revoked,
+            self.purged | newer.purged,
+            max(self.keys_since, newer.keys_since),
         )
 
 

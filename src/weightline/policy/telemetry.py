@@ -58,7 +58,10 @@ class Telemetry:
 
     def expect(self, machine: str, awake_s: float) -> None:
         """The catalog lists this machine, so it is silent unless it shows up soon."""
-        if machine not in self._presence:
+        if machine not in self._presence and self.homes(machine):
+            # It was claimed before the catalog dropped its last record, as a restore does.
+            self._set(machine, Presence.HEARD)
+        elif machine not in self._presence:
             self._presence[machine] = Presence.UNKNOWN
             self._silent_at[machine] = awake_s + FAILOVER_S
 

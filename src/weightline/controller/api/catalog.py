@@ -85,6 +85,7 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
             info = await asyncio.to_thread(check_backup, upload)
             in_backup, facts = await _check_same_cluster(api, upload, info)
             await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts)
+            api.core.recovery.remember(facts)
         finally:
             upload.unlink()
         return await _recover_versions(api, in_backup)
@@ -159,7 +160,20 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
     if foreign:
         message = "the backup is another cluster's; restore it there, or onto a new cluster with that origin"
         raise WeightlineError(Code.CONFLICT, message, "other_cluster")
-    return names, facts or Lasting(info.cluster)
+    facts = facts or Lasting(info.cluster)
+    if _is_new_cluster(api, info):
+        facts = await api.core.recovery.take_over(facts, info.generation)
+    return names, facts
+
+
+def _is_new_cluster(api: Api, info: BackupInfo) -> bool:
+    """Whether this cluster was set up, with authorities of its own, after the backup's was lost."""
+    news, own = api.core.replica.describe(), api.core.recovery.cluster
+    if api.state.versions or news.serial in info.serials.values():
+        return False
+    if not own:
+        return news.may_bootstrap
+    return own != info.cluster and (bool(info.cluster) or api.core.catalog.loaded)
 
 
 def _names_unless_conflicting(backup: Path, saved: dict[str, Manifest]) -> set[str]:

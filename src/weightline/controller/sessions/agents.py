@@ -39,6 +39,7 @@ from weightline.records.pods import PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import EndedStart
+from weightline.records.versions import Version
 
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
@@ -61,6 +62,8 @@ class _Session:
     orders: Orders | None = None
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
+    unsaved_versions: set[str] = field(default_factory=set)
+    """Those in its orders that the catalog lacks, as it may for a while after a restore."""
     adopting: bool = False
     claiming: set[str] = field(default_factory=set)
     """The UIDs of Pods whose claims are on their way to the leader."""
@@ -153,7 +156,10 @@ class AgentSessions:
                 self._revocations.note(record)
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
-        for name in dict.fromkeys(machines_in(transitions, (Machine,))):
+        changed = list(machines_in(transitions, (Machine,)))
+        if saved := {new.name for old, new in transitions if old is None and type(new) is Version}:
+            changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
+        for name in dict.fromkeys(changed):
             if session := self._sessions.get(name):
                 self._send_orders(session)
 
@@ -302,13 +308,15 @@ class AgentSessions:
         else:
             session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
             versions = {version for start in session.orders.starts for version in start.spec.versions}
+            session.unsaved_versions = {name for name in versions if name not in catalog.state.versions}
+            versions -= session.unsaved_versions
             session.channel.send(*self._manifests(session, versions), session.orders)
             session.versions_in_orders = versions
 
     def _manifests(self, session: _Session, versions: set[str]) -> list[Manifests]:
         saved = self._catalog.state.versions
         new = versions - session.versions_in_orders - session.versions_in_guidance
-        return [Manifests(tuple(saved[name].manifest for name in new if name in saved))] if new else []
+        return [Manifests(tuple(saved[name].manifest for name in new))] if new else []
 
     async def _claim(self, session: _Session, claim: Claim) -> None:
         try:

@@ -30,7 +30,26 @@ class Relay:
         self._flush_due = False
         self._flushed_at = 0.0
         self._senders: dict[str, None] = {}
+        self._generation = 0
+        """The mirror's, or 0 before its first load."""
+        self._heard_under: set[int] = set()
+        """The generations of the news that has come since the last one began."""
         telemetry.set_relaying(mesh.name, True, clock.awake_s)
+
+    def begin_generation(self, generation: int) -> bool:
+        """Drops what agents said under other generations, in which incarnations and revisions may be higher.
+
+        Agents send only changes, and may have sent all under this generation through controllers that loaded
+        it sooner. So those are made to repeat it. Returns whether anything was dropped.
+        """
+        void = bool({*self._heard_under, self._generation} - {0, generation})
+        self._generation, self._heard_under = generation, set()
+        if void:
+            self._inventories, self._reports = {}, {}
+            self._telemetry.reports.clear()
+            self._telemetry.inventories.clear()
+            self._mesh.hang_up()
+        return void
 
     def pass_presence(self, machine: str, presence: Presence) -> None:
         self._presence[machine] = presence
@@ -51,7 +70,8 @@ class Relay:
         while some := list(islice(remaining, MACHINES_A_MESSAGE)):
             inventories = tuple(filter(None, map(telemetry.inventories.get, some)))
             reports = tuple(filter(None, map(telemetry.reports.get, some)))
-            self._mesh.send(controller, AgentNews(inventories=inventories, reports=reports))
+            news = AgentNews(inventories=inventories, reports=reports, generation=self._generation)
+            self._mesh.send(controller, news)
 
     def receive(self, controller: str, news: AgentNews) -> None:
         telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.monotonic()
@@ -66,6 +86,9 @@ class Relay:
         telemetry.claim(controller, news.arrived)
         for machine in news.arrived:
             self.on_arrival(machine)
+        if self._generation and news.generation not in (0, self._generation):
+            return
+        self._heard_under.add(news.generation)
         items: list[Inventory | Report] = [*news.inventories, *news.reports]
         self.on_news([item for item in items if telemetry.hear(item, now)])
 
@@ -85,9 +108,8 @@ class Relay:
             tuple(machine for machine, presence in self._presence.items() if presence is wanted)
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)
         )
-        news = AgentNews(
-            False, arrived, left, silent, tuple(self._inventories.values()), tuple(self._reports.values())
-        )
+        inventories, reports = tuple(self._inventories.values()), tuple(self._reports.values())
+        news = AgentNews(False, arrived, left, silent, inventories, reports, self._generation)
         self._presence, self._inventories, self._reports = {}, {}, {}
         self._mesh.send_to_others(news)
         self.receive(self._mesh.name, news)

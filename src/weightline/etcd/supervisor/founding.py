@@ -20,7 +20,7 @@ from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
 from weightline.etcd.supervisor.upkeep import make_room
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion
 from weightline.records.deployments import Deployment
-from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
@@ -31,6 +31,8 @@ class Restoration:
     backup: Path
     lasting: Lasting
     serials: dict[str, str]
+    of_lost_cluster: bool = False
+    """The backup's machines were enrolled under other authorities."""
 
 
 async def found(
@@ -56,10 +58,13 @@ async def found(
         pass
     await staging.finish(etcd)
 
+    if restoration and restoration.of_lost_cluster:
+        await _write(etcd, map(codec.write_of, await _release_machines(etcd)))
     writes: list[staging.Write] = []
     if founding.after_loss:
         changes = await _reconcile(etcd, lasting.merged(Lasting(header.cluster)))
-        writes += map(codec.write_of, changes)
+        await _write(etcd, map(codec.write_of, changes))
+        writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
             fence = replace(codec.decode_fence(stored), sequence=-1)
@@ -118,6 +123,34 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
         elif version.name in lasting.retired and not version.retired:
             changes.append(replace(version, retired=True, warm=0, keep=0))
     return changes
+
+
+async def _call_off_drains(etcd: Etcd) -> list[Change]:
+    """Makes each drain a cordon. It may have been ended since, and would stop the newer servers."""
+    return [
+        replace(record, duty=Duty.CORDONED)
+        for kind in (Machine, Enrolment)
+        async for record in _records(etcd, kind)
+        if record.duty is Duty.DRAINING
+    ]
+
+
+async def _release_machines(etcd: Etcd) -> list[Change]:
+    """Frees the machines' names for new keys, and leaves their servers to be adopted as they enrol.
+
+    Their records must go too, or a machine that is not enrolled within `dead_after_s` would lose its servers.
+    """
+    machines = {machine.name: machine async for machine in _records(etcd, Machine)}
+    changes: list[Change] = []
+    async for enrolment in _records(etcd, Enrolment):
+        kept = machines.get(enrolment.name, enrolment)
+        changes.append(replace(enrolment, credential=None, duty=kept.duty, lost=kept.lost))
+    async for start in _records(etcd, Start):
+        if start.state == State.STOPPING:
+            stopped = replace(start, state=State.STOPPED, endpoint=None, stop_at=None, ended_at=time())
+            changes.append(EndedStart(start.name, stopped))
+        changes.append(Deletion(Start, start.name))
+    return changes + [Deletion(kind, name) for name in machines for kind in (Inventory, Machine)]
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:
