@@ -77,7 +77,7 @@ def test_tokens_follow_the_file_but_not_a_broken_edit(tmp_path):
     config.save(path, Tokens(admin=(old,), read=(old,)))
     tokens = TokenFile(str(path))
     assert [tokens.role_of(each) for each in (old, new, "", "é\udcff")] == ["admin", None, None, None]
-    path.write_text("admin = [")
-    assert tokens.role_of(old) == "admin"
+    path.write_text(f'admin = ["{old}", "{new}')
+    assert [tokens.role_of(each) for each in (old, new)] == ["admin", None]
     config.save(path, Tokens(start=(new,)))
     assert [tokens.role_of(each) for each in (old, new)] == [None, "start"]

@@ -1,5 +1,6 @@
 """The steps of docs/operating.md, with servers running throughout."""
 
+import asyncio
 import json
 import secrets
 import shutil
@@ -9,6 +10,7 @@ import psutil
 import pytest
 
 from tests.support.clusters import eventually, sha256_of_files, weightline, write_model
+from tests.support.origin import may_read
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 from weightline.net.pki.authority import Authority
@@ -140,6 +142,17 @@ def test_rotating_the_origins_read_token_and_the_certificates(real):
     accepted.write_text(new)
     cold_start(real, "renewed:v1")
     assert all(path.read_text() not in before for path in certificates)
+
+
+def test_rotating_the_origins_write_token(real):
+    old, new = (real.root / "c0/origin-write.token").read_text().strip(), secrets.token_hex(24)
+    edit(real.root / "origin/tokens.toml", f'"{old}"', f'"{old}", "{new}"')
+    for name in real.controllers:
+        (real.root / name / "origin-write.token").write_text(f"{new}\n")
+    edit(real.root / "origin/tokens.toml", f'"{old}", ', "")
+    origin = f"https://{real.host('origin')}:7400"
+    assert not asyncio.run(may_read(origin, old, str(real.setup / "ca.pem")))
+    cold_start(real, "rewritten:v1")
 
 
 def test_replacing_the_authorities(real, tmp_path):

@@ -107,7 +107,9 @@ async def test_an_expired_token_is_passing_trouble_and_the_new_one_is_picked_up(
     (file,) = await upload(write_folder(tmp_path / "m", {"w": b"weights"}), origin.writer())
     reader = origin.reader()
     await read_range(reader, file, 0, 7)
-    Path(origin.config.read_token_file).write_text("a-new-token\nanother\n")
+    Path(origin.config.read_token_file).write_text(
+        "a-new-token-of-full-length\nanother-token-of-full-length\n"
+    )
     with pytest.raises(WeightlineError, match="401") as refusal:
         await read_range(reader, file, 0, 7)
     assert refusal.value.reason.code is Code.ORIGIN_UNAVAILABLE

@@ -180,7 +180,8 @@ class OriginConfig(Config, kw_only=True):
             raise ValueError("`listen` is not a loopback address, so set `credentials` to serve HTTPS")
 
 
-Token = Annotated[str, Meta(min_length=16)]
+MIN_TOKEN_LENGTH = 16
+Token = Annotated[str, Meta(min_length=MIN_TOKEN_LENGTH)]
 
 
 class Tokens(Config, kw_only=True):

@@ -2,16 +2,16 @@
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 
 from weightline.common.config import OriginAccess
+from weightline.net.pki.tokens import tokens_in
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.errors import Unauthorized
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.policy.state import Transition
 from weightline.records.machines import Enrolment
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 ASK_S = 2.0
 RETRY_S = 1.0
@@ -38,7 +38,7 @@ class OriginTokens:
     async def token_for(self, credential: str) -> str | None:
         if self._access is None or self._access.token_file is None:
             return None
-        standing = Path(self._access.token_file).read_text().strip().partition("\n")[0].strip()
+        standing = _standing_token(self._access.token_file)
         if self._origin_is_old is not False:
             await self._shared_look(standing)
         return standing if standing == self._taken_by_old else machine_token(standing, credential)
@@ -51,6 +51,12 @@ class OriginTokens:
 
     def notices(self) -> list[str]:
         notices = []
+        for access in (self._access, self._bucket.access):
+            try:
+                if access and access.token_file:
+                    _standing_token(access.token_file)
+            except WeightlineError as error:
+                notices.append(str(error))
         if self._origin_is_old:
             notices.append(
                 "the origin runs a release that knows only one read token for all machines, which a "
@@ -92,3 +98,13 @@ class OriginTokens:
         except Unauthorized:
             return False
         return True
+
+
+def _standing_token(path: str) -> str:
+    try:
+        if tokens := tokens_in(path):
+            return tokens[0]
+    except OSError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"cannot read {path}: {error.strerror}") from None
+    message = f"{path} holds no token, which is a line of one word of 16 or more characters"
+    raise WeightlineError(Code.BAD_CONFIG, message)

@@ -28,6 +28,7 @@ from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.records.joining import DAY_S
 
 CLUSTER_FORMAT = 1
+_ORIGIN_TOKENS_NOTE = b"# `admin` must also list the token that is in each controller's origin-write.token.\n"
 
 
 class Installation:
@@ -88,7 +89,8 @@ class Installation:
             certify_origin(home, self._origin.url, self._nodes)
             settings["credentials"] = "credentials"
         admin = (*self.tokens.admin, self._origin_tokens["write"])
-        config.save(home / "tokens.toml", msgspec.structs.replace(self.tokens, admin=admin, gate=(), join=()))
+        tokens = msgspec.structs.replace(self.tokens, admin=admin, gate=(), join=())
+        write_secret(home / "tokens.toml", _ORIGIN_TOKENS_NOTE + msgspec.toml.encode(tokens))
         origin = OriginConfig(
             dir=str(dir),
             listen=listen,

@@ -1,5 +1,6 @@
 """The stand-in for object storage: the part of S3 that we use, with bearer tokens and throttled reads."""
 
+import logging
 import os
 import random
 import re
@@ -15,12 +16,13 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, g
 
 from weightline.common.config import OriginConfig
 from weightline.common.rate_limiter import RateLimiter
-from weightline.net.pki.tokens import TokenFile
+from weightline.net.pki.tokens import TokenFile, stamp_of, tokens_in
 from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY, ObjectFiles
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
+from weightline.records.reasons import WeightlineError
 
 FAR_DELAY_S = (0.03, 0.1)
 FAR_SLOW_SHARE = 0.01
@@ -30,6 +32,8 @@ FAR_BYTES_PER_S = 85e6
 _TURN_S = 0.002
 """Readers take turns of this long, so even hundreds of them each hear something every second."""
 _RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
+
+log = logging.getLogger(__name__)
 
 
 class StandIn:
@@ -68,7 +72,10 @@ class StandIn:
         reads, of_metrics = request.command in ("GET", "HEAD"), request.path == "/metrics"
         if reads and not of_metrics and self._is_read_token(token):
             return
-        role = self._tokens.role_of(token)
+        try:
+            role = self._tokens.role_of(token)
+        except WeightlineError as error:
+            raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):
             return
         if role is None and not self._is_read_token(token):
@@ -81,8 +88,7 @@ class StandIn:
         The file is looked at each time, so that adding or withdrawing a token needs no restart.
         """
         try:
-            status = os.stat(self._read_token_file)
-            known = _words_in(self._read_token_file, (status.st_ino, status.st_size, status.st_ctime_ns))
+            known = _read_tokens(self._read_token_file, stamp_of(self._read_token_file))
         except FileNotFoundError:
             return False
         if (credential := credential_in(token, known)) is not None:
@@ -227,8 +233,10 @@ def range_in(header: str, size: int) -> tuple[int, int]:
 
 
 @lru_cache(maxsize=4)
-def _words_in(path: str, stamp: object) -> list[str]:
-    return Path(path).read_text(errors="replace").split()
+def _read_tokens(path: str, stamp: object) -> list[str]:
+    tokens = tokens_in(path)
+    log.info("%s holds %d tokens; comments and lines that are no token are ignored", path, len(tokens))
+    return tokens
 
 
 def _etag(status: os.stat_result) -> str:

@@ -15,7 +15,6 @@ from weightline.controller.api.routes import Role
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
-from weightline.net.pki.tokens import TokenFile
 from weightline.policy.state import Transition, machines_in
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.levels import require_format
@@ -53,7 +52,7 @@ class Api:
         self._unindexed = Gap()
         self._indexed_more = asyncio.Event()
         self.closing = False
-        self._tokens = TokenFile(core.config.tokens_file)
+        self._tokens = core.tokens
         self._loads = 0
         self._replaying = asyncio.Lock()
         self._indexing: asyncio.Task[None] | None = None

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.eventlog import Position
-from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Routes
 from weightline.records.reasons import Code, WeightlineError
 
 TICK_S = 0.25
@@ -59,7 +59,7 @@ async def _follow(api: Api, request: web.Request, response: web.StreamResponse, 
         now = time.monotonic()
         if now > checked_at + TICK_S:
             checked_at = now
-            if api.role_of(request) is None:
+            if not _may_read(api, request):
                 return
         if reached != position:
             position, moved_at = reached, now
@@ -71,6 +71,13 @@ async def _follow(api: Api, request: web.Request, response: web.StreamResponse, 
             await log.wait(TICK_S)
         else:
             await api.pacer.yield_turn()
+
+
+def _may_read(api: Api, request: web.Request) -> bool:
+    try:
+        return api.role_of(request) in ACCEPTED_TOKENS["read"]
+    except WeightlineError:
+        return False
 
 
 def _tick(position: Position) -> bytes:

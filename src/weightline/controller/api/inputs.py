@@ -1,11 +1,13 @@
 """Reads a handler's arguments from a request, or says what is wrong with it."""
 
 import re
+import zlib
 from difflib import get_close_matches
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
 
 from weightline.controller.api.routes import Route
 from weightline.records.base import OpenEnum
@@ -13,7 +15,10 @@ from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 
+B = TypeVar("B", bound=msgspec.Struct)
+
 MAX_KEY_LENGTH = 256
+_EITHER_HEADER = 32 + zlib.MAX_WBITS
 
 
 async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
@@ -25,7 +30,7 @@ async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
     elif request.query:
         raise WeightlineError(Code.BAD_REQUEST, f"{route.method} {route.path} takes no query parameters")
     if "body" in route.takes:
-        arguments["body"] = await _body(request, route.takes["body"])
+        arguments["body"] = await read_body(request, route.takes["body"])
     if "key" in route.takes:
         arguments["key"] = key = request.headers.get("Idempotency-Key") or None
         if key and not (len(key) <= MAX_KEY_LENGTH and key.isprintable()):
@@ -55,17 +60,32 @@ def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
     return query
 
 
-async def _body(request: web.Request, kind: type[msgspec.Struct]) -> Any:
+async def read_body(request: web.Request, kind: type[B], most_bytes: int = MAX_REQUEST_BYTES) -> B:
     try:
-        if (request.content_length or 0) > MAX_REQUEST_BYTES:
-            raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content_length or 0)
-        return msgspec.json.decode(await request.read(), type=kind)
-    except web.HTTPRequestEntityTooLarge:
-        raise WeightlineError(Code.TOO_LARGE, f"the body is over {MAX_REQUEST_BYTES:,} bytes") from None
+        return msgspec.json.decode(await _unpacked(request, most_bytes), type=kind)
     except msgspec.ValidationError as error:
         raise _invalid("body", error, kind) from None
-    except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
+    except (msgspec.DecodeError, UnicodeError, RecursionError, zlib.error, web.RequestPayloadError) as error:
         raise WeightlineError(Code.BAD_REQUEST, f"the body is not valid JSON: {error}") from None
+    except HttpProcessingError:
+        raise WeightlineError(Code.BAD_REQUEST, "the body's chunks are not valid HTTP") from None
+
+
+async def _unpacked(request: web.Request, most_bytes: int) -> bytes | bytearray:
+    def check_size(size: int) -> None:
+        if size > most_bytes:
+            raise WeightlineError(Code.TOO_LARGE, f"the body is over {most_bytes:,} bytes")
+
+    check_size(request.content_length or 0)
+    body = bytearray()
+    async for block in request.content.iter_any():
+        body += block
+        check_size(len(body))
+    if request.headers.get("Content-Encoding", "").lower() not in ("gzip", "deflate"):
+        return body
+    unpacked = zlib.decompressobj(_EITHER_HEADER).decompress(body, most_bytes + 1)
+    check_size(len(unpacked))
+    return unpacked
 
 
 def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struct]) -> WeightlineError:

@@ -5,7 +5,6 @@ from pathlib import Path
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
 from weightline.net.pki.authority import Authority
-from weightline.net.pki.tokens import TokenFile
 from weightline.protocol.enrolment import expiring_join_token
 from weightline.records.joining import JoinToken, JoinTokenBody
 from weightline.records.reasons import Code, WeightlineError
@@ -17,7 +16,7 @@ routes = Routes()
 async def make_join_token(api: Api, body: JoinTokenBody) -> JoinToken:
     """Make a token with which machines can enrol for a time. Nothing is stored, so make as many as needed."""
     config = api.core.config
-    standing = TokenFile(config.tokens_file).standing_join_tokens()
+    standing = api.core.tokens.standing_join_tokens()
     if config.authority is None or not standing:
         raise WeightlineError(
             Code.CONFLICT, f"{config.name} enrols nobody; it needs `authority`, and `join` in tokens.toml"

@@ -5,7 +5,7 @@ import logging
 import socket
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import cache, partial
 from typing import Any
 from urllib.parse import urlsplit
@@ -30,6 +30,7 @@ from weightline.controller.api import (
     waits,
 )
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, RejectionPacer
+from weightline.controller.api.connections import Connection, Strangers
 from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
@@ -64,6 +65,7 @@ OPEN_PATHS = ("/v1/enrolment", "/console", "/readyz")
 """Enrolment checks its own credentials, and the console's static files and /readyz hold no data."""
 
 _UNTIMED = (Lane.LONG, Lane.STREAM)
+_LATE = Reason(Code.CATALOG_UNAVAILABLE, "no answer in time, so the outcome is unknown; retry")
 
 ROUTES = Routes(
     route
@@ -111,35 +113,36 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     front = _Front(api)
     app = front.application(others)
     # A caller that has gone, say because it hedged, must not have its work done late.
-    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.5)
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
-    accept_queue = None
-    try:
+    assert runner.server
+    connect = partial(Connection, runner.server, front.strangers)
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        stack.callback(api.close)
+        stack.callback(asyncio.create_task(front.strangers.run()).cancel)
         if secure:
-            assert runner.server
             accept_queue = AcceptQueue(
                 listening_socket(host, port),
                 Credentials(config.credentials).https_context(),
-                runner.server,
+                connect,
                 HANDSHAKE_WITHIN_S,
                 lambda: 0.0 if core.catalog.loaded else OPENING_PAUSE_S,
                 core.is_starved,
             )
+            stack.callback(accept_queue.close)
             front.waited_s = accept_queue.waited_s
         else:
             for listener in listening_sockets(host, port):
-                await web.SockSite(runner, listener, backlog=BACKLOG).start()
+                site = await asyncio.get_running_loop().create_server(connect, sock=listener, backlog=BACKLOG)
+                stack.callback(site.close)
         yield
-    finally:
-        if accept_queue:
-            accept_queue.close()
-        api.close()
-        await runner.cleanup()
 
 
 class _Front:
     def __init__(self, api: Api) -> None:
         self.waited_s: Callable[[socket.socket], float] = unread_s
+        self.strangers = Strangers()
         self._api = api
         self._places = {lane: ConcurrencyLimiter(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
         self._rejections = RejectionPacer()
@@ -162,6 +165,8 @@ class _Front:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.protocol in self.strangers:
+            self._recognise(request)
         if request.method == "OPTIONS" and cors.is_from_console(self._api.core, request):
             return web.Response(status=204)
         route = self._route_of.get(request.match_info.route)
@@ -174,7 +179,7 @@ class _Front:
         try:
             if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 self._authorise(request, route.role if route else "read")
-            response = await (self._answer(request, waited_s) if route else handler(request))
+            response = await (self._answer(request, waited_s) if route else _in_time(handler, request))
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
                 await self._rejections.pass_through()
@@ -198,6 +203,12 @@ class _Front:
         if route and route.lane is not Lane.STREAM:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
         return response
+
+    def _recognise(self, request: web.Request) -> None:
+        self.strangers.note_call(request.protocol)
+        with suppress(WeightlineError):
+            if self._api.role_of(request):
+                self.strangers.remove(request.protocol)
 
     def _waited_s(self, route: Route, request: web.Request) -> float:
         """How much of its deadline the call has spent before it was read."""
@@ -230,12 +241,20 @@ class _Front:
                         deadline.reschedule(None)
                     reply = await route.handler(self._api, **arguments)
         except TimeoutError:
-            message = "no answer in time, so the outcome is unknown; retry"
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+            raise WeightlineError.of(_LATE) from None
         if isinstance(reply, web.StreamResponse):
             return reply
         headers = {"ETag": f'"{reply.etag}"'} if hasattr(reply, "etag") else None
         return web.Response(body=msgspec.json.encode(reply), headers=headers, content_type="application/json")
+
+
+async def _in_time(handler: Handler, request: web.Request) -> web.StreamResponse:
+    """Answers a call that is not declared, such as enrolment, within the same deadline."""
+    try:
+        async with asyncio.timeout(ANSWER_WITHIN_S):
+            return await handler(request)
+    except TimeoutError:
+        raise WeightlineError.of(_LATE) from None
 
 
 def _caller(request: web.Request) -> Caller:

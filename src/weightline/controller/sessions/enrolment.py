@@ -7,14 +7,17 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from weightline.controller.api.inputs import read_body
 from weightline.controller.core import Core
 from weightline.net.pki.authority import Authority, credential_of, read_signing_request
 from weightline.net.pki.identity import Role
-from weightline.net.pki.tokens import TokenFile
 from weightline.protocol.enrolment import AUTHORITY_PATH, ENROLMENT_PATH, Admission, Application, expiry_of
 from weightline.records.commands import EnrolMachine
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
+
+MAX_APPLICATION_BYTES = 16 * 1024
+"""Anyone may send one. A real one has under 1 kB."""
 
 log = logging.getLogger(__name__)
 
@@ -32,16 +35,13 @@ class _EnrolmentHandler:
     def __init__(self, core: Core, authority: Authority) -> None:
         self._core = core
         self._authority = authority
-        self._tokens = TokenFile(core.config.tokens_file)
+        self._tokens = core.tokens
 
     async def show_authority(self, request: web.Request) -> web.Response:
         return web.Response(body=self._authority.pem, content_type="application/x-pem-file")
 
     async def admit(self, request: web.Request) -> web.Response:
-        try:
-            application = msgspec.json.decode(await request.read(), type=Application)
-        except (msgspec.DecodeError, UnicodeError) as error:
-            raise WeightlineError(Code.BAD_REQUEST, f"not an application to enrol: {error}") from None
+        application = await read_body(request, Application, MAX_APPLICATION_BYTES)
         name, key = read_signing_request(application.signing_request)
         check_name("machine", name)
         if bearer := request.headers.get("Authorization"):

@@ -1,0 +1,89 @@
+"""What a caller costs and leaves behind before it has shown a valid token."""
+
+import gzip
+import json
+import socket
+from unittest.mock import Mock
+from urllib.parse import urlsplit
+
+import pytest
+
+from tests.support.api import Http
+from tests.support.clusters import PATIENCE_S
+from weightline.controller.api import connections
+from weightline.controller.api.connections import Strangers
+
+ENROL = "POST /v1/enrolment HTTP/1.1\r\nHost: x\r\n"
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_up):
+    return shared_up(machines=0, controllers=1)
+
+
+def refusal_of(cluster, request: str) -> tuple[int, str, str]:
+    url = urlsplit(Http(cluster).url)
+    with socket.create_connection((url.hostname, url.port), PATIENCE_S) as connection:
+        connection.sendall(request.encode())
+        head, _, body = connection.recv(65536).partition(b"\r\n\r\n")
+        body = body or connection.recv(65536)
+    return int(head.split()[1]), json.loads(body)["reason"]["code"], body.decode()
+
+
+def test_an_unfinished_enrolment_ends_at_the_deadline(cluster):
+    assert refusal_of(cluster, ENROL + "Content-Length: 10\r\n\r\n{")[:2] == (503, "catalog_unavailable")
+
+
+@pytest.mark.parametrize(
+    ("body", "encoding", "refusal"),
+    [
+        (b" " * 100_000, "identity", (413, "too_large")),
+        (gzip.compress(b" " * 8_000_000), "gzip", (413, "too_large")),
+        (b"not packed at all", "gzip", (400, "bad_request")),
+        (b'{"x":' + b"[" * 5000 + b"]" * 5000 + b"}", "identity", (400, "bad_request")),
+    ],
+    ids=["large", "large once unpacked", "badly packed", "deep"],
+)
+def test_an_application_to_enrol_is_small_and_plain(cluster, body, encoding, refusal):
+    assert (
+        Http(cluster, token="")("POST", "/v1/enrolment", body, Content_Encoding=encoding).refusal == refusal
+    )
+
+
+def test_a_known_caller_may_pack_its_body(cluster):
+    body = gzip.compress(b'{"version": "none:1", "replicas": 1}')
+    assert Http(cluster)("POST", "/v1/starts", body, Content_Encoding="gzip").refusal[1] == "unknown_version"
+
+
+@pytest.mark.parametrize(
+    "header",
+    ["Authorization: Bearer {}\r", "Authorization : Bearer {}", "Authorization: Bearer {}" + "x" * 9000],
+)
+def test_a_header_that_cannot_be_parsed_is_neither_logged_nor_quoted(cluster, header):
+    token = Http(cluster).token
+    *refusal, body = refusal_of(
+        cluster, f"GET /v1/status HTTP/1.1\r\nHost: x\r\n{header.format(token)}\r\n\r\n"
+    )
+    assert refusal == [400, "bad_request"]
+    assert token not in body + (cluster.layout.logs / "c0.log").read_text()
+
+
+def test_connections_without_a_token_share_a_budget_and_may_not_idle():
+    strangers, room = Strangers(), connections.STRANGERS_BYTES // connections.CONNECTION_BYTES
+    transports = [Mock() for _ in range(room + 3)]
+    for number, transport in enumerate(transports):
+        strangers.add(number, transport)
+
+    def hung_up() -> list[int]:
+        return [number for number, transport in enumerate(transports) if transport.abort.called]
+
+    strangers.remove(0)
+    strangers.charge(5, connections.STRANGERS_BYTES)
+    strangers.sweep()
+    assert not hung_up()
+    strangers.sweep()
+    assert hung_up() == [1, 5]
+    for _ in range(connections.STRANGER_IDLE_SWEEPS):
+        strangers.note_call(2)
+        strangers.sweep()
+    assert hung_up() == [1, *range(3, len(transports))]
