@@ -31,6 +31,26 @@ def test_no_acknowledged_write_is_lost_and_the_cluster_ends_whole(size: int) -> 
     assert resumed > SEEDS, "hardly any member was resumed"
 
 
+@pytest.mark.parametrize("size", [3, 5])
+def test_nor_is_one_lost_while_disks_also_fill_and_hang(size: int) -> None:
+    stood_in = 0
+    for seed in range(SEEDS):
+        model = Model(seed, size, bad_disks=True)
+        try:
+            model.run(600, faults=True)
+            model.heal()
+            for node in model.nodes:
+                model.free_space(node)
+            model.run(300, faults=False)
+            before = len(model.acknowledged)
+            model.run(5, faults=False)
+            assert model.is_whole() and len(model.acknowledged) > before, "it did not recover"
+        except AssertionError as error:
+            raise AssertionError(f"seed {seed}: {error}") from error
+        stood_in += model.seen["founded for another"]
+    assert stood_in, "no replica ever founded with the end of a full disk's log"
+
+
 class Stopped:
     """Three stopped supervisors that hear each other at once."""
 
@@ -109,6 +129,32 @@ def test_a_majority_waits_for_the_absent_until_an_operator_accepts_the_loss() ->
     assert cluster.settle() == {
         "c0": Bootstrap(era=2, generation=8, voters_needed=2, term=5, after_loss=True)
     }
+
+
+@pytest.mark.parametrize(
+    ("others", "founder", "entries"),
+    [
+        (LogPosition(1, 4, 9, 4), "c1", ()),
+        (LogPosition(1, 4, 8, 4), "c1", (b"9",)),
+        (LogPosition(1, 4, 6, 4), "c2", ()),
+        (LogPosition(1, 3, 9, 4), "c2", ()),
+    ],
+)
+def test_a_full_disk_is_passed_over_only_by_one_that_can_get_all_its_log(others, founder, entries) -> None:
+    cluster = Stopped(others, others, LogPosition(1, 4, 9, 4))
+    cluster.nodes["c2"].surveyed_unusable(cluster.positions["c2"], (b"8", b"9"))
+    assert cluster.settle() == {founder: Bootstrap(2, 7, 2, term=5, entries=entries)}
+
+
+def test_accepting_the_loss_of_two_disks_does_not_give_up_the_third() -> None:
+    cluster = Stopped(LogPosition(1, 4, 9), EMPTY, EMPTY)
+    cluster.settle()
+    cluster.nodes["c1"].order((), restore=False, now=0.0, wall_s=0.0)
+    assert list(cluster.settle()) == ["c0"]
+    cluster.positions["c0"] = EMPTY
+    cluster.nodes["c0"].stopped()
+    assert cluster.settle() == {}
+    assert cluster.nodes["c1"].lost_disks == ("c0", "c1", "c2")
 
 
 def test_a_majority_of_empty_disks_needs_an_operator() -> None:

@@ -71,10 +71,16 @@ class Node:
     rejoin: Rejoin | None = None
     etcd: Etcd | None = None
     paused: bool = False
+    full: bool = False
+    """Its disk can be read, but no member starts on it."""
+    hung: bool = False
+    """Its supervisor waits for its disk, and goes on gossiping."""
 
 
 class Model:
-    def __init__(self, seed: int, size: int) -> None:
+    def __init__(self, seed: int, size: int, bad_disks: bool = False) -> None:
+        """With `bad_disks`, any disk may also fill or hang, and a learner takes a while to check its copy."""
+        self.bad_disks = bad_disks
         self.rng = Random(seed)
         self.now = 0.0
         self.ids = count(1)
@@ -104,6 +110,8 @@ class Model:
             self.now += TICK_S
             if faults and self.rng.random() < self.fault_rate:
                 self._fault()
+            if faults and self.bad_disks and self.rng.random() < self.fault_rate:
+                self._disk_fault()
             for node in self.unreliable if faults else ():
                 # The worst moment to lose a disk: nobody else has seen its founding yet.
                 if node.etcd and node.etcd.leads and not node.etcd.opened and self.rng.random() < 0.2:
@@ -113,15 +121,22 @@ class Model:
                 if node.rejoin and not node.paused:
                     node.history.append((node.disk and node.disk.as_stored(), node.promised))
                     self._raft(node, faults)
-                    self._supervise(node, node.rejoin)
+                    node.rejoin.update(sidelined=node.hung)
+                    if not node.hung:
+                        self._supervise(node, node.rejoin)
                     self._broadcast(node, node.rejoin, faults)
 
     def heal(self) -> None:
         self.cuts.clear()
         for node in self.nodes:
-            node.paused = False
+            node.paused = node.hung = False
             if node.rejoin is None:
                 self._boot(node)
+
+    def free_space(self, node: Node) -> None:
+        node.full = False
+        if node.rejoin and node.rejoin.own.unusable and not node.etcd:
+            node.rejoin.stopped()
 
     def is_whole(self) -> bool:
         ids = {node.etcd.id for node in self.nodes if node.etcd}
@@ -150,6 +165,16 @@ class Model:
                 self.cuts |= {(node.name, other.name) for other in self.nodes if rng.random() < 0.7}
             case "heal":
                 self.heal()
+
+    def _disk_fault(self) -> None:
+        node = self.rng.choice(self.nodes)
+        match self.rng.choice(["fill", "free", "free", "hang"]):
+            case "fill":
+                node.full = True
+            case "free":
+                self.free_space(node)
+            case "hang":
+                node.hung = True
 
     def _crash(self, node: Node) -> None:
         node.rejoin, node.etcd, node.paused = None, None, False
@@ -237,7 +262,15 @@ class Model:
                 member = (
                     StoppedMember(disk.id, disk.quorum, 0, disk.log[-20:]) if disk and disk.quorum else None
                 )
-                rejoin.surveyed(position, member)
+                if node.full:
+                    rejoin.surveyed_unusable(position, disk.log[-20:] if disk else ())
+                else:
+                    rejoin.surveyed(position, member)
+            case Promise(ballot) if node.full and node in self.unreliable:
+                rejoin.update(ballot=ballot)
+            case Join() | Resume() | Bootstrap() if node.full:
+                rejoin.update(problem="its disk is full")
+                rejoin.stopped()
             case Promise(ballot):
                 node.promised = rejoin.promised
                 rejoin.update(ballot=ballot)
@@ -254,7 +287,8 @@ class Model:
                 assert self.acknowledged <= writes, "a member may vote before it has caught up"
             case Bootstrap():
                 own = EtcdMember(next(self.ids), roster.peer_url(f"{node.name}:1"))
-                log = node.disk.log if action.term and node.disk else ()
+                log = node.disk.log + action.entries if action.term and node.disk else ()
+                self.seen["founded for another"] += bool(action.entries)
                 term = action.term or 1
                 node.etcd = node.disk = Etcd(own.id, (*log, Entry(term, action.era, (own,))), term)
             case Stop():
@@ -263,6 +297,10 @@ class Model:
         self.seen[type(action).__name__] += 1
 
     def _look(self, node: Node, rejoin: Rejoin, etcd: Etcd) -> None:
+        checking = self.bad_disks and node.disk is not etcd and self.rng.random() < 0.7
+        if checking:
+            assert etcd.id not in etcd.voters, "a member votes with a copy that its disk does not name"
+            return None
         node.disk, last = etcd, etcd.log[-1]
         rejoin.update(member_id=etcd.id, era=last.era)
         if etcd.id not in etcd.voters:

@@ -3,21 +3,15 @@
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
-from itertools import chain, groupby
 from typing import Any
 
-import grpc
-from aetcd import rpc
-
 from weightline.etcd import codec, staging
-from weightline.etcd.client import Etcd, UnavailableError, being_cancelled, slices
+from weightline.etcd.client import Etcd, slices
 from weightline.etcd.reads import read_records
+from weightline.etcd.watch import watch
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
-
-_TURN_S = 0.5
-_STUCK_TURNS = 6
 
 
 class Mirror:
@@ -141,7 +135,7 @@ class Mirror:
 async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
     """The revisions after `after`, with their events. A staged commit comes whole, as its last revision."""
     held: list[Any] | None = None
-    async with aclosing(_watch(etcd, after)) as revisions:
+    async with aclosing(watch(etcd, after)) as revisions:
         async for revision, events in revisions:
             if held is not None:
                 held += events
@@ -152,48 +146,3 @@ async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, l
                 held = []
             else:
                 yield revision, events
-
-
-async def _watch(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
-    """Every revision after `after`, in order, with its events. Raises rather than skip one.
-
-    All keys are watched and every revision changes one, so any gap is etcd's mistake.
-    """
-    if etcd.closed:
-        raise UnavailableError("this controller's replica has stopped")
-    start, end = codec.ALL_KEYS
-    stream = etcd.watch.Watch()
-    reading: asyncio.Future[Any] | None = None
-    unfinished: list[Any] = []
-    try:
-        # Without fragments, a watch that is behind gets 1,000 revisions in one reply, however large.
-        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1, fragment=True)
-        await stream.write(rpc.WatchRequest(create_request=create))
-        while True:
-            reading = asyncio.ensure_future(stream.read())
-            # Counted in turns, since a pause of this process says nothing about the watch.
-            turns_behind = 0
-            while not reading.done():
-                if (turns_behind := turns_behind + (etcd.revision > after)) > _STUCK_TURNS:
-                    raise UnavailableError(f"the watch is stuck at revision {after}")
-                await asyncio.wait([reading], timeout=_TURN_S * etcd.stretch)
-            reply = reading.result()
-            if not reply or reply.canceled:
-                raise UnavailableError(f"the watch ended at revision {after}")
-            by_revision = groupby(chain(unfinished, reply.events), key=lambda event: event.kv.mod_revision)
-            groups = [(revision, list(events)) for revision, events in by_revision]
-            unfinished = groups.pop()[1] if reply.fragment else []
-            for revision, events in groups:
-                if revision != after + 1:
-                    raise UnavailableError(f"the watch went from revision {after} to {revision}")
-                after = revision
-                yield revision, events
-                await asyncio.sleep(0)
-    except (grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError):
-        if being_cancelled():
-            raise asyncio.CancelledError from None
-        raise UnavailableError("the watch broke") from None
-    finally:
-        stream.cancel()
-        if reading:
-            reading.cancel()

@@ -79,16 +79,23 @@ def write_of(change: Change) -> tuple[bytes, bytes | None]:
 
 
 def unseal(key: bytes, value: bytes) -> bytes:
-    body = value[:-4]
-    if extend(crc32c(key), body) != int.from_bytes(value[-4:]):
+    if not _is_sealed(key, value):
         raise DamagedError(key)
-    return body
+    return value[:-4]
+
+
+def _is_sealed(key: bytes, value: bytes) -> bool:
+    return bool(extend(crc32c(key), value[:-4]) == int.from_bytes(value[-4:]))
 
 
 def check(key: bytes, value: bytes) -> None:
-    """Passes over keys that someone else has put."""
+    """Passes over keys that someone else has put, but not over one of ours whose tag is damaged."""
     if key in (HEADER_KEY, FENCE_KEY) or key.partition(b"/")[0] in _KINDS_BY_TAG:
         unseal(key, value)
+    elif not _is_sealed(key, value):
+        tags = (HEADER_KEY, FENCE_KEY, *PREFIXES.values())
+        if any(_is_sealed(tag + key[len(tag) :], value) for tag in tags):
+            raise DamagedError(key)
 
 
 def decode(kind: type[Any], key: bytes, value: bytes) -> Any:

@@ -96,6 +96,8 @@ class Invitation(Data):
     member_id: int
     peers: dict[int, str]
     """Every member's peer URL, by id."""
+    checked: bool = False
+    """The leader has checked every value since that run stopped, so the learner need not."""
 
 
 class Lead(Data):
@@ -138,6 +140,16 @@ class ReplicaNews(Data, tag="replica"):
     """The oldest revision that it is reading page by page."""
     problem: str = ""
     """Why it last failed to start or stopped, until it votes again."""
+    checks_copy: bool = False
+    """It checks a copy that it is sent, and can found in place of an unusable disk. 0.5.0 does neither."""
+    got_damage: bool = False
+    """The last copy that it was sent was damaged."""
+    unusable: bool = False
+    """Its log can be read, but no member could run on its disk just now. Known along with `position`."""
+    last_entries: tuple[bytes, ...] = ()
+    """The end of an unusable disk's log, for the replica that founds in its place."""
+    sidelined: bool = False
+    """Its disk hangs or cannot be read. Nobody knows what it holds, so the replica counts as absent."""
 
     @property
     def gist(self) -> "ReplicaNews":

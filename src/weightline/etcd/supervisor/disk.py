@@ -120,6 +120,24 @@ class ReplicaDisk:
         member = StoppedMember(tail.member_id, note.quorum, tail.committed, tail.uncommitted(_TOLD_LOG_BYTES))
         return position, member if tail.committed >= note.since else None
 
+    def last_entries(self) -> tuple[bytes, ...]:
+        tail = wal.read_tail(self.current) if self.current else None
+        return tail.uncommitted(_TOLD_LOG_BYTES) if tail else ()
+
+    def obstacle(self) -> str | None:
+        """Why no member could run here just now, however sound the copy is."""
+        try:
+            spare = sum(path.stat().st_size for path in self.folder.glob("copy-*/member/wal/*.tmp"))
+            if shutil.disk_usage(self.folder).free + spare < _LOG_ROOM // 2:
+                return self.shortage()
+            self._write("probe", 0)
+            (self.folder / "probe").unlink()
+        except OSError as error:
+            return f"it cannot write to {self.folder}: {error.strerror}"
+        files = self.current.rglob("*") if self.current else ()
+        barred = (path for path in files if not os.access(path, os.R_OK | os.W_OK) and path.exists())
+        return next((f"it may not read and write {path}" for path in barred), None)
+
     def note_quorum(self, note: QuorumNote) -> None:
         self._write("quorum", note)
         self._quorum = note

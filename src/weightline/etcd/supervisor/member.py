@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic
+from typing import Any
 
 from aetcd import rpc
 from msgspec.structs import replace
@@ -13,16 +15,17 @@ from msgspec.structs import replace
 from weightline.etcd import codec
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
+from weightline.etcd.history_check import check_history
 from weightline.etcd.supervisor import roster
 from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
-from weightline.etcd.supervisor.resumption import copies_agree
+from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted
 from weightline.etcd.supervisor.roster import EtcdMember
 
 _FLUSH_S = 2.0
-_CHECK_POLL_S = 0.1
-_COMPARE_POLL_S = 0.02
+_POLL_S = 0.02
+_IDLE_POLL_S = 0.1
 _COMPARE_S = 1.0
 """A resumed member waits this long for the others' hashes to match its own, and then checks every value."""
 _REST_S = 0.5
@@ -38,7 +41,14 @@ class MemberSupervisor:
     """Watches one run of an etcd member and, while that leads, changes etcd's membership."""
 
     def __init__(
-        self, etcd: Etcd, rejoin: Rejoin, disk: ReplicaDisk, copy: Path, resumed: bool = False
+        self,
+        etcd: Etcd,
+        rejoin: Rejoin,
+        disk: ReplicaDisk,
+        copy: Path,
+        resumed: bool = False,
+        unchecked: bool = False,
+        on_disk: Callable[..., Awaitable[Any]] = asyncio.to_thread,
     ) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None
@@ -50,20 +60,28 @@ class MemberSupervisor:
         self._invitation: Invitation | None = None
         self._sight: object = None
         self._rest_until = 0.0
-        self._unchecked = resumed
-        """Whether the values still need a check, before which nobody may copy them.
+        self._on_disk = on_disk
+        self._unchecked = resumed or unchecked
+        """Whether the values still need a check. Until then nobody may copy them, nor a learner adopt them.
 
-        A resumed member's copy may have been damaged in the outage.
+        A resumed member's copy may have been damaged in the outage, and a learner's on the leader's disk.
         """
-        self.trusted = not resumed
+        self._resumed = resumed
+        self.trusted = not self._unchecked
         """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
+        self.differs = False
+        """Whether the resumed members' copies are not alike, so that one must found a cluster instead."""
+        self.outvoted = False
         self._compare_until = math.inf
+        self._answered = False
+        self._vouched: dict[str, bool] = {}
+        """The runs that may be invited, and whether every value was checked since each has stopped."""
 
     async def compare_copy(self) -> None:
         """Trusts a resumed member's copy once its hash matches the others', which is quicker than a check."""
         rejoin = self._rejoin
-        while not self.trusted and (ballot := rejoin.own.ballot):
-            await asyncio.sleep(_COMPARE_POLL_S)
+        while self._resumed and (ballot := rejoin.own.ballot):
+            await asyncio.sleep(_IDLE_POLL_S if self.trusted else _POLL_S)
             if self.header and not rejoin.own.copy_hash:
                 with suppress(UnavailableError):
                     try:
@@ -73,17 +91,45 @@ class MemberSupervisor:
                         rejoin.update(copy_hash=(reply.header.revision, reply.hash))
                     finally:
                         self._compare_until = min(self._compare_until, monotonic() + _COMPARE_S)
-            self.trusted |= copies_agree(ballot, rejoin.recent(monotonic()))
+            heard = rejoin.recent(monotonic())
+            if copies_agree(ballot, heard):
+                self.trusted = True
+                return
+            if copies_differ(ballot, heard):
+                self.trusted, self.differs, self.outvoted = False, True, is_outvoted(rejoin.own, heard)
+                return
 
     async def check_copy(self) -> None:
-        """Checks a resumed member's values if it leads, or if the hashes differ. `etcd` notes any damage."""
-        while self._unchecked and not self.etcd.damaged:
-            await asyncio.sleep(_CHECK_POLL_S)
-            if self._rejoin.own.lead or (not self.trusted and monotonic() > self._compare_until):
+        """Checks the copy before it is read, adopted or given out. `etcd` notes any damage."""
+        while not (self.etcd.damaged or self.differs):
+            await asyncio.sleep(_IDLE_POLL_S if self.trusted and self.opened else _POLL_S)
+            waiting = self.stopped_runs() if self._rejoin.own.lead else {}
+            if self._resumed:
+                due = not self.trusted and monotonic() > self._compare_until
+            else:
+                due = not self.trusted and self._answered
+            if due or waiting.keys() - self._vouched.keys():
                 with suppress(UnavailableError, codec.DamagedError):
-                    async for _ in self.etcd.checked_pairs(0):
-                        pass
-                    self._unchecked, self.trusted, self._rest_until = False, True, 0.0
+                    await self._check(waiting)
+
+    async def _check(self, waiting: dict[str, ReplicaNews]) -> None:
+        """A learner can check its values itself, but not the marks of deletions."""
+        whole = self._unchecked or any(news.got_damage or not news.checks_copy for news in waiting.values())
+        if self._rejoin.own.phase == ReplicaPhase.VOTING:
+            await check_history(self.etcd)
+        if whole:
+            async for _ in self.etcd.checked_pairs(0):
+                pass
+            self._unchecked, self.trusted = False, not self.differs
+        self.vouch(waiting, whole)
+
+    def stopped_runs(self) -> dict[str, ReplicaNews]:
+        heard = self._rejoin.recent(monotonic()).values()
+        return {news.run_id: news for news in heard if news.phase == ReplicaPhase.STOPPED}
+
+    def vouch(self, runs: dict[str, ReplicaNews], whole: bool) -> None:
+        """The copy has passed a check that began when these runs had stopped."""
+        self._vouched, self._rest_until = {run: whole or self._vouched.get(run, False) for run in runs}, 0.0
 
     async def note_quorum(self) -> None:
         """Notes on the disk how many votes an election takes, whenever that changes in an open catalog."""
@@ -117,6 +163,9 @@ class MemberSupervisor:
         if rejoin.own.member_id not in (0, own_id):
             # Two invitations crossed, and etcd took an id that another run may have been given.
             raise WrongMemberError
+        self._answered = True
+        if status.isLearner and self._unchecked:
+            return None
         if status.leader != own_id:
             rejoin.update(lead=None)
         sight = (
@@ -131,7 +180,7 @@ class MemberSupervisor:
             raise UnavailableError("it has no header yet")
         header = codec.decode_header(stored)
         if header != self.header:
-            await asyncio.to_thread(self._disk.adopt, self.copy, header)
+            await self._on_disk(self._disk.adopt, self.copy, header)
             self.header = header
             rejoin.learn(header.membership)
             rejoin.update(generation=header.generation, era=header.era)
@@ -151,8 +200,9 @@ class MemberSupervisor:
         """Makes one change, if one is due. Call it right after `look`."""
         if self._rest_until:
             return False
+        vouched = self._vouched
         changed = await self._make_change()
-        if self.opened and not changed:
+        if self.opened and not changed and vouched is self._vouched:
             self._rest_until = monotonic() + _REST_S * self._rejoin.stretch
         return changed
 
@@ -161,7 +211,7 @@ class MemberSupervisor:
         if header is None or rejoin.own.lead is None:
             return False
         heard = rejoin.recent(monotonic())
-        eligible = {n: news for n, news in heard.items() if news.member_id or not self._unchecked}
+        eligible = {n: news for n, news in heard.items() if news.member_id or news.run_id in self._vouched}
         change = roster.next_change(
             rejoin.seats, rejoin.own.membership, header.voters_needed, eligible, self._invitation
         )
@@ -179,7 +229,10 @@ class MemberSupervisor:
             case roster.Invite(run_id, url):
                 request = rpc.MemberAddRequest(peerURLs=[url], isLearner=True)
                 added = await self.etcd.call(cluster.MemberAdd, request)
-                self._invitation = Invitation(run_id, added.member.ID, {s.id: s.url for s in _seats(added)})
+                peers = {seat.id: seat.url for seat in _seats(added)}
+                self._invitation = Invitation(
+                    run_id, added.member.ID, peers, self._vouched.get(run_id, False)
+                )
             case roster.Promote(id):
                 await self.etcd.call(cluster.MemberPromote, rpc.MemberPromoteRequest(ID=id))
             case roster.Remove(id) if id == rejoin.own.member_id:

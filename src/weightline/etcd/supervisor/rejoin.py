@@ -21,7 +21,7 @@ from weightline.etcd.gossip import (
     ReplicaPhase,
     StoppedMember,
 )
-from weightline.etcd.supervisor.resumption import choose_resumers, missing_entries
+from weightline.etcd.supervisor.resumption import choose_founder, choose_resumers, missing_entries
 from weightline.etcd.supervisor.roster import EtcdMember, voters_needed
 from weightline.records.base import Data
 from weightline.records.levels import LEVEL
@@ -60,6 +60,8 @@ class Bootstrap(Data):
     """The Raft term under which this disk's log goes on. None starts from nothing, or from a backup."""
     after_loss: bool = False
     restore: bool = False
+    entries: tuple[bytes, ...] = ()
+    """To append to the log first. They are the end of a fresher one, whose disk is unusable."""
 
 
 class Stop(Data):
@@ -80,7 +82,12 @@ class Rejoin:
     ) -> None:
         self.name = name
         self.own = ReplicaNews(
-            ReplicaPhase.STOPPED, new_run_id(), membership, may_bootstrap=may_bootstrap, level=LEVEL
+            ReplicaPhase.STOPPED,
+            new_run_id(),
+            membership,
+            may_bootstrap=may_bootstrap,
+            level=LEVEL,
+            checks_copy=True,
         )
         self.seats: Sequence[EtcdMember] = ()
         """etcd's membership, as the running member has it."""
@@ -105,6 +112,8 @@ class Rejoin:
         self._led_at = 0.0
         self._listed_at = 0.0
         self._override_until = 0.0
+        self._had_data = False
+        """Whether some disk has held a catalog since this replica's operator accepted a loss."""
 
     def update(self, **fields: Any) -> None:
         self.own = replace(self.own, **fields)
@@ -119,6 +128,10 @@ class Rejoin:
             self.update(membership=membership)
 
     def recent(self, now: float) -> dict[str, ReplicaNews]:
+        """The news of the replicas that take part: this one, and those that are heard and not sidelined."""
+        return {n: news for n, news in self.audible(now).items() if n == self.name or not news.sidelined}
+
+    def audible(self, now: float) -> dict[str, ReplicaNews]:
         names = {member.name for member in self.own.membership.everyone}
         since = now - NEWS_LASTS_S * self.stretch
         others = {name: news for name, (at, news) in self._heard.items() if at > since and name in names}
@@ -141,17 +154,20 @@ class Rejoin:
             ballot=None,
             lead=None,
         )
-        self.update(member=None, copy_hash=(), reading=0, lag_s=0.0)
+        self.update(member=None, copy_hash=(), reading=0, lag_s=0.0, unusable=False, last_entries=())
         self.seats, self._backed_another, self._has_backed = (), False, False
 
     def surveyed(self, position: LogPosition, member: StoppedMember | None = None) -> None:
         self.update(position=position, member=member)
 
+    def surveyed_unusable(self, position: LogPosition, last_entries: tuple[bytes, ...]) -> None:
+        self.update(position=position, member=None, unusable=True, last_entries=last_entries)
+
     def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
         generation = _next_generation(self.known_generation(now), wall_s)
         override = Override(generation, absent, self.name if restore else None)
         self.update(override=override)
-        self._override_until = now + OVERRIDE_LASTS_S
+        self._override_until, self._had_data = now + OVERRIDE_LASTS_S, False
         return override
 
     def step(self, now: float, wall_s: float) -> Action | None:
@@ -257,8 +273,15 @@ class Rejoin:
         }
         if len(positions) < len(heard):
             return None
-        freshest = max(positions, key=lambda name: (positions[name], name))
+        founder, freshest = choose_founder(heard)
         best = positions[freshest]
+        if override and override == self.own.override and not override.restorer:
+            if best == EMPTY and self._had_data:
+                # The last disk has turned out to be damaged too, and the operator has not accepted that.
+                self.update(override=None)
+                self.stopped()
+                return None
+            self._had_data |= best != EMPTY
         controllers = len(self.own.membership.members)
         # Until a new cluster has opened, its empty disks have lost nothing.
         lost = tuple(n for n in heard if positions[n] == EMPTY and not heard[n].may_bootstrap)
@@ -274,7 +297,7 @@ class Rejoin:
             self.update(ballot=Ballot(run_ids, 0, None, resumers))
             return None
 
-        founder = (override and override.restorer) or freshest
+        founder = (override and override.restorer) or founder
         if founder != self.name:
             self._backed_another = True
         elif self._backed_another:
@@ -299,7 +322,8 @@ class Rejoin:
         if override and override.restorer:
             return Bootstrap(ballot.era, generation, needed, None, after_loss=True, restore=True)
         term = None if best == EMPTY else max(best.term, best.latest_term) + 1
-        return Bootstrap(ballot.era, generation, needed, term, after_loss=override is not None)
+        entries = missing_entries(self.own, heard[freshest])
+        return Bootstrap(ballot.era, generation, needed, term, override is not None, entries=entries)
 
 
 def _next_generation(known: int, wall_s: float) -> int:

@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from enum import Enum, auto
 from pathlib import Path
 from time import monotonic, time
 from typing import Literal
@@ -13,14 +14,17 @@ from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
-from weightline.etcd.gossip import EMPTY, LogPosition, ReplicaNews, ReplicaPhase, StoppedMember
+from weightline.etcd.gossip import EMPTY, ReplicaNews, ReplicaPhase
+from weightline.etcd.history_check import check_history
 from weightline.etcd.supervisor import remembered, repair, revocation, wal
 from weightline.etcd.supervisor.binary import mismatch
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
+from weightline.etcd.supervisor.disk_watch import DiskWatch
 from weightline.etcd.supervisor.founding import Restoration, found
 from weightline.etcd.supervisor.member import MemberSupervisor, WrongMemberError
 from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
 from weightline.etcd.supervisor.programs import Programs
+from weightline.etcd.supervisor.progress import CopyProgress
 from weightline.etcd.supervisor.rejoin import (
     NEWS_LASTS_S,
     Action,
@@ -43,9 +47,23 @@ _BUSY_TICK_S = 0.02
 _SILENCE_S = 30.0
 """An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
 _DISTRUST_S = 30.0
+_GIVE_WAY_S = 10.0
+"""After foundings that came to nothing, as when its port is taken, another may found in its place."""
+_REVIEW_S = 2.0
 _ROTATE_S = 2.0
 Start = Join | Resume | Bootstrap
 log = logging.getLogger(__name__)
+
+
+class _Cause(Enum):
+    """What ended a member's run."""
+
+    OTHER = auto()
+    ERROR = auto()
+    """A call to the disk failed, which says nothing about the copy."""
+    EXIT = auto()
+    """etcd failed, perhaps over its copy."""
+    DAMAGE = auto()
 
 
 def allow_bootstrap(config: ControllerConfig) -> None:
@@ -85,6 +103,8 @@ class Replica:
             _bootstrap_marker(config).exists(),
             lambda: secrets.token_hex(8),
         )
+        self._watch = DiskWatch(self.disk, self.rejoin)
+        self._on_disk = self._watch.call
         self.member: MemberSupervisor | None = None
         self.process: EtcdProcess | None = None
         self._programs = Programs(config.etcd_binary)
@@ -96,6 +116,9 @@ class Replica:
         """Starts in a row that came to nothing."""
         self._failed_foundings = 0
         self._distrusted_until = 0.0
+        self._give_way_until = 0.0
+        self._unreadable = False
+        self._review_at = 0.0
         self._content_at = monotonic()
 
     def describe(self) -> ReplicaNews:
@@ -103,7 +126,7 @@ class Replica:
 
     def hear(self, name: str, news: ReplicaNews) -> None:
         now = monotonic()
-        last = self.rejoin.recent(now).get(name)
+        last = self.rejoin.audible(now).get(name)
         if last is None or (news != last and news.gist != last.gist):
             self._wake.set()
         self.rejoin.hear(name, news, now)
@@ -122,6 +145,12 @@ class Replica:
     @property
     def members(self) -> tuple[MemberConfig, ...]:
         return self.rejoin.own.membership.everyone
+
+    @property
+    def quorum(self) -> int:
+        """How many controllers a commit takes. After a loss was accepted, that can be a minority."""
+        everyone = len(self.rejoin.own.membership.members)
+        return min(sum(not seat.learner for seat in self.rejoin.seats) or everyone, everyone) // 2 + 1
 
     @property
     def barred(self) -> tuple[str, ...]:
@@ -174,6 +203,12 @@ class Replica:
                 return (
                     f"a new catalog begins once every controller runs; it is waiting for {', '.join(absent)}"
                 )
+            if sidelined := sorted(self.rejoin.audible(monotonic()).keys() & absent):
+                return (
+                    f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
+                    f"mend the disk of {', '.join(sidelined)} or, only if that cannot be done, stop that "
+                    "controller and ask again"
+                )
             return (
                 f"the catalog is waiting for {', '.join(absent)}, who may hold the only copy of a write; "
                 "bring that back or, only if it is not running anywhere, "
@@ -189,7 +224,7 @@ class Replica:
 
     def notices(self) -> list[str]:
         aged = not self.config.local and self._programs.notice()
-        heard = self.rejoin.recent(monotonic())
+        heard = self.rejoin.audible(monotonic())
         failing = [
             f"the replica of {n} cannot run: {news.problem}" for n, news in heard.items() if news.problem
         ]
@@ -203,7 +238,7 @@ class Replica:
     async def run(self) -> None:
         rejoin = self.rejoin
         try:
-            await asyncio.to_thread(self.disk.open)
+            await self._on_disk(self.disk.open)
             if label := self.disk.label:
                 rejoin.learn(label.membership)
                 rejoin.update(generation=label.generation, era=label.era)
@@ -214,13 +249,14 @@ class Replica:
             while True:
                 match action := self._step():
                     case Survey():
-                        rejoin.surveyed(*await asyncio.to_thread(self._survey))
+                        await self._survey()
                     case Promise(ballot):
-                        await asyncio.to_thread(self.disk.promise, rejoin.promised)
+                        await self._promise()
                         rejoin.update(ballot=ballot)
                     case Join() | Resume() | Bootstrap():
                         await self._run_member(action)
                     case _:
+                        await self._review_disk()
                         await self._pause(_TICK_S)
         finally:
             self.disk.close()
@@ -238,63 +274,155 @@ class Replica:
         self._tell()
         return action
 
-    def _survey(self) -> tuple[LogPosition, StoppedMember | None]:
+    async def _survey(self) -> None:
+        """Only a log that is gone, or a copy that has proved damaged, counts as empty."""
+        rejoin = self.rejoin
         try:
-            position, member = (EMPTY, None) if self._distrusted_until else self.disk.survey()
+            position, member = (
+                (EMPTY, None) if self._distrusted_until else await self._on_disk(self.disk.survey)
+            )
+            obstacle = await self._obstacle()
+            entries = await self._on_disk(self.disk.last_entries) if obstacle and position != EMPTY else ()
         except OSError as error:
-            log.error("cannot read the replica's log, so its disk counts as empty: %s", error)
-            return EMPTY, None
+            self._unreadable = True
+            rejoin.update(sidelined=True, problem=f"it cannot read its log: {error}")
+            return await self._pause(_REVIEW_S)
+        if self._unreadable:
+            self._unreadable = False
+            rejoin.update(sidelined=False, problem="")
+        if obstacle:
+            rejoin.update(problem=obstacle)
+            return rejoin.surveyed_unusable(position, entries)
         binary, written_by = self._programs.newest, self.disk.written_by
-        return position, member if binary and written_by and not mismatch(binary, written_by) else None
+        resumable = binary and written_by and not mismatch(binary, written_by)
+        return rejoin.surveyed(position, member if resumable else None)
+
+    async def _obstacle(self) -> str | None:
+        giving_way = monotonic() < self._give_way_until
+        return await self._watch.obstacle() or (self.rejoin.own.problem if giving_way else None)
+
+    async def _review_disk(self) -> None:
+        """While the catalog is closed, looks again at a disk that could not be read or used."""
+        rejoin = self.rejoin
+        if any(news.lead for news in rejoin.recent(monotonic()).values()):
+            # The others have gone on, so its log is not needed, and it can copy theirs.
+            self._unreadable = False
+            rejoin.update(sidelined=False)
+        elif self._unreadable:
+            await self._survey()
+        elif rejoin.own.unusable and monotonic() > self._review_at:
+            self._review_at = monotonic() + _REVIEW_S
+            if not await self._obstacle():
+                rejoin.update(problem="")
+                rejoin.stopped()
+
+    async def _promise(self) -> None:
+        """One disk whose writes hang makes no promise, as one of the faulty minority."""
+        others = [news for news in self.rejoin.recent(monotonic()).values() if not news.unusable]
+        if not (self._watch.writes_hang and len(others) == len(self.members) - 1 > 1):
+            await self._on_disk(self.disk.promise, self.rejoin.promised)
 
     async def _run_member(self, action: Start) -> None:
-        how = {Join: "as a learner", Resume: "as the member that it was"}.get(type(action), action)
-        log.info("starting the catalog replica: %s", how)
+        how = {Join: "as a learner", Resume: "as the member that it was"}.get(type(action))
+        log.info("starting the catalog replica: %s", how or "as the founder of a cluster")
         self._failures += 1
-        heard, controllers = self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members)
+        rejoin = self.rejoin
+        heard, controllers = rejoin.recent(monotonic()), len(rejoin.own.membership.members)
         binary = await self._programs.choose(self.disk.written_by, heard, controllers)
         try:
             listen = await asyncio.to_thread(listen_urls, self.config)
         except WeightlineError as error:
-            why, blames_disk = str(error), False
+            why, cause = str(error), _Cause.OTHER
         else:
             try:
-                why, blames_disk = await self._start_and_supervise(binary, listen, action)
-            except (OSError, codec.DamagedError) as error:
-                why, blames_disk = str(error), True
+                why, cause = await self._start_and_supervise(binary, listen, action)
+            except OSError as error:
+                why, cause = str(error), _Cause.ERROR
+            except codec.DamagedError as error:
+                why, cause = str(error), _Cause.DAMAGE
         log.warning("the catalog replica stopped: %s", why)
-        shortage = await asyncio.to_thread(self.disk.shortage)
-        if shortage or blames_disk or self._failures > 2:
-            self.rejoin.update(problem=shortage or why)
-        if blames_disk and self.rejoin.own.phase == ReplicaPhase.FOUNDING:
-            self._failed_foundings += 1
+        if rejoin.own.phase == ReplicaPhase.FOUNDING:
+            if cause is _Cause.DAMAGE or (
+                cause is _Cause.EXIT and await self._can_run_afresh(binary, listen)
+            ):
+                self._failed_foundings += 1
+            elif cause is not _Cause.OTHER:
+                self._failed_foundings = 0
+            elif self._failures > 2:
+                self._give_way_until = monotonic() + _GIVE_WAY_S
             if self._failed_foundings >= 2:
                 self._distrusted_until = monotonic() + _DISTRUST_S
-        self.rejoin.stopped()
+        shortage = await self._on_disk(self.disk.shortage)
+        if shortage or cause is not _Cause.OTHER or self._failures > 2:
+            rejoin.update(problem=shortage or why)
+        rejoin.stopped()
         self._tell()
         await asyncio.sleep(min(_TICK_S * (2 ** min(self._failures, 6) - 1), 5.0))
 
+    async def _can_run_afresh(self, binary: Path, listen: tuple[str, str]) -> bool:
+        """Whether etcd works here with an empty copy. If so, it was the replica's own that made it fail."""
+        if await self._watch.obstacle():
+            return False
+        try:
+            async with asyncio.timeout(_SILENCE_S * self.rejoin.stretch):
+                copy = await self._on_disk(self.disk.new_copy)
+                return await self._run_alone(binary, listen, copy, lambda etcd: etcd.flush(1.0)) is None
+        except OSError:
+            return False
+        finally:
+            await self._on_disk(self.disk.tidy)
+
+    async def _run_alone(
+        self, binary: Path, listen: tuple[str, str], copy: Path, work: Callable[[Etcd], Awaitable[object]]
+    ) -> str | None:
+        """Does some work in a cluster that nobody joins. Returns why etcd exited, if it did so first."""
+        quota = self.limits.etcd_quota_bytes
+        process = EtcdProcess(binary, self.config, listen, self.disk, copy, None, quota, 1)
+        etcd = Etcd(self.config)
+        try:
+            while process.exit_status is None:
+                with suppress(UnavailableError):
+                    await work(etcd)
+                    return None
+                await asyncio.sleep(_TICK_S)
+            return f"etcd exited with status {process.exit_status}; see {process.log}"
+        finally:
+            await process.stop()
+            await etcd.close()
+
     async def _start_and_supervise(
         self, binary: Path, listen: tuple[str, str], action: Start
-    ) -> tuple[str, bool]:
-        """Returns why the member stopped, and whether its disk may be the cause."""
+    ) -> tuple[str, _Cause]:
+        """Returns why the member stopped."""
+        if (
+            self.rejoin.own.unusable
+            and not isinstance(action, Join)
+            and (why := await self._watch.obstacle())
+        ):
+            # A founding marks the log as the freshest, after which no other could take its place.
+            return why, _Cause.ERROR
         self._revoked = None
         await self._revoke_barred()
         if not isinstance(action, Join):
             # Founding changes the log's membership, and a resumption that fails must not be tried again.
-            await asyncio.to_thread(self.disk.forbid_resuming)
+            await self._on_disk(self.disk.forbid_resuming)
         old = self.disk.current
+        if old and not isinstance(action, Join) and action.entries:
+            await self._on_disk(lambda: wal.append_entries(_tail_of(old), action.entries))
         reopening = isinstance(action, Bootstrap) and action.term
-        if reopening and old and await asyncio.to_thread(wal.has_unreadable_record, old):
+        if reopening and old and await self._on_disk(wal.has_unreadable_record, old):
             return await self._repair(binary, listen, old, reopening)
-        copy = await asyncio.to_thread(self._prepare_copy, action)
+        copy = await self._on_disk(self._prepare_copy, action)
         invitation = action.invitation if isinstance(action, Join) else None
         etcd = Etcd(self.config)
         resuming, quota = self.members if isinstance(action, Resume) else (), self.limits.etcd_quota_bytes
         process = EtcdProcess(
             binary, self.config, listen, self.disk, copy, invitation, quota, resuming=resuming
         )
-        member = MemberSupervisor(etcd, self.rejoin, self.disk, copy, resumed=bool(resuming))
+        unchecked = invitation is not None and not invitation.checked
+        member = MemberSupervisor(
+            etcd, self.rejoin, self.disk, copy, bool(resuming), unchecked, self._on_disk
+        )
         self.process, self.member = process, member
         chores = [
             asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read)),
@@ -305,7 +433,13 @@ class Replica:
         ]
         try:
             why = await self._supervise(process, member, action if isinstance(action, Bootstrap) else None)
-            return why, (process.exit_status or 0) > 0
+            if etcd.damaged and invitation and copy != self.disk.current:
+                self.rejoin.update(got_damage=True)
+                return self._blame_source(), _Cause.DAMAGE
+            if member.outvoted:
+                self._distrusted_until = monotonic() + _DISTRUST_S
+            exited = _Cause.EXIT if (process.exit_status or 0) > 0 else _Cause.OTHER
+            return why, _Cause.DAMAGE if etcd.damaged else exited
         finally:
             self.member = self.process = None
             self.rejoin.update(lead=None)
@@ -313,41 +447,37 @@ class Replica:
                 chore.cancel()
             await process.stop(politely=being_cancelled())
             await etcd.close()
-            if etcd.damaged:
-                await asyncio.to_thread(self.disk.forbid_resuming)
+            if (etcd.damaged or member.differs) and copy == self.disk.current:
+                await self._on_disk(self.disk.forbid_resuming)
+
+    def _blame_source(self) -> str:
+        sources = [name for name, news in self.rejoin.recent(monotonic()).items() if news.lead]
+        return (
+            "the copy that it was sent is damaged, so it keeps its own; if that lasts, "
+            f"restart {' and '.join(sources) or 'the controller that sent it'}"
+        )
 
     def _prepare_copy(self, action: Start) -> Path:
         if isinstance(action, Resume) and self.disk.current:
-            if action.entries:
-                wal.append_entries(_tail_of(self.disk.current), action.entries)
             return self.disk.current
         if not isinstance(action, Bootstrap) or action.term is None or self.disk.current is None:
             return self.disk.new_copy()
         wal.commit_tail(_tail_of(self.disk.current), action.term)
         return self.disk.current
 
-    async def _repair(self, binary: Path, listen: tuple[str, str], old: Path, term: int) -> tuple[str, bool]:
+    async def _repair(
+        self, binary: Path, listen: tuple[str, str], old: Path, term: int
+    ) -> tuple[str, _Cause]:
         log.warning("the replica's log has a record that etcd cannot read, so it is being repaired")
-        copy = await asyncio.to_thread(self.disk.new_copy)
-        transactions = await asyncio.to_thread(lambda: repair.copy_readably(old, _tail_of(old), copy))
-        await asyncio.to_thread(lambda: wal.commit_tail(_tail_of(copy), term))
-        etcd = Etcd(self.config)
-        process = EtcdProcess(
-            binary, self.config, listen, self.disk, copy, None, self.limits.etcd_quota_bytes, 1
-        )
-        try:
-            while process.exit_status is None:
-                with suppress(UnavailableError):
-                    await repair.redo(etcd, copy, transactions)
-                    break
-                await asyncio.sleep(_TICK_S)
-            else:
-                return f"etcd exited with status {process.exit_status}; see {process.log}", True
-        finally:
-            await process.stop()
-            await etcd.close()
-        await asyncio.to_thread(self.disk.replace_copy, copy)
-        return "its log has been repaired", False
+        copy = await self._on_disk(self.disk.new_copy)
+        transactions = await self._on_disk(lambda: repair.copy_readably(old, _tail_of(old), copy))
+        await self._on_disk(lambda: wal.commit_tail(_tail_of(copy), term))
+        if why := await self._run_alone(
+            binary, listen, copy, lambda etcd: repair.redo(etcd, copy, transactions)
+        ):
+            return why, _Cause.EXIT
+        await self._on_disk(self.disk.replace_copy, copy)
+        return "its log has been repaired", _Cause.OTHER
 
     async def _supervise(
         self, process: EtcdProcess, member: MemberSupervisor, founding: Bootstrap | None
@@ -361,23 +491,30 @@ class Replica:
             facts = await asyncio.to_thread(lasting.recall, self.config)
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
-        rotate_at, restarted = 0.0, False
+        rotate_at, restarted, progress = 0.0, False, CopyProgress(member.copy)
         while process.exit_status is None:
             began, changed = monotonic(), False
             try:
                 if founding:
+                    waiting = member.stopped_runs()
+                    await check_history(member.etcd)
                     await found(member.etcd, self.rejoin, founding, restoration, facts)
+                    member.vouch(waiting, whole=True)
                     founding = None
                 await member.look()
                 silent_s = 0.0
                 changed = await member.lead()
             except UnavailableError:
                 learning = process.is_joining and not member.etcd.revision
-                if learning and not restarted and await asyncio.to_thread(has_taken_snapshot, member.copy):
+                if learning and not restarted and await self._on_disk(has_taken_snapshot, member.copy):
                     # etcd serves only once it has applied the entry that announces it. The snapshot usually
                     # swallows that entry, and etcd would send another only after 6 s.
                     restarted = True
                     await process.restart()
+                if learning and await self._on_disk(progress.is_stalled, process.pid, silent_s):
+                    self.rejoin.update(problem=self._stall_problem)
+                    if member.stopped_runs():
+                        return "it made no progress, and gave its turn to another"
             except WrongMemberError:
                 return "etcd took another member's id"
             if member.opened:
@@ -385,29 +522,36 @@ class Replica:
                 patience_s = _SILENCE_S
             if member.etcd.damaged:
                 return "its copy is damaged"
+            if member.differs:
+                return "the copies of the resumed members differ"
             if silent_s > patience_s:
                 return f"etcd has not answered for {patience_s:g} s"
             if isinstance(action := self._step(), Stop):
                 return action.why
             if began > rotate_at:
                 rotate_at = began + _ROTATE_S
-                await asyncio.to_thread(process.rotate_log)
+                await self._on_disk(process.rotate_log)
             if not changed:
                 await self._revoke_barred()
                 await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
             silent_s += min((monotonic() - began) / self.rejoin.stretch, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
 
+    @property
+    def _stall_problem(self) -> str:
+        address = self.config.member.etcd_peer
+        return f"its copy of the catalog makes no progress; check that the other controllers reach {address}"
+
     async def _revoke_barred(self) -> None:
         serials = set(filter(None, self.rejoin.own.membership.barred.values()))
         if serials != self._revoked:
             content = revocation.revocation_list(Credentials(self.config.etcd_credentials), serials)
-            await asyncio.to_thread(write_secret, self.disk.revoked, content)
+            await self._on_disk(write_secret, self.disk.revoked, content)
             self._revoked = serials
 
     async def _note_success(self) -> None:
         self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
-        self.rejoin.update(problem="")
+        self.rejoin.update(problem="", got_damage=False)
         if self.rejoin.own.may_bootstrap:
             self.rejoin.update(may_bootstrap=False)
             try:

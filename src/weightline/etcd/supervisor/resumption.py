@@ -39,17 +39,54 @@ def choose_resumers(heard: Mapping[str, ReplicaNews], controllers: int, promised
     return tuple(chosen) if positions[chosen[-1]].index >= max(committed, told_from) else ()
 
 
+def choose_founder(heard: Mapping[str, ReplicaNews]) -> tuple[str, str]:
+    """The replica that founds a new cluster, and the one whose log it must have in full before it does.
+
+    They differ only if the freshest disk is unusable, and another can get all that it lacks from the news.
+    """
+    positions = {name: news.position for name, news in heard.items() if news.position}
+    ranked = sorted(positions, key=lambda name: (positions[name], name), reverse=True)
+    freshest, best = ranked[0], positions[ranked[0]]
+    able = (
+        name
+        for name in ranked
+        if heard[name].checks_copy
+        and not heard[name].unusable
+        and _reach(positions[name])[:2] == _reach(best)[:2]
+        and positions[name].index >= best.index - len(heard[freshest].last_entries)
+    )
+    return next(able, freshest) if heard[freshest].unusable else freshest, freshest
+
+
 def missing_entries(own: ReplicaNews, freshest: ReplicaNews) -> tuple[bytes, ...]:
     """What a chosen member lacks of the first one's log. Both end in one term, so it only lacks the end."""
-    assert own.position and freshest.position and freshest.member
-    entries = freshest.member.last_entries
+    assert own.position and freshest.position
+    entries = freshest.member.last_entries if freshest.member else freshest.last_entries
     return entries[len(entries) - (freshest.position.index - own.position.index) :]
 
 
 def copies_agree(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> bool:
     """Whether the resumed members hold the same keys and values. Then the outage damaged none of them."""
-    hashes = [news.copy_hash for news in heard.values() if news.ballot == ballot and news.copy_hash]
+    hashes = _hashes(ballot, heard)
     return len(hashes) == len(ballot.resumers) > 1 and len(set(hashes)) == 1
+
+
+def copies_differ(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> bool:
+    """Whether all the resumed members have a hash, and two of those differ at one revision."""
+    hashes = _hashes(ballot, heard)
+    revisions = {each[0] for each in hashes}
+    return len(hashes) == len(ballot.resumers) and len(set(hashes)) > len(revisions)
+
+
+def is_outvoted(own: ReplicaNews, heard: Mapping[str, ReplicaNews]) -> bool:
+    """Whether several other resumed members agree on a hash for its revision, and none agrees with it."""
+    hashes = _hashes(own.ballot, heard) if own.ballot else []
+    others = [each for each in hashes if each[:1] == own.copy_hash[:1] and each != own.copy_hash]
+    return hashes.count(own.copy_hash) == 1 and len(others) > len(set(others))
+
+
+def _hashes(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> list[tuple[int, ...]]:
+    return [news.copy_hash for news in heard.values() if news.ballot == ballot and news.copy_hash]
 
 
 def _reach(position: LogPosition) -> tuple[int, int, int]:

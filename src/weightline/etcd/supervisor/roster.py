@@ -87,8 +87,10 @@ def next_change(
 
 
 def _run_ids(heard: Mapping[str, ReplicaNews]) -> dict[str, str]:
-    """The stopped replicas' run ids. Their order is random, so one that keeps failing starves nobody."""
+    """The stopped replicas' run ids: those that have failed come last, and otherwise the order is random."""
     stopped = sorted(
-        (news.run_id, name) for name, news in heard.items() if news.phase == ReplicaPhase.STOPPED
+        (bool(news.problem), news.run_id, name)
+        for name, news in heard.items()
+        if news.phase == ReplicaPhase.STOPPED
     )
-    return {name: run_id for run_id, name in stopped}
+    return {name: run_id for _, run_id, name in stopped}

@@ -28,7 +28,7 @@ class Limits:
     """How long a watch may be cut off before its revision is compacted."""
     every_s: float = 10.0
     scrub_s: float = 3600.0
-    """The leader's file is copied to every replica that returns, so damage must not lie unnoticed."""
+    """Damage is mended from the other replicas, so it must be found before they are damaged too."""
     turn_s: float = 120.0
     """Members take turns to defragment, since one that does so answers nothing."""
 
@@ -58,11 +58,12 @@ async def keep_up(
     scrubbed_at = monotonic()
     while True:
         await asyncio.sleep(limits.every_s)
-        with suppress(UnavailableError, DamagedError):
-            if monotonic() - scrubbed_at > limits.scrub_s:
-                scrubbed_at = monotonic()
+        if monotonic() - scrubbed_at > limits.scrub_s:
+            with suppress(UnavailableError, DamagedError):
                 async for _ in etcd.checked_pairs(0):
                     pass
+                scrubbed_at = monotonic()
+        with suppress(UnavailableError):
             status = await etcd.status()
             FILE_SHARE.set(status.dbSizeInUse / limits.quota_bytes)
             own_id, now = status.header.member_id, monotonic()

@@ -123,7 +123,11 @@ def copy_log(tail: Tail, folder: Path, keep: Callable[[int, memoryview], bool]) 
 
 
 def _segments(data_dir: Path) -> list[Path]:
-    return sorted((data_dir / "member" / "wal").glob("*.wal"))
+    # A glob would take a folder that cannot be read for an empty one.
+    try:
+        return sorted(path for path in (data_dir / "member" / "wal").iterdir() if path.suffix == ".wal")
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 def _frame(kind: int, crc: int, data: bytes) -> bytes:
