@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.catalog import Replicas, note, running_replicas, until
+from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import codec
 from weightline.etcd.gossip import ReplicaPhase
 from weightline.etcd.supervisor import disk_watch, progress, wal
@@ -22,20 +22,6 @@ from weightline.records.starts import Request
 
 MARK = b"t\n\x10demand/withdrawn"
 """The end of a deletion's revision, and the key that it deletes."""
-
-
-def database(replicas: Replicas, name: str) -> Path:
-    (path,) = (replicas.folder / name).glob("catalog/copy-*/member/snap/db")
-    return path
-
-
-def rot(path: Path, text: bytes) -> None:
-    content, at = path.read_bytes(), -1
-    assert text in content
-    with open(path, "r+b") as file:
-        while (at := content.find(text, at + 1)) >= 0:
-            file.seek(at + len(text) - 1)
-            file.write(bytes([text[-1] ^ 1]))
 
 
 async def write_and_delete(replicas: Replicas) -> None:

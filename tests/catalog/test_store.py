@@ -8,7 +8,7 @@ import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
-from tests.support.catalog import Replicas, note, retried, running_replicas, until
+from tests.support.catalog import Replicas, database, note, retried, rot, running_replicas, until
 from weightline.catalog.mirror import watch_revisions
 from weightline.etcd import codec
 from weightline.etcd.client import UnavailableError
@@ -104,11 +104,17 @@ async def test_a_watch_that_skips_or_goes_back_is_abandoned(revisions: tuple[int
 
 async def test_a_replica_that_reads_a_damaged_value_gets_a_new_copy(replicas: Replicas) -> None:
     catalog = replicas.catalogs["c1"]
-    etcd, old_id = catalog.connection(), catalog.replica.describe().member_id
-    await etcd.call(etcd.kv.Put, rpc.PutRequest(key=codec.key_of(Request, "r"), value=b"garbage"), 30)
+    old_id, saved = catalog.replica.describe().member_id, Request("r", "precious", ())
+    await replicas.write(saved)
+    await until(lambda: b"precious" in database(replicas, "c1").read_bytes())
+    # etcd goes on answering from memory until its next write to the file.
+    await replicas.write(note("flushed"))
+    await until(lambda: b"flushed" in database(replicas, "c1").read_bytes())
+    rot(database(replicas, "c1"), b"precious")
     with pytest.raises(WeightlineError, match="damaged"):
         await catalog.read(Request, ["r"])
     await until(lambda: catalog.replica.describe().member_id not in (0, old_id))
+    assert await retried(lambda: catalog.read(Request, ["r"])) == {"r": saved}
 
 
 async def test_a_newer_format_is_refused(tmp_path: Path) -> None:

@@ -197,3 +197,17 @@ async def running_replicas(
         yield replicas
     finally:
         await replicas.kill(*replicas.catalogs)
+
+
+def database(replicas: Replicas, name: str) -> Path:
+    (path,) = (replicas.folder / name).glob("catalog/copy-*/member/snap/db")
+    return path
+
+
+def rot(path: Path, text: bytes) -> None:
+    content, at = path.read_bytes(), -1
+    assert text in content
+    with open(path, "r+b") as file:
+        while (at := content.find(text, at + 1)) >= 0:
+            file.seek(at + len(text) - 1)
+            file.write(bytes([text[-1] ^ 1]))
