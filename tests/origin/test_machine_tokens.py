@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -51,7 +52,8 @@ async def test_a_revocation_ends_one_machines_token(origin, tokens):
     assert await may_read(origin.url, other)
 
 
-async def test_an_origin_of_an_older_release_is_still_read_until_it_is_upgraded(origin, tokens, monkeypatch):
+async def test_an_origin_of_an_older_release_is_still_read_until_it_is_upgraded(origin, monkeypatch):
+    tokens = OriginTokens(origin.access, origin.writer().bucket)
     with monkeypatch.context() as older:
         older.setattr("weightline.origin.server.credential_in", lambda *_: None)
         assert await may_read(origin.url, await tokens.token_for("c1"))
@@ -60,7 +62,24 @@ async def test_an_origin_of_an_older_release_is_still_read_until_it_is_upgraded(
     assert not tokens.notices()
 
 
-async def test_a_standing_token_that_no_older_origin_took_is_never_handed_out(origin, tokens, monkeypatch):
+async def test_an_older_origin_is_recognised_before_any_agent_renews(origin, monkeypatch):
+    monkeypatch.setattr("weightline.origin.server.credential_in", lambda *_: None)
+    tokens = OriginTokens(origin.access, origin.writer().bucket)
+    running = asyncio.create_task(tokens.run())
+    try:
+        async with asyncio.timeout(30):
+            while not tokens.notices():
+                await asyncio.sleep(0.01)
+    finally:
+        running.cancel()
+    with monkeypatch.context() as outage:
+        outage.setattr(tokens, "_is_accepted", Mock(side_effect=TimeoutError))
+        token = await tokens.token_for("c1")
+    assert await may_read(origin.url, token)
+
+
+async def test_a_standing_token_that_no_older_origin_took_is_never_handed_out(origin, monkeypatch):
+    tokens = OriginTokens(origin.access, origin.writer().bucket)
     with monkeypatch.context() as older:
         older.setattr("weightline.origin.server.credential_in", lambda *_: None)
         await tokens.token_for("c1")

@@ -16,6 +16,7 @@ from weightline.etcd.gossip import Membership, Override
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.supervisor import absence
 from weightline.etcd.supervisor.founding import Restoration
+from weightline.etcd.supervisor.roster import peer_url
 from weightline.records.reasons import Code, WeightlineError
 
 MAX_CONTROLLERS = 7
@@ -53,6 +54,11 @@ async def restore(
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
     _check_absent(catalog, without, await _knock(catalog, without), answered)
+    if older := [
+        name for name, news in replica.rejoin.recent(monotonic()).items() if news.level < info.format
+    ]:
+        message = f"the backup has format {info.format}; first upgrade {', '.join(sorted(older))}"
+        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
     if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
         raise WeightlineError(
             Code.CONFLICT,
@@ -136,9 +142,14 @@ async def end_recovery(catalog: Catalog, generation: int) -> None:
 
 async def replace_controller(catalog: Catalog, old: str, new: MemberConfig) -> None:
     """`old` keeps its vote until `new` has started and caught up. Safe to repeat."""
-    await _change_header(
-        catalog, lambda h: replace(h, membership=_replaced(h.membership, old, h.serials.get(old, ""), new))
-    )
+
+    def replaced(header: codec.Header) -> codec.Header:
+        membership = _replaced(header.membership, old, header.serials.get(old, ""), new)
+        if membership != header.membership:
+            _check_majority_stays(catalog, header.membership, membership, old)
+        return replace(header, membership=membership)
+
+    await _change_header(catalog, replaced)
 
 
 async def add_controller(catalog: Catalog, new: MemberConfig) -> None:
@@ -183,12 +194,27 @@ def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> M
     _check_unused(before, new, leaver)
     # At the same address the old one cannot run again, and its seat passes on as after a lost disk.
     leaving = before.leaving + ((leaver,) if leaver.etcd_peer != new.etcd_peer else ())
-    if len(leaving) > max(1, len(before.members) // 2):
-        raise WeightlineError(
-            Code.CONFLICT, f"{before.leaving[0].name} is still being replaced; start its successor first"
-        )
     members = tuple(new if member == leaver else member for member in before.members)
     return Membership(before.version + 1, members, leaving, before.replaced | {old: serial})
+
+
+def _check_majority_stays(catalog: Catalog, before: Membership, after: Membership, old: str) -> None:
+    """A successor that never got a vote has none to hand on, so it can always be replaced in turn."""
+    voting = {name for name, state in catalog.replica.states().items() if state == "voting"}
+    seated = {seat.url for seat in catalog.replica.rejoin.seats if not seat.learner}
+    leavers = [
+        each.name for each in after.leaving if each.name in voting or peer_url(each.etcd_peer) in seated
+    ]
+    if old in leavers and len(leavers) > max(1, len(before.members) // 2):
+        raise WeightlineError(
+            Code.CONFLICT, f"{leavers[0]} is still being replaced; start or replace its successor first"
+        )
+    if old in voting and old in after.barred and 2 * (len(voting) - 1) <= len(before.members):
+        raise WeightlineError(
+            Code.CONFLICT,
+            f"at the same address {old} would lose its vote at once, and no majority would be left; "
+            "bring the others back first, or choose another address",
+        )
 
 
 def _check_unused(before: Membership, new: MemberConfig, leaver: MemberConfig | None) -> None:

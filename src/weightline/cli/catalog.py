@@ -12,8 +12,12 @@ from weightline.cli.output import print_json, print_table, printable
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from weightline.client.catalog import CatalogClient
-    from weightline.records.replicas import NewGeneration
+    from weightline.common.config import MemberConfig
+    from weightline.install.addresses import Site
+    from weightline.records.replicas import NewGeneration, ReplicaView
 
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")
 
@@ -39,9 +43,11 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
 @catalog.command
 def backup(file: Path, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Save the whole catalog to FILE, while the cluster goes on working."""
-    file = file.expanduser()
-    if file.is_dir() or not file.parent.is_dir():
-        raise WeightlineError(Code.BAD_REQUEST, f"cannot write {file}; name a file in a folder that exists")
+    from weightline.etcd.backup import backup_target
+
+    if file == Path("-"):
+        raise WeightlineError(Code.BAD_REQUEST, "a backup is checked on disk, so name a file instead of `-`")
+    file = backup_target(file.expanduser())
     info = _connect(cluster).back_up(file)
     size = file.stat().st_size
     if json:
@@ -152,17 +158,52 @@ def _introduce(
     old: str | None, host: str, dir: Path, name: str | None, cluster: str | None, json: bool
 ) -> None:
     """Makes a new controller's folder, and tells the catalog to expect it, in place of `old` if given."""
-    from msgspec.structs import asdict
-
     from weightline.install.addresses import CONTROLLER_PORT, Site
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import FILES_TO_COPY, add_replacement, members_of, update_cluster_file
-    from weightline.records.names import check_name
-    from weightline.records.replicas import ReplacementBody
+    from weightline.install.replacement import FILES_TO_COPY, members_of, update_cluster_file
 
     dir, site = dir.expanduser(), Site.parse("HOST", host, CONTROLLER_PORT)
     client = _connect(cluster or str(dir))
     replicas = client.catalog().replicas
+    members = members_of(replica for replica in replicas if not replica.leaving)
+    # An earlier run may have been cut short after the catalog had taken the change.
+    awaited = {
+        replica.name for replica in replicas if replica.state == "down" and (dir / replica.name).is_dir()
+    }
+    new = next(
+        (each for each in members if each.name in awaited and each == member_at(name or each.name, site)),
+        None,
+    )
+    if new is None or old in [member.name for member in members]:
+        new, members = _expect(client, replicas, old, site, dir, name)
+    home = dir / new.name
+    update_cluster_file(dir, members)
+    if json:
+        return print_json({"name": new.name, "host": site.host, "folder": str(home)})
+    print(f"Move {home} to {site.host}, and copy {FILES_TO_COPY} into it from a running controller.")
+    print("Run there: weightline controller --dir FOLDER")
+    if old:
+        print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
+    print(f"Give clients the updated {dir / 'cluster.json'}.")
+    return None
+
+
+def _expect(
+    client: "CatalogClient",
+    replicas: "Sequence[ReplicaView]",
+    old: str | None,
+    site: "Site",
+    dir: Path,
+    name: str | None,
+) -> "tuple[MemberConfig, list[MemberConfig]]":
+    """Returns the new controller, and all of them afterwards."""
+    from msgspec.structs import asdict
+
+    from weightline.install.initialise import member_at
+    from weightline.install.replacement import add_replacement, members_of
+    from weightline.records.names import check_name
+    from weightline.records.replicas import ReplacementBody
+
     taken = [replica.name for replica in replicas] + [entry.name for entry in dir.iterdir()]
     numbers = [int(found[1]) for each in taken if (found := re.fullmatch(r"c(\d+)", each))]
     new = member_at(name or f"c{max(numbers, default=-1) + 1}", site)
@@ -186,16 +227,9 @@ def _introduce(
         # If the outcome is unknown, the cluster may be waiting for this folder's owner.
         if error.reason.code is not Code.CATALOG_UNAVAILABLE:
             shutil.rmtree(home)
-        raise
-    update_cluster_file(dir, members)
-    if json:
-        return print_json({"name": new.name, "host": site.host, "folder": str(home)})
-    print(f"Move {home} to {site.host}, and copy {FILES_TO_COPY} into it from a running controller.")
-    print("Run there: weightline controller --dir FOLDER")
-    if old:
-        print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
-    print(f"Give clients the updated {dir / 'cluster.json'}.")
-    return None
+            raise
+        raise WeightlineError(error.reason.code, f"{error}; run this command again") from None
+    return new, members
 
 
 def _connect(cluster: str | None) -> "CatalogClient":

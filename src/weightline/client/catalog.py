@@ -17,7 +17,7 @@ import msgspec
 from weightline.client.calls import LONG_CALL_S, Client, _segment
 from weightline.client.controllers import Call
 from weightline.common.files import sync
-from weightline.etcd.backup import BackupInfo, check_backup, check_replaceable
+from weightline.etcd.backup import BackupInfo, backup_target, check_backup
 from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
 
@@ -50,8 +50,8 @@ class CatalogClient(Client):
             return list(filter(None, pool.map(ask, replicas)))
 
     def back_up(self, path: Path) -> BackupInfo:
-        """The file appears only once it is whole, checked and on disk."""
-        check_replaceable(path)
+        """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
+        path = backup_target(path)
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
             answer = self._controllers.ask(Call("GET", "/v1/catalog/backup", None, self._headers, 30.0, True))
             try:
@@ -65,6 +65,7 @@ class CatalogClient(Client):
             draft.flush()
             os.fsync(draft.fileno())
             info = check_backup(Path(draft.name))
+            backup_target(path)
             os.link(draft.name, finished := f"{draft.name}.whole")
             os.replace(finished, path)
         sync(path.parent)
@@ -76,26 +77,16 @@ class CatalogClient(Client):
         check_backup(path)
         probe = {"probed": "true", "answered": ",".join(self._answering(without))}
         query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe)
-        headers = self._headers | {"Content-Type": "application/octet-stream"}
-        # A second controller would refuse it, and advise discarding the generation that the first one began.
-        advice = "see with `weightline catalog status` whether a new generation has begun"
-        call = Call(
-            "POST",
-            f"/v1/catalog/restore?{query}",
-            path.read_bytes(),
-            headers,
-            LONG_CALL_S,
-            instead_of_retrying=advice,
-        )
-        self.catalog()  # Finds a controller that answers, since this call must not go to two.
-        return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
+        return self._begin_generation(f"restore?{query}", path.read_bytes(), "application/octet-stream")
 
     def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
         body = views.AcceptLossBody(tuple(without), True, self._answering(without))
-        return self._call_one("/v1/catalog/accept-loss", body)
+        return self._begin_generation("accept-loss", msgspec.json.encode(body), "application/json")
 
     def recover_versions(self) -> views.NewGeneration:
-        return self._call_one("/v1/catalog/recover-versions", None)
+        self.catalog()
+        path = "/v1/catalog/recover-versions"
+        return self.call("POST", path, views.NewGeneration, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
         return self.call("PUT", f"/v1/catalog/replicas/{_segment(old)}", views.CatalogView, new)
@@ -117,6 +108,10 @@ class CatalogClient(Client):
         with ThreadPoolExecutor() as pool:
             return tuple(replica.name for replica in compress(named, pool.map(answers, named)))
 
-    def _call_one(self, path: str, body: object) -> views.NewGeneration:
-        self.catalog()
-        return self.call("POST", path, views.NewGeneration, body, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
+    def _begin_generation(self, how: str, body: bytes, content_type: str) -> views.NewGeneration:
+        """Goes to one controller only. A second would begin another, or advise discarding the first one's."""
+        advice = "see with `weightline catalog status` whether a new generation has begun"
+        headers = self._headers | {"Content-Type": content_type}
+        call = Call("POST", f"/v1/catalog/{how}", body, headers, LONG_CALL_S, instead_of_retrying=advice)
+        self.catalog()  # Finds a controller that answers.
+        return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)

@@ -68,8 +68,13 @@ class OriginTokens:
 
     async def run(self) -> None:
         while self._access and self._access.token_file:
+            if self._origin_is_old is None:
+                # Ahead of need, since the origin may be away when an agent renews its token.
+                with suppress(WeightlineError):
+                    await self._shared_look(_standing_token(self._access.token_file))
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._changed.wait(), RETRY_S if self._problem else COMPARE_EVERY_S)
+                is_due = self._problem or self._origin_is_old is None
+                await asyncio.wait_for(self._changed.wait(), RETRY_S if is_due else COMPARE_EVERY_S)
             self._changed.clear()
             try:
                 await self._tell_origin()

@@ -112,11 +112,13 @@ class Recovery:
             await catalog.barrier()
             generation = catalog.generation
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
+            anywhere = await self._facts_of_every_cluster()
+            retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
                     name = manifest.version
                     command = commands.SaveVersion(
-                        manifest, gpus, 0, purged or name in facts.purged, retired=name in facts.retired
+                        manifest, gpus, 0, purged or name in were_purged, retired=name in retired
                     )
                     await self._submitter.submit(command)
             await self._repeat(facts)
@@ -126,6 +128,13 @@ class Recovery:
             self._problem = str(error)
             raise
         self._problem = ""
+
+    async def _facts_of_every_cluster(self) -> Lasting:
+        """A version at the origin may have been retired by a cluster that is lost, or under an earlier id."""
+        facts = Lasting()
+        for key in await self._origin.bucket.sizes(_FOLDER):
+            facts = facts.merged(msgspec.structs.replace(await self._download(key), cluster=""))
+        return facts
 
     async def _repeat_own_facts(self) -> None:
         """Restores the facts that this controller has on its disk.

@@ -3,6 +3,8 @@
 The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
 """
 
+import os
+import stat
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -43,14 +45,28 @@ async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIt
     yield _frame(b"") + hasher.update(_frame(b"")).digest()
 
 
-def check_replaceable(path: Path) -> None:
-    """Refuses to overwrite a file that is not a backup."""
-    with suppress(FileNotFoundError), open(path, "rb") as file:
-        if file.read(len(_TITLE)) not in (_TITLE, b""):
-            raise WeightlineError(Code.BAD_REQUEST, f"{path} exists and is not a backup; name another file")
+def backup_target(path: Path) -> Path:
+    """The file that a backup to `path` replaces, after any links. Refuses one that is not a backup."""
+    target = Path(os.path.realpath(path))
+    with suppress(FileNotFoundError):
+        _check_is_file(path)
+        # A link under /proc may lead to a file that has no name any more.
+        with open(path, "rb") as file:
+            if file.read(len(_TITLE)) not in (_TITLE, b"") or not target.exists():
+                message = f"{path} exists and is not a backup; name another file"
+                raise WeightlineError(Code.BAD_REQUEST, message)
+    if not target.parent.is_dir():
+        raise WeightlineError(Code.BAD_REQUEST, f"cannot write {target}; name a file in a folder that exists")
+    return target
+
+
+def _check_is_file(path: Path) -> None:
+    if not stat.S_ISREG(path.stat().st_mode):
+        raise WeightlineError(Code.BAD_REQUEST, f"{path} is a folder, a pipe or a device; name a plain file")
 
 
 def check_backup(path: Path) -> BackupInfo:
+    _check_is_file(path)
     with open(path, "rb") as file:
         if file.read(len(_TITLE)) != _TITLE:
             raise WeightlineError(Code.BAD_REQUEST, "this is not a file made by `weightline catalog backup`")

@@ -15,10 +15,24 @@ _TIMEOUT_S = 300
 
 def unpack(package: str, series: str, folder: Path) -> None:
     """Takes the newest release of that series in SUITES, from the mirror that this host uses. Blocks."""
-    mirrors = _run("apt-get", "indextargets", "--no-release-info", "--format", "$(REPO_URI)").split()
-    mirror = next((each for each in mirrors if each.endswith("/debian/")), None)
-    if mirror is None or not KEYRING.exists():
-        raise OSError("this host does not use Debian's packages")
+    failures = []
+    for mirror in _mirrors() if KEYRING.exists() else ():
+        try:
+            return _unpack_from(mirror, package, series, folder)
+        except OSError as error:
+            failures.append(error)
+    raise failures[0] if failures else OSError("this host does not use Debian's packages")
+
+
+def _mirrors() -> list[str]:
+    """The host's sources that may be Debian's archive, likeliest first. Only the signature tells for sure."""
+    form = "$(REPO_URI) $(RELEASE) $(COMPONENT)"
+    lines = _run("apt-get", "indextargets", "--no-release-info", "--format", form).splitlines()
+    uris = [line.split()[0] for line in lines if line.endswith(" main") and "-security " not in line]
+    return sorted(dict.fromkeys(uris), key=lambda uri: "debian" not in uri)
+
+
+def _unpack_from(mirror: str, package: str, series: str, folder: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         state = Path(scratch)
         (state / "lists" / "partial").mkdir(parents=True)

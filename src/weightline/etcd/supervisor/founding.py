@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 from pathlib import Path
-from time import time
+from time import monotonic, time
 from typing import Any
 
 from aetcd import rpc
@@ -49,8 +49,10 @@ async def found(
     elif founding.term is not None:
         raise codec.DamagedError(codec.HEADER_KEY)
     else:
-        cluster = (restoration and lasting.cluster) or new_cluster_id()
-        header = codec.Header(CATALOG_FORMAT, 0, rejoin.own.membership, 0, cluster=cluster)
+        cluster = (founding.after_loss and lasting.cluster) or new_cluster_id()
+        # In the middle of an upgrade, the older controllers must be able to open it too.
+        level = min(news.level for news in rejoin.recent(monotonic()).values())
+        header = codec.Header(min(CATALOG_FORMAT, level), 0, rejoin.own.membership, 0, cluster=cluster)
     if restoration:
         header = replace(header, serials=restoration.serials)
         await _write(etcd, (pair for pairs in read_backup(restoration.backup) for pair in pairs))

@@ -19,7 +19,7 @@ from pathlib import Path
 # A well stream carries a heartbeat every 1.7 s, so it is not probed. A silent one fails after 6 s.
 IDLE_S, INTERVAL_S, PROBES = 2, 1, 4
 _LOOK_EVERY_S = 1.0
-_PIDFD_GETFD = 438
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 _libc = ctypes.CDLL(None, use_errno=True)
 log = logging.getLogger(__name__)
 
@@ -55,15 +55,21 @@ def _sockets(pid: int) -> dict[str, int]:
     return found
 
 
+def _system_call(*arguments: int) -> int:
+    """Python has no `pidfd_getfd`, and conda's builds have no `pidfd_open` either."""
+    result: int = _libc.syscall(*map(ctypes.c_long, arguments))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
 def _is_set(pid: int, descriptor: int) -> bool:
     """Whether the socket needs no other look. Go sets its own times late, so ours are checked once more."""
     try:
         with ExitStack() as stack:
-            process = os.pidfd_open(pid)
+            process = _system_call(_PIDFD_OPEN, pid, 0)
             stack.callback(os.close, process)
-            copy = _libc.syscall(*map(ctypes.c_long, (_PIDFD_GETFD, process, descriptor, 0)))
-            if copy < 0:
-                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+            copy = _system_call(_PIDFD_GETFD, process, descriptor, 0)
             stack.callback(os.close, copy)
             line = socket.socket(fileno=copy)
             stack.callback(line.detach)

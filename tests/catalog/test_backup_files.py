@@ -1,0 +1,29 @@
+"""Which file a backup may replace."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.conftest import Up
+from tests.support.clusters import weightline, weightline_json
+from weightline.etcd.backup import check_backup
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+def test_a_pipe_is_refused_and_stays(cluster, tmp_path: Path, command: str) -> None:
+    os.mkfifo(pipe := tmp_path / "pipe")
+    assert "name a plain file" in weightline("catalog", command, pipe, cluster=cluster).stderr
+    assert pipe.is_fifo()
+
+
+def test_a_link_stays_and_leads_to_the_newest_backup(cluster, tmp_path: Path) -> None:
+    (link := tmp_path / "latest").symlink_to(target := tmp_path / "elsewhere")
+    for _ in ("while it leads nowhere", "over an older backup"):
+        revision = weightline_json("catalog", "backup", link, cluster=cluster)["revision"]
+        assert link.is_symlink() and check_backup(target).revision == revision
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_up: Up):
+    return shared_up(machines=0, controllers=1)

@@ -1,0 +1,92 @@
+"""The operator's commands can be repeated, corrected, and used at an awkward time."""
+
+import json
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+from time import monotonic
+
+import pytest
+from msgspec.structs import replace
+
+from tests.catalog.test_commands import CONTROLLERS, lose_every_disk
+from tests.catalog.test_operations import back_up
+from tests.conftest import Up
+from tests.support.catalog import Replicas, note, retried, until
+from tests.support.clusters import eventually, publish, weightline_json
+from tests.support.real_cluster import real_cluster
+from weightline.catalog import operations
+from weightline.etcd import backup
+from weightline.records.reasons import WeightlineError
+
+
+def test_accepting_the_loss_of_every_disk_keeps_the_lasting_facts(up: Up, tmp_path: Path) -> None:
+    cluster = up(machines=1)
+    publish(cluster, "m:1", warm=0)
+    weightline_json("catalog", "backup", tmp_path / "backup", cluster=cluster)
+    for words in (("retire", "m:1"), ("declare-dead", "m0"), ("forget", "m0")):
+        weightline_json(*words, cluster=cluster)
+
+    def lists() -> list[Path]:
+        return [path for path in cluster.layout.root.rglob("lasting.json") if '"m0"' in path.read_text()]
+
+    eventually(lambda: len(lists()) == len(CONTROLLERS))
+    lose_every_disk(cluster)
+    generation = weightline_json("catalog", "accept-loss", *CONTROLLERS, cluster=cluster)["generation"]
+    with cluster.client() as client:
+        assert [each.retired for each in client.versions()] == [True]
+    assert len(lists()) == len(CONTROLLERS)
+    weightline_json("catalog", "restore", tmp_path / "backup", "--discard", generation, cluster=cluster)
+
+
+async def test_a_restore_in_an_upgrade_keeps_the_format_that_all_can_read(replicas: Replicas) -> None:
+    async def pages() -> AsyncIterator[backup.Pairs]:
+        for pairs in backup.read_backup(newer):
+            yield pairs
+
+    await replicas.write(note("w"))
+    newer, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    blocks = backup.write_backup(replace(backup.check_backup(newer), format=1), pages())
+    (older := newer.with_name("older")).write_bytes(b"".join([block async for block in blocks]))
+    replicas.catalogs["c2"].replica.rejoin.update(level=1)
+    await until(lambda: catalog.replica.rejoin.recent(monotonic())["c2"].level == 1)
+    with pytest.raises(WeightlineError, match="first upgrade c2"):
+        await operations.restore(catalog, newer, catalog.generation, ())
+    await operations.restore(catalog, older, catalog.generation, ())
+    assert catalog.format == 1
+
+
+async def test_a_successor_that_never_started_can_be_replaced(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill("c1")
+    await replicas.notes("c0")
+    catalog, mistyped, good = replicas.catalogs["c0"], replicas.new_member("n0"), replicas.new_member("n1")
+    await retried(lambda: operations.replace_controller(catalog, "c1", mistyped))
+    with pytest.raises(WeightlineError, match="c1 is still being replaced"):
+        await retried(lambda: operations.replace_controller(catalog, "c2", good))
+    await retried(lambda: operations.replace_controller(catalog, "n0", good))
+    replicas.configure("n1", catalog.replica.describe().membership.members)
+    replicas.start("n1")
+    await until(lambda: catalog.replica.states() == dict.fromkeys(("c0", "n1", "c2"), "voting"))
+    assert await replicas.notes("n1") == {"w"}
+
+
+async def test_a_replacement_at_the_same_address_does_not_close_the_catalog(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    await replicas.kill("c1")
+    catalog = replicas.catalogs["c0"]
+    await until(lambda: catalog.replica.states()["c1"] == "down")
+    await replicas.notes("c0")
+    same = replace(replicas.configs["c2"].member, name="n0")
+    with pytest.raises(WeightlineError, match="no majority would be left"):
+        await retried(lambda: operations.replace_controller(catalog, "c2", same))
+
+
+def test_a_replacement_that_was_cut_short_is_finished_by_repeating_it() -> None:
+    with real_cluster(controllers=1) as real:
+        file, words = real.setup / "cluster.json", ("catalog", "replace", "c0", real.host("c1"), "--json")
+        before = shutil.copy(file, real.root / "before.json")
+        first = real.run(*words, "--dir", real.setup)
+        shutil.copy(before, file)
+        assert real.run(*words, "--dir", real.setup) == first
+        assert json.loads(file.read_text())["api"] == [f"https://{real.host('c1')}:7401"]
