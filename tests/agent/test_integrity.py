@@ -18,14 +18,14 @@ MODEL = manifest_of("m:1", a=300 * MB, b=300 * MB)
 OTHER = manifest_of("m:2", a=300 * MB, c=500 * MB)
 
 
-def test_a_copy_with_no_proof_is_read_once_for_each_start_and_concurrent_starts_share_the_read():
+def test_a_copy_with_no_proof_is_read_for_each_pin_and_launch_and_concurrent_starts_share_a_read():
     scene = Scene()
     scene.cache(MODEL, MODEL)
-    assert scene.agent.hashed == ["a", "b"] * 2
+    assert scene.agent.hashed == ["a", "b"] * 4
     starts = [scene.queue(MODEL) for _ in range(3)]
     assert (scene.report.resident, scene.report.work[0].phase) == ((), Phase.VERIFYING)
     scene.settle()
-    assert scene.agent.hashed == ["a", "b"] * 3 and {scene.phase(start) for start in starts} == {Phase.PINNED}
+    assert scene.agent.hashed == ["a", "b"] * 5 and {scene.phase(start) for start in starts} == {Phase.PINNED}
 
 
 def test_neither_a_fetch_nor_the_agents_own_linking_causes_a_read():

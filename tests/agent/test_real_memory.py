@@ -120,11 +120,18 @@ def machine(up, tmp_path, monkeypatch):
 
 def test_a_resident_copy_is_not_read_but_rot_is_found_as_soon_as_its_pages_have_left(machine):
     machine.run_and_stop()
-    machine.run_and_stop()
+    machine.run_and_stop("checksum")
     assert machine.metric("reread_bytes_total") < 0.5 * SIZES["weights"]
     machine.rot()
     page_out(machine.mapper().pid, "weights")
     drop_cache(machine.copy / "weights")
+    machine.run("checksum")
+    assert machine.metric("damaged_files_total") == 1
+
+
+def test_rot_beneath_sound_pages_is_found_for_a_server_that_does_not_check_what_it_reads(machine):
+    machine.run_and_stop()
+    machine.rot()
     machine.run()
     assert machine.metric("damaged_files_total") == 1
 

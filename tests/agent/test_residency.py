@@ -66,11 +66,11 @@ class Subject:
         lease.abandon()
         return bool(adopted)
 
-    def check(self, reading: Pass | None = None) -> tuple[bool, int]:
+    def check(self, reading: Pass | None = None, mappable: bool = True) -> tuple[bool, int]:
         """Whether it passed, and how many bytes were read."""
         order = Inspect(1, {}, {PATH: self.entry}, {PATH: 1})
         found = _inspect(self.disk, order, reading or Pass(RateLimiter(None)), {PATH: self.mapped})
-        assert not found.unmappable
+        assert not (found.unmappable and mappable)
         return PATH in found.sound, found.read_bytes
 
 
@@ -251,7 +251,7 @@ def test_rot_during_a_fetch_is_found_on_a_file_system_whose_reads_are_not_counte
         os.utime(subject.path, ns=(before.st_atime_ns, before.st_mtime_ns))  # FUSE caches the stamps.
         os.posix_fadvise(lease.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         subject.adopt(lease)
-        assert not subject.check()[0]
+        assert not subject.check(mappable=False)[0]
 
 
 @pytest.mark.parametrize("limit_mb", [400, 110, 100, 90, 75])
@@ -280,3 +280,24 @@ def test_under_memory_pressure_every_page_that_went_bad_is_in_a_block_that_is_re
         assert subject.mapped.refresh() and not any(subject.mapped.proven.known[block] for block in bad)
         assert bad or limit_mb > 100
         assert not (bad and subject.check()[0])
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs to mount a file system")
+def test_a_write_beneath_an_overlay_is_found(tmp_path):
+    layers = {name: tmp_path / name for name in ("lowerdir", "upperdir", "workdir")}
+    for folder in (*layers.values(), merged := tmp_path / "merged"):
+        folder.mkdir()
+    options = ",".join(f"{name}={folder}" for name, folder in layers.items())
+    if subprocess.run(["mount", "-t", "overlay", "overlay", "-o", options, merged]).returncode:
+        pytest.skip("an overlay cannot be mounted here")
+    try:
+        subject = Subject(merged)
+        assert subject.check(mappable=False)[0]
+        before = os.stat(beneath := layers["upperdir"] / PATH)
+        with open(beneath, "r+b") as file:
+            file.write(b"wrong")
+        os.utime(beneath, ns=(before.st_atime_ns, before.st_mtime_ns))
+        assert not subject.check(mappable=False)[0]
+        subject.residency.close()
+    finally:
+        subprocess.run(["umount", "--lazy", merged], check=True)

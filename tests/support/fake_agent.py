@@ -23,7 +23,12 @@ CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
 LAUNCH_FOLLOWS_S = 1.0
 """The most time between the end of a check and the launch that relies on it."""
-LOADINGS = {None: events.Loading.EARLY, "pin": events.Loading.CACHED, "direct": events.Loading.DIRECT}
+LOADINGS = {
+    None: events.Loading.EARLY,
+    "engine": events.Loading.EARLY,
+    "pin": events.Loading.CACHED,
+    "direct": events.Loading.DIRECT,
+}
 
 Chore = Callable[[], object]
 
@@ -71,6 +76,8 @@ class FakeAgent:
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     rotten: set[File] = field(default_factory=set)
     """Files that are wrong on the disk, beneath pages that are right."""
+    slow_preparations: list[events.LaunchPrepared] | None = None
+    """If it is a list, the answers gather there for the test to give."""
     disk_is_slow: bool = False
     fetch_error: Reason | None = None
     disk_fails: Callable[[], bool] = lambda: False
@@ -105,10 +112,10 @@ class FakeAgent:
         self._squeezed: set[File] = set()
         """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
-        self.tell(events.RuntimesLoaded(LOADINGS))
+        self.tell(events.RuntimesLoaded(LOADINGS, self_checking=frozenset({None})))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted()))
         alive = self.servers.values()
-        adopted = tuple(events.Adoption(server.start, None, READY_TIMEOUT_S) for server in alive)
+        adopted = tuple(events.Adoption(s.start, None, READY_TIMEOUT_S, has_served=s.ready) for s in alive)
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
         for start_id in [start_id for start_id, server in self.servers.items() if server.ready]:
             self.tell(events.ServerReady(start_id))
@@ -134,6 +141,9 @@ class FakeAgent:
                     assert self.pins.setdefault(action.start.name, action.start) is action.start, (
                         "two records"
                     )
+                case actions.PrepareLaunch():
+                    prepared = events.LaunchPrepared(action.start.name)
+                    (launched if self.slow_preparations is None else self.slow_preparations).append(prepared)
                 case actions.DiscardServer():
                     self.pins.pop(action.start_id, None)
                 case actions.Launch():
@@ -272,7 +282,7 @@ class FakeAgent:
             oldest = min(self._disk_hashed_at[file] for file in files.values())
             assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on a disk that was not checked"
         for version in start.spec.versions:
-            early = version == start.spec.version and start.spec.runtime is None
+            early = version == start.spec.version and LOADINGS[start.spec.runtime] is events.Loading.EARLY
             assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)

@@ -24,11 +24,12 @@ T = TypeVar("T")
 
 
 class Launcher:
-    """It stops a server on fatal trouble, as the state machine does."""
+    """It launches a prepared start, and stops a server on fatal trouble, as the state machine does."""
 
     def __init__(self, home: Path, tasks: asyncio.TaskGroup, **settings: Any) -> None:
         self.root = home / "store"
         self.events: list[events.Event] = []
+        self._starts: dict[str, Start] = {}
         (self.root / layout.LOGS).mkdir(parents=True, exist_ok=True)
         table = {
             "name": "m0",
@@ -68,7 +69,8 @@ class Launcher:
         self.add_copy(version)
         wanted = StartSpec(version, len(gpus), runtime, **spec)
         start = Start(name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment)
-        self.servers.launch(start, convert({"version": version, "files": [], "format": 1}, Manifest), False)
+        self._starts[name] = start
+        self.servers.prepare_launch(start)
         return name
 
     async def run(self, runtime: str, *arguments: Any, **options: Any) -> str:
@@ -79,6 +81,8 @@ class Launcher:
         return start
 
     async def stop(self, start: str) -> None:
+        while not self.seen(start, events.LaunchPrepared) and start in self._starts:
+            await asyncio.sleep(0)
         self.servers.stop(start)
         await self.next(start, events.ServerExited)
 
@@ -102,6 +106,12 @@ class Launcher:
 
     def _hear(self, event: events.Event) -> None:
         self.events.append(event)
+        if isinstance(event, events.LaunchPrepared) and event.failure:
+            self.servers.discard(event.start_id)
+            self.events.append(events.ServerExited(event.start_id, event.failure))
+        elif isinstance(event, events.LaunchPrepared):
+            start = self._starts[event.start_id]
+            self.servers.launch(start, Manifest(1, start.spec.version, ()), False)
         if getattr(event, "fatal", False):
             self.servers.stop(event.start_id)
 

@@ -112,8 +112,11 @@ def is_on_tmpfs(descriptor: int) -> bool:
     return _file_system(descriptor) == _TMPFS
 
 
-def counts_reads(descriptor: int) -> bool:
-    """Whether `blocks_read` is known to count this file's reads. With FUSE, another process makes them."""
+def is_local(descriptor: int) -> bool:
+    """Whether a lease is known to see every writer of this file, and `blocks_read` every read.
+
+    Under an overlay the file has a second inode, and with FUSE another process makes the reads.
+    """
     return _file_system(descriptor) in (_TMPFS, _EXT4, _XFS, _BTRFS)
 
 

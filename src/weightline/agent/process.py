@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from weightline.agent import kernel, metrics
 from weightline.agent.host import default_memory_bytes, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
-from weightline.agent.launcher.runtimes import RuntimesWatcher
+from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
@@ -185,6 +185,8 @@ class Agent:
                 self._servers.prepare(start.name, soon=bool(self._state.store.listed(start.spec.version)))
             case actions.RecordPin():
                 self._servers.record_pin(action.start)
+            case actions.PrepareLaunch():
+                self._servers.prepare_launch(action.start)
             case actions.DiscardServer():
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
@@ -280,11 +282,8 @@ class Agent:
     def _announce_runtimes(self) -> None:
         runtimes = self._watcher.runtimes
         names = {None: self._config.default_runtime or ""} | {name: name for name in runtimes}
-        self._emit(
-            events.RuntimesLoaded(
-                {k: runtimes[name].loading for k, name in names.items() if name in runtimes}
-            )
-        )
+        loadings = {key: runtimes[name].loading for key, name in names.items() if name in runtimes}
+        self._emit(events.RuntimesLoaded(loadings, frozenset(key for key in names if names[key] == CHECKSUM)))
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))

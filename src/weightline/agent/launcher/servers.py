@@ -5,6 +5,7 @@ import logging
 import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec import json
@@ -15,7 +16,7 @@ from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
-from weightline.agent.launcher.runtimes import RuntimesWatcher
+from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
 from weightline.common.config import AgentConfig
@@ -33,6 +34,16 @@ MAX_SPARE_KEEPERS = 8
 CACHE = "cache"
 """The further version of this name fills `{cache_dir}`."""
 _STRAYS_WAIT_S = 3.0
+
+
+@dataclass
+class _Preparation:
+    """What a launch needs that may take time to get."""
+
+    task: asyncio.Task[None] = field(init=False)
+    held: ExitStack = field(default_factory=ExitStack)
+    listen: str = ""
+    cache: str | None = None
 
 
 class Servers:
@@ -57,7 +68,7 @@ class Servers:
         self._host = ports.ServerNetwork(config.host, may_be_translated=config.listen_peer is not None)
         self._caches = Caches(builder.caches, config.cache_bytes)
         self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
-        self._launching: dict[str, asyncio.Task[None]] = {}
+        self._preparations: dict[str, _Preparation] = {}
         self._supervisors: dict[str, Supervisor] = {}
         self._devices: dict[str, tuple[str, ...]] = {}
         """The GPUs of every start that has a process."""
@@ -94,7 +105,9 @@ class Servers:
                 self._hold_cache(launched.cache_dir, held)
             self._supervise(keeper, launched, held)
             trouble = self._supervisors[launched.start.name].trouble
-            adopted.append(events.Adoption(launched.start, *self._facts(launched), trouble))
+            adopted.append(
+                events.Adoption(launched.start, *self._facts(launched), trouble, keeper.notes.has_served)
+            )
         pins = tuple(start for start, _ in self._pins_before)
         self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
 
@@ -110,20 +123,35 @@ class Servers:
             keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
             keeper.record(json.encode(start))
 
+    def prepare_launch(self, start: Start) -> None:
+        preparation = self._preparations[start.name] = _Preparation()
+        preparation.task = self._tasks.create_task(self._prepare_launch(start, preparation))
+
     def discard(self, start_id: str) -> None:
+        if preparation := self._preparations.pop(start_id, None):
+            preparation.task.cancel()
+            preparation.held.close()
         self._void_earlier_pin(start_id)
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
     def launch(self, start: Start, manifest: Manifest, is_staged: bool) -> None:
-        """`is_staged` says that the main version's write-back has not ended."""
-        self._launching[start.name] = self._tasks.create_task(self._launch(start, manifest, is_staged))
+        """Launches a prepared start at once, since its copies have only just been checked.
+
+        `is_staged` says that the main version's write-back has not ended.
+        """
+        try:
+            launched = self._launch(start, manifest, is_staged, self._preparations.pop(start.name))
+        except (WeightlineError, OSError) as error:
+            self.discard(start.name)
+            if self.logs.knows(start.name):
+                self._tasks.create_task(self.logs.retire(start.name))
+            self._emit(events.ServerExited(start.name, _cannot_launch(error)))
+        else:
+            self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
 
     def stop(self, start_id: str) -> None:
-        if launching := self._launching.pop(start_id, None):
-            launching.cancel()
-            self._fail(start_id, Reason(Code.SERVER_EXITED, "it was stopped before its launch"))
-        elif supervisor := self._supervisors.get(start_id):
+        if supervisor := self._supervisors.get(start_id):
             supervisor.stop()
 
     def _inherit(self, keeper: Keeper) -> None:
@@ -168,44 +196,58 @@ class Servers:
         keeper.release(None)
         self._tasks.create_task(keeper.close())
 
-    async def _launch(self, start: Start, manifest: Manifest, is_staged: bool) -> None:
+    def _runtime_of(self, start: Start) -> tuple[str, Runtime]:
         name = start.spec.runtime or self._config.default_runtime or ""
-        copies = {version: f"{self._root}/{layout.copy_path(version)}" for version in start.spec.versions}
+        if (runtime := self._watcher.runtimes.get(name)) is None:
+            raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
+        return name, runtime
+
+    def _copies_of(self, start: Start) -> dict[str, str]:
+        return {version: f"{self._root}/{layout.copy_path(version)}" for version in start.spec.versions}
+
+    async def _prepare_launch(self, start: Start, preparation: _Preparation) -> None:
+        failure = None
         try:
-            with ExitStack() as held:
-                if (runtime := self._watcher.runtimes.get(name)) is None:
-                    raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
-                listen = (await self._host.addresses()).listen if "host" in runtime.placeholders else ""
-                cache = None
-                if "cache_dir" in runtime.placeholders:
-                    self._hold_cache(cache := self._caches.folder(name, start.spec.version), held)
-                    contents = copies.get(start.spec.with_versions.get(CACHE, ""))
-                    await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
-                staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if is_staged else None
-                if staged and runtime.loading is not events.Loading.EARLY:
-                    raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
-                busy = {device for devices in self._devices.values() for device in devices}
-                self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
-                if port := runtime.uses_port and ports.Port.choose():
-                    held.callback(port.release)
-                log_bytes = self.logs.admit(start.name)
-                logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
-                number = port.number if port else None
-                given = Allotment(copies, devices, listen, number, cache, *logs, staged)
-                launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-                keeper = self._take_spare(start.name) or NewKeeper(self._root)
-                self._spares[start.name] = keeper
-                self._void_earlier_pin(start.name)
-                keeper.release(launch_spec)
-                del self._spares[start.name], self._launching[start.name]
-                self._supervise(keeper, launched, held.pop_all())
+            name, runtime = self._runtime_of(start)
+            if "host" in runtime.placeholders:
+                preparation.listen = (await self._host.addresses()).listen
+            if "cache_dir" in runtime.placeholders:
+                cache = preparation.cache = self._caches.folder(name, start.spec.version)
+                self._hold_cache(cache, preparation.held)
+                contents = self._copies_of(start).get(start.spec.with_versions.get(CACHE, ""))
+                await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
         except (WeightlineError, OSError) as error:
-            del self._launching[start.name]
-            why = error.reason if isinstance(error, WeightlineError) else Reason(Code.SERVER_EXITED, "")
-            self._fail(start.name, Reason(why.code, f"cannot launch the server: {error}", why.cause))
-        else:
-            log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
-            self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
+            failure = _cannot_launch(error)
+        self._emit(events.LaunchPrepared(start.name, failure))
+
+    def _launch(self, start: Start, manifest: Manifest, is_staged: bool, prepared: _Preparation) -> Launched:
+        with prepared.held as held:
+            name, runtime = self._runtime_of(start)
+            staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if is_staged else None
+            lacking = {
+                key for key, has in (("host", prepared.listen), ("cache_dir", prepared.cache)) if not has
+            }
+            if lacking & runtime.placeholders or (staged and runtime.loading is not events.Loading.EARLY):
+                raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
+            busy = {device for devices in self._devices.values() for device in devices}
+            self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
+            if port := runtime.uses_port and ports.Port.choose():
+                held.callback(port.release)
+            log_bytes = self.logs.admit(start.name)
+            logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
+            number = port.number if port else None
+            given = Allotment(
+                self._copies_of(start), devices, prepared.listen, number, prepared.cache, *logs, staged
+            )
+            launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
+            keeper = self._take_spare(start.name) or NewKeeper(self._root)
+            self._spares[start.name] = keeper
+            self._void_earlier_pin(start.name)
+            keeper.release(launch_spec)
+            del self._spares[start.name]
+            self._supervise(keeper, launched, held.pop_all())
+        log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
+        return launched
 
     async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
         if self._caches.root.is_relative_to(self._root):
@@ -222,18 +264,11 @@ class Servers:
             raise WeightlineError.of(slow) from None
         finally:
             timer.cancel()
-        self._emit(events.ServerTrouble(start_id, None))
 
     async def _review_caches(self, trim: bool) -> None:
         if trim:
             await self._caches.trim()
         self._emit(events.CachesFound(await in_thread("cache", self._caches.filled)))
-
-    def _fail(self, start_id: str, reason: Reason) -> None:
-        self.discard(start_id)
-        if self.logs.knows(start_id):
-            self._tasks.create_task(self.logs.retire(start_id))
-        self._emit(events.ServerExited(start_id, reason))
 
     def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
         self._devices[start_id] = devices
@@ -271,3 +306,8 @@ class Servers:
         """The fields that `ServerLaunched` and `Adoption` share."""
         endpoint = ports.endpoint(self._config.host, launched.port) if launched.port else None
         return endpoint, launched.ready_timeout_s, launched.runtime_digest, launched.cache_dir
+
+
+def _cannot_launch(error: WeightlineError | OSError) -> Reason:
+    why = error.reason if isinstance(error, WeightlineError) else Reason(Code.SERVER_EXITED, "")
+    return Reason(why.code, f"cannot launch the server: {error}", why.cause)

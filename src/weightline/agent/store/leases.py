@@ -79,7 +79,7 @@ class Lease:
                 moved = thread in self._readers or thread == threading.get_native_id()
             if moved:
                 return True
-        return self._read_disk or not kernel.counts_reads(self._descriptor)
+        return self._read_disk or not kernel.is_local(self._descriptor)
 
     def stop_writing(self) -> bool:
         """Reopens the file read-only, under the same number. Returns whether this is still its only user.

@@ -6,6 +6,7 @@ agent's, and so that a busy agent keeps no writer waiting. It ends with the agen
 
 import _socket
 import _thread
+import errno
 import marshal
 import os
 import resource
@@ -43,6 +44,8 @@ class _MappedFile:
         self.closed.acquire()
         self.uncache = False
         self._descriptor, self._lease = descriptor, lease
+        if not kernel.is_local(descriptor):
+            raise OSError(errno.EOPNOTSUPP, "a lease proves nothing on this file system")
         if lease == kernel.READ_LEASE:
             kernel.take_lease(descriptor, lease)
         self.status = os.fstat(descriptor)

@@ -227,6 +227,7 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
         if order.from_disk:
             _uncover(disk, usable)
             usable = {}
+            locks.close()
         opened = _open({disk.path(path): file for path, file in usable.items()})
         after = {}
         try:
@@ -280,5 +281,5 @@ def _uncover(disk: Disk, mapped: Mapping[str, MappedFile]) -> None:
     """Without direct reads the disk is reached by dropping the cache, which spares pages that are mapped."""
     for path, mapping in mapped.items():
         with suppress(OSError), files.open_file(disk.path(path)) as file:
-            if not kernel.bypass_cache(file.fileno()):
+            if not (kernel.is_on_tmpfs(file.fileno()) or kernel.bypass_cache(file.fileno())):
                 mapping.drop()

@@ -200,6 +200,15 @@ class RecordPin(Data):
     start: Start
 
 
+class PrepareLaunch(Data):
+    """Does all that a launch may have to wait for, so that nothing comes between the last check and Launch.
+
+    Answered by LaunchPrepared, unless DiscardServer comes first.
+    """
+
+    start: Start
+
+
 class DiscardServer(Data):
     start_id: str
 
@@ -268,6 +277,7 @@ Action = (
     | CancelInspection
     | PrepareServer
     | RecordPin
+    | PrepareLaunch
     | DiscardServer
     | Launch
     | StopServer

@@ -35,8 +35,8 @@ class HeldFile:
     """When its last check ended."""
     stamp: Stamp | None = None
     """What it looked like at `read_at`."""
-    disk_read_at: float = -inf
-    """When it was last hashed from the disk itself."""
+    on_disk_at: float = -inf
+    """When it was fetched, or when the last read that found it right on the disk itself began."""
     mapping: int = 0
     """Its number among the files that are kept in memory, if it is one."""
     resident: bool = False
@@ -56,8 +56,6 @@ class HeldFile:
         return any(copy.committed and not copy.staged for copy in self.holders)
 
     def mark_read(self, at: float, stamp: Stamp | None) -> None:
-        if at == -inf or stamp != self.stamp:
-            self.disk_read_at = -inf
         self.read_at, self.stamp = at, stamp
         for copy in self.holders:
             copy.oldest_read = copy.all_resident = None

@@ -40,6 +40,8 @@ class Loading(IntEnum):
 class RuntimesLoaded(Data):
     loadings: dict[str | None, Loading]
     """By the runtime's name. None stands for the default."""
+    self_checking: frozenset[str | None] = frozenset()
+    """The runtimes whose servers hash every byte that they read."""
 
 
 class CachesFound(Data):
@@ -56,6 +58,7 @@ class Adoption(Data):
     runtime_digest: str | None = None
     cache_dir: str | None = None
     trouble: Reason | None = None
+    has_served: bool = True
 
 
 class Booted(Data):
@@ -190,6 +193,11 @@ class OriginExamined(Data):
     """Why it could not be found out."""
 
 
+class LaunchPrepared(Data):
+    start_id: str
+    failure: Reason | None = None
+
+
 class ServerLaunched(Data):
     start_id: str
     endpoint: str | None
@@ -287,6 +295,7 @@ Event = (
     | CapChanged
     | DamageSuspected
     | OriginExamined
+    | LaunchPrepared
     | ServerLaunched
     | ServerReady
     | ServerTrouble

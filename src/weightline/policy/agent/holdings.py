@@ -14,11 +14,12 @@ from weightline.policy.agent.actions import (
     ActionQueue,
     DiscardServer,
     Launch,
+    PrepareLaunch,
     PrepareServer,
     RecordPin,
     StopServer,
 )
-from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerTrouble
+from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.pods import Pods
@@ -30,6 +31,7 @@ from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
 UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
+_SERVING = (Phase.STARTING, Phase.READY)
 GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
@@ -40,6 +42,7 @@ class Holdings:
     def __init__(self, actions_due: ActionQueue) -> None:
         self.holds: dict[str, Hold] = {}
         self.pods = Pods(self.holds, actions_due)
+        self.self_checking: Collection[str | None] = ()
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
@@ -61,9 +64,9 @@ class Holdings:
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:
-            self.holds[server.start.name] = Hold(
-                server.start, Phase.STARTING, launched=True, trouble=server.trouble
-            )
+            hold = Hold(server.start, Phase.STARTING, launched=True, trouble=server.trouble)
+            hold.unconfirmed = [] if server.has_served else list(hold.pin.versions)
+            self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
             self.launched(ServerLaunched(server.start.name, *facts), now)
 
@@ -116,6 +119,31 @@ class Holdings:
         """The pins whose files must be checked now, to grant the pin or to launch the server."""
         return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
 
+    def checks_itself(self, hold: Hold) -> bool:
+        return not hold.start.owner and hold.start.spec.runtime in self.self_checking
+
+    def unconfirmed(self) -> dict[str, float]:
+        """The versions that must be read from the disk behind a launch, and the earliest read that counts."""
+        holds = sorted((h for h in self.holds.values() if h.unconfirmed), key=lambda hold: hold.began_at)
+        return {version: hold.began_at for hold in holds for version in hold.unconfirmed}
+
+    def confirm(self, is_confirmed: Callable[[str, float], bool], now: float) -> None:
+        """Offers the servers that are ready, once the disk beneath their pages has been found right.
+
+        A check through the page cache says nothing of what a server reads once a page has been reclaimed, or
+        if it bypasses the cache. A Pod is not ours to offer, so it can only be evicted afterwards.
+        """
+        for hold in self.holds.values():
+            if self.checks_itself(hold) or hold.phase not in _SERVING:
+                hold.unconfirmed = []
+            hold.unconfirmed = [v for v in hold.unconfirmed if not is_confirmed(v, hold.began_at)]
+            if hold.ready_at <= now and hold.phase is Phase.STARTING:
+                if not hold.unconfirmed:
+                    hold.phase, hold.reason = Phase.READY, None
+                elif now >= hold.ready_at + EXPLAIN_AFTER_S:
+                    message = "its server is ready, and its machine is still checking the copy on its disk"
+                    hold.reason = Reason(Code.STALLED, message, "verifying")
+
     def early_bytes(self, version: str, version_bytes: int) -> int:
         """The memory that private copies would take if all of this version's starts were launched early."""
         coming = sum(hold.phase in UNLAUNCHED and hold.version == version for hold in self.holds.values())
@@ -141,7 +169,7 @@ class Holdings:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
-                hold.private_bytes = private_bytes
+                hold.private_bytes, hold.unconfirmed = private_bytes, list(versions)
                 self._actions_due.add(Launch(hold.start))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
@@ -153,18 +181,24 @@ class Holdings:
                 else:
                     self._end(hold, Phase.REJECTED, reason)
 
+    def prepared(self, event: LaunchPrepared) -> None:
+        if (hold := self.holds.get(event.start_id)) and hold.phase is Phase.PINNED:
+            hold.preparing, hold.prepared, hold.trouble = False, True, None
+            if event.failure:
+                self._end(hold, Phase.EXITED, event.failure)
+
     def launched(self, event: ServerLaunched, now: float) -> None:
         hold = self.holds[event.start_id]
         hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
         hold.deadline = now + event.ready_timeout_s
 
-    def ready(self, start_id: str) -> None:
+    def ready(self, start_id: str, now: float) -> None:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
-            hold.phase = Phase.READY
+            hold.ready_at, hold.deadline = min(hold.ready_at, now), inf
 
     def troubled(self, event: ServerTrouble) -> None:
-        if (hold := self.holds.get(event.start_id)) and hold.phase in ALIVE:
+        if (hold := self.holds.get(event.start_id)) and (hold.phase in ALIVE or hold.preparing):
             if event.fatal and hold.phase is not Phase.STOPPING:
                 self._stop(hold, event.reason)
             else:
@@ -190,6 +224,7 @@ class Holdings:
         that the disk cannot be listed, which does not show that a mounted copy is damaged.
         """
         for hold in self.holds.values():
+            hold.began_at = min(hold.began_at, now)
             sound = all(map(may_be_sound, hold.pin.versions))
             wrong = next((version for version in hold.pin.versions if version in damaged), None)
             if hold.phase in ALIVE and hold.start.owner:
@@ -230,7 +265,7 @@ class Holdings:
         ordered = self._ordered.get(hold.start.name)
         if ordered and ordered.state is State.RUNNING:
             # It was ready for an earlier agent process, so its deadline has been met.
-            hold.phase = Phase.READY
+            hold.phase, hold.reason = Phase.READY, None
         # The scheduler ends a drain by clearing `stop_at`, so its clock is never compared with this one.
         drained = ordered and ordered.state is State.STOPPING and ordered.stop_at is None
         if drained or hold.start.name in self._lost:
@@ -270,6 +305,10 @@ class Holdings:
             self._end(hold, Phase.EXITED, hold.reason or stale)
         elif start.owner:
             hold.due = self.pods.awaits(hold)
+        elif not hold.prepared:
+            if not hold.preparing:
+                hold.preparing = True
+                self._actions_due.add(PrepareLaunch(start))
         elif not (users := self._users_of(start.gpus)):
             hold.due, hold.due_at = True, min(hold.due_at, now)
             if now >= hold.due_at + EXPLAIN_AFTER_S:
@@ -294,4 +333,4 @@ class Holdings:
             self._actions_due.add(DiscardServer(hold.start.name))
         elif hold.phase in UNLAUNCHED and reason:
             self.pods.failed(hold, reason)
-        hold.phase, hold.reason, hold.trouble, hold.due = phase, reason, None, False
+        hold.phase, hold.reason, hold.trouble, hold.due, hold.preparing = phase, reason, None, False, False

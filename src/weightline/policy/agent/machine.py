@@ -12,9 +12,9 @@ from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
-from weightline.policy.agent.pins import Pin
+from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import Condition, Needs, Store
-from weightline.policy.agent.verifier import Check, Verifier
+from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
@@ -25,6 +25,8 @@ from weightline.records.reports import Phase, Report
 KEEP_MANIFESTS_S = 60.0
 GUIDANCE_WAIT_S = 8.0
 """If no guidance has come this long after the first orders, the agent goes on without it."""
+READ_FIRST_BYTES = 256 * 1024 * 1024
+"""The disk beneath a larger copy is read while its server loads, and not before."""
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
 
 
@@ -184,7 +186,7 @@ class AgentState:
                 self.verifier.lost(event.numbers, now)
                 self.verifier.holed(event.holed, now)
             case events.RuntimesLoaded():
-                self._loadings = event.loadings
+                self._loadings, self.holdings.self_checking = event.loadings, event.self_checking
             case events.CachesFound():
                 self._caches = event.caches
             case events.CapChanged():
@@ -194,10 +196,12 @@ class AgentState:
                 self.verifier.suspect(event.digest)
             case events.OriginExamined():
                 self.store.last_copies.examined(event, now)
+            case events.LaunchPrepared():
+                self.holdings.prepared(event)
             case events.ServerLaunched():
                 self.holdings.launched(event, now)
             case events.ServerReady():
-                self.holdings.ready(event.start_id)
+                self.holdings.ready(event.start_id, now)
             case events.ServerTrouble():
                 self.holdings.troubled(event)
             case events.ServerExited():
@@ -231,6 +235,9 @@ class AgentState:
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
             self._reject_hopeless()
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
+        self.holdings.confirm(self.verifier.is_confirmed, now)
+        first = {v: hold.began_at for hold in self.holdings.holds.values() for v in self._to_read_first(hold)}
+        self.verifier.confirm(first, self.holdings.unconfirmed(), now)
         self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
 
     def _reject_hopeless(self) -> None:
@@ -238,14 +245,22 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self) -> dict[tuple[str, ...], Check]:
+    def _due(self) -> dict[tuple[str, ...], Loading]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
-        due: dict[tuple[str, ...], Check] = {}
+        due: dict[tuple[str, ...], Loading] = {}
         for pin in self._with_manifests(self.holdings.unverified()):
-            loading, for_pin = due.get(pin.versions, (Loading.EARLY, False))
-            for_pin |= self.holdings.holds[pin.id].phase is Phase.WAITING
-            due[pin.versions] = Check(max(self._loading(pin), loading), for_pin)
+            if not self._to_read_first(self.holdings.holds[pin.id]):
+                due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
         return due
+
+    def _to_read_first(self, hold: Hold) -> list[str]:
+        """The small copies whose disk is read before this pin, where a repair still saves the start."""
+        if hold.phase is not Phase.WAITING or self.holdings.checks_itself(hold):
+            return []
+        copies = filter(None, map(self.store.listed, hold.pin.versions))
+        small = (copy.version for copy in copies if copy.manifest.bytes <= READ_FIRST_BYTES)
+        stale = [version for version in small if not self.verifier.is_confirmed(version, hold.began_at)]
+        return [] if self._loading(hold.pin) is Loading.DIRECT else stale
 
     def _loading(self, pin: Pin) -> Loading:
         if pin.owner:

@@ -1,6 +1,6 @@
 """What a pin is to the store, and to the start that holds it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
@@ -30,9 +30,16 @@ class Hold:
     launched: bool = False
     inherited: bool = False
     """An earlier agent process granted the pin, and left its record."""
+    began_at: float = inf
+    preparing: bool = False
+    prepared: bool = False
     due: bool = False
     """Its launch waits only for the last check of its files."""
     due_at: float = inf
+    unconfirmed: list[str] = field(default_factory=list)
+    """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
+    ready_at: float = inf
+    """When its server became ready. It is offered once nothing is unconfirmed."""
     endpoint: str | None = None
     reason: Reason | None = None
     trouble: Reason | None = None

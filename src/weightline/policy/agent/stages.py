@@ -164,7 +164,7 @@ class Stages:
         if copy := self.answered(event.job):
             for entry in copy.targets:
                 file = copy.files[entry.path]
-                file.whole, file.resident = True, file.mapping in event.resident
+                file.whole, file.resident, file.on_disk_at = True, file.mapping in event.resident, now
                 file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
             self.offer(entry.digest for entry in copy.targets)
             copy.checked_at, copy.spare_memory_bytes = now, event.spare_memory_bytes

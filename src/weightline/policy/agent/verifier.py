@@ -3,7 +3,6 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
-from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
@@ -13,29 +12,16 @@ from weightline.policy.agent.store import Condition, Store
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
-LAUNCH_FOLLOWS_S = 1.0
-"""A launch that follows its pin's check within this time does not read the files that have no proof.
-
-Each start would otherwise read those twice in a row. A later launch repeats the whole check.
-"""
 RELOAD_S = 45.0
 """The pause before another try to bring an expected copy into memory."""
 RETRY_S = 5.0
 MEND_AFTER_S = 2.0
-ALWAYS_READ = (256, 8 * 1024 * 1024)
-"""Up to so many files that are not resident, of so many bytes in all, are hashed for every launch too."""
+ROUTINE_READ = (256, 8 * 1024 * 1024)
+"""Reading up to so many files, of so many bytes in all, is not worth showing as progress."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 
 Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
-
-
-class Check(NamedTuple):
-    """What the starts of one set of versions are waiting for."""
-
-    loading: Loading
-    for_pin: bool
-    """Whether some start still needs its pin. If not, only their launches are due."""
 
 
 @dataclass(slots=True)
@@ -76,15 +62,41 @@ class Verifier:
         self._scrub_period_s = scrub_period_s or inf
         self._scrubbed_at: float | None = None
         self._running: dict[Versions, _Inspection] = {}
+        self._confirming: dict[str, _Inspection] = {}
+        """Reads of the disk for a start, by version. They run beside the checks of other starts."""
+        self._read_first: Collection[str] = ()
         self._verifications: list[_Verification] = []
         self._suspects: dict[HeldFile, None] = {}
         self._rest_until = -inf
         self._crowded_until = -inf
         """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
-        self._awaited: Mapping[Versions, Check] = {}
+        self._awaited: Mapping[Versions, Loading] = {}
 
     def is_resident(self, copy: Copy) -> bool:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
+
+    def is_confirmed(self, version: str, since: float) -> bool:
+        """Whether each file of a copy has been written to the disk, or read from it, since that time.
+
+        A server that starts on a staged copy has a private one.
+        """
+        copy = self._store.usage.copies.get(version)
+        return copy is not None and (copy.staged or not _stale_files(copy, since))
+
+    def confirm(self, before_pins: Mapping[str, float], behind: Mapping[str, float], now: float) -> None:
+        """Reads from the disk what has not been since these times, even if a stray file has withdrawn it."""
+        self._read_first, unconfirmed = before_pins, {**behind, **before_pins}
+        copies, damaged = self._store.usage.copies, self._store.damage.versions
+        wanted = {
+            v: copies[v] for v in unconfirmed if v in copies and copies[v].committed and v not in damaged
+        }
+        for version, running in list(self._confirming.items()):
+            if wanted.get(version) is not running.copies[0]:
+                self._actions_due.add(CancelInspection(self._confirming.pop(version).order.job))
+        for version, copy in wanted.items() if now >= self._rest_until else ():
+            if version not in self._confirming:
+                files = _stale_files(copy, unconfirmed[version])
+                self._confirming[version] = self._order([copy], files, now, from_disk=True)
 
     def admit_fetch(
         self, awaited: Collection[str], expected: Collection[str], copy: Copy, files: Collection[HeldFile]
@@ -131,12 +143,12 @@ class Verifier:
         self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
 
     def progressed(self, done_bytes: dict[int, int], now: float) -> None:
-        for running in self._running.values():
+        for running in (*self._running.values(), *self._confirming.values()):
             if (done := done_bytes.get(running.order.job, 0)) > running.done_bytes:
                 running.done_bytes, running.advanced_at = done, now
             running.bytes_per_s = running.done_bytes / max(now - running.began_at, 1e-3)
 
-    def inspected(self, event: Inspected, awaited: Mapping[Versions, Check], now: float) -> Versions:
+    def inspected(self, event: Inspected, awaited: Mapping[Versions, Loading], now: float) -> Versions:
         """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
         running = self._finish(event.job)
         if running is None:
@@ -146,7 +158,7 @@ class Verifier:
         for file, (copy, path) in running.files.items():
             self._suspects.pop(file, None)
             if path in event.sound:
-                self._accept(file, path, order, event, now)
+                self._accept(file, path, running, event, now)
             else:
                 self._condemn(file, copy, event.stamps.get(path))
         self._store.offer(running.files)
@@ -165,7 +177,7 @@ class Verifier:
             rate = running.total_bytes / (now - running.began_at)
             self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
         self.note_damage()
-        return versions if self._suffices(running, awaited.get(versions), now) else ()
+        return versions if self._suffices(running, awaited.get(versions)) else ()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job):
@@ -194,30 +206,32 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Mapping[Versions, Check], expected: Collection[str], now: float) -> None:
+    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
         self._awaited = awaited
         self.note_damage()
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
                 self._cancel(versions)
-        for versions, check in awaited.items():
+        for versions, loading in awaited.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
-            copies = self._whole_copies(versions, check.loading)
+            copies = self._whole_copies(versions, loading)
             if len(copies) == len(versions) and versions not in self._running:
-                self._check(copies, check, now)
+                self._check(copies, loading, now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
             self._actions_due.add(AnswerVerify(verification.question, checked, damaged))
         # The rest goes one at a time, and only while no start is using the disk.
-        if now >= self._rest_until and all(running.order.gently for running in self._running.values()):
+        is_quiet = not self._confirming and all(running.order.gently for running in self._running.values())
+        if now >= self._rest_until and is_quiet:
             self._begin_next(expected, now)
 
     def work(self) -> Iterator[CopyWork]:
         shown: dict[str, CopyWork] = {}
-        for versions, running in self._running.items():
+        first = [((v,), running) for v, running in self._confirming.items() if v in self._read_first]
+        for versions, running in (*self._running.items(), *first):
             reason = self._store.health.reason("read the copy", running.advanced_at)
             total = running.total_bytes
             if running.done_bytes > total:  # Resident files have lost pages.
@@ -228,39 +242,34 @@ class Verifier:
                     shown.setdefault(version, CopyWork(version, Phase.VERIFYING, *progress, reason))
         return iter(shown.values())
 
-    def _accept(self, file: HeldFile, path: str, order: Inspect, event: Inspected, now: float) -> None:
+    def _accept(self, file: HeldFile, path: str, done: _Inspection, event: Inspected, now: float) -> None:
+        order = done.order
         if file.mapping == order.mappings.get(path) and not order.from_disk:
             if path in event.unmappable:
                 self._store.unmap([file])
+                for copy in file.holders:
+                    copy.load_at = inf
             else:
                 file.resident = True
         file.mark_read(now, event.sound[path])
         if order.from_disk:
-            file.disk_read_at = now
+            file.on_disk_at = max(file.on_disk_at, done.began_at)
 
-    def _check(self, copies: Sequence[Copy], check: Check, now: float) -> None:
+    def _check(self, copies: Sequence[Copy], loading: Loading, now: float) -> None:
         files = _files_of(copies)
-        if check.loading is Loading.DIRECT and not all(_still_counts(file, check, now) for file in files):
+        if loading is Loading.DIRECT:
             # Otherwise their mappings would have to be checked too.
             self._store.unmap(files)
-            self._inspect(copies, files, now, from_disk=True)
-            return
-        unproven = [file for file in files if not file.resident]
-        if not _are_few_and_small(unproven) and all(_still_counts(file, check, now) for file in unproven):
-            files = [file for file in files if file.resident]
-        self._inspect(copies, files, now)
+        self._inspect(copies, files, now, from_disk=loading is Loading.DIRECT)
 
-    def _suffices(self, done: _Inspection, check: Check | None, now: float) -> bool:
+    def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
         versions = tuple(copy.version for copy in done.copies)
-        if check is None or self._whole_copies(versions, check.loading) != list(done.copies):
+        if loading is None or self._whole_copies(versions, loading) != list(done.copies):
             return False
         looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
-        is_right_kind = done.order.from_disk == (check.loading is Loading.DIRECT)
-        return all(
-            file.read_at > -inf
-            and (file.mapping in looked_at or not file.resident)
-            and ((file in done.files and is_right_kind) or _still_counts(file, check, now))
+        return done.order.from_disk == (loading is Loading.DIRECT) and all(
+            file in done.files and file.read_at > -inf and (file.mapping in looked_at or not file.resident)
             for file in _files_of(done.copies)
         )
 
@@ -347,9 +356,21 @@ class Verifier:
         gently: bool = False,
         spared: Collection[str] = (),
     ) -> None:
-        """The copies in `spared` do not give up their memory for it."""
+        """Takes the place of any inspection of the same copies."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
+        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared)
+
+    def _order(
+        self,
+        copies: Sequence[Copy],
+        files: Collection[HeldFile],
+        now: float,
+        from_disk: bool,
+        gently: bool = False,
+        spared: Collection[str] = (),
+    ) -> _Inspection:
+        """The copies in `spared` do not give up their memory for it."""
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
         entries = {path: file.entry for file, (_, path) in places.items()}
         if not from_disk:
@@ -360,11 +381,14 @@ class Verifier:
         read = [file for file in places if from_disk or not file.resident]
         is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
         total = 0 if is_routine else sum(file.entry.bytes for file in read)
-        self._running[versions] = _Inspection(copies, places, order, now, now, total)
         self._actions_due.add(order)
+        return _Inspection(copies, places, order, now, now, total)
 
     def _finish(self, job: int) -> _Inspection | None:
         self.note_damage()
+        for version, running in self._confirming.items():
+            if running.order.job == job:
+                return self._confirming.pop(version)
         versions = next((v for v, running in self._running.items() if running.order.job == job), None)
         return None if versions is None else self._running.pop(versions)
 
@@ -387,10 +411,8 @@ def _files_of(copies: Sequence[Copy]) -> list[HeldFile]:
 
 def _are_few_and_small(files: Collection[HeldFile]) -> bool:
     total_bytes = sum(file.entry.bytes for file in files)
-    return len(files) <= ALWAYS_READ[0] and total_bytes <= ALWAYS_READ[1]
+    return len(files) <= ROUTINE_READ[0] and total_bytes <= ROUTINE_READ[1]
 
 
-def _still_counts(file: HeldFile, check: Check, now: float) -> bool:
-    """Whether the read that a pin has just made also does for its launch."""
-    read_at = file.disk_read_at if check.loading is Loading.DIRECT else file.read_at
-    return not check.for_pin and now - read_at <= LAUNCH_FOLLOWS_S
+def _stale_files(copy: Copy, since: float) -> list[HeldFile]:
+    return [file for file in copy.files.values() if file.on_disk_at < since]
