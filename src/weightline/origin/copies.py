@@ -2,7 +2,6 @@
 
 from bisect import bisect_right
 from collections.abc import Collection
-from contextlib import suppress
 from itertools import groupby
 
 import msgspec
@@ -11,8 +10,9 @@ from weightline.common.chunks import digest_of
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
 from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
-from weightline.origin.listing import is_beyond, just_before, whole_pages
+from weightline.origin.listing import exists, is_beyond, just_before, whole_pages
 from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.records.reasons import WeightlineError
 
 _FEW_FILES = 48
 
@@ -74,19 +74,26 @@ class Copies:
 
     async def dependable(self, copies: list[StoredCopy]) -> StoredCopy | None:
         """The first that a new version can count on."""
+        trouble = None
         for copy in copies:
-            if not copy.unfit and await self._is_whole(copy):
-                return copy
+            try:
+                if not copy.unfit and await self._is_whole(copy):
+                    return copy
+            except WeightlineError as error:
+                # Another link may lead to a bucket that does answer.
+                if copy.kind is not Kind.LINKED:
+                    raise
+                trouble = trouble or error
+        if trouble:
+            raise trouble
         return None
 
     async def _is_whole(self, copy: StoredCopy) -> bool:
         if copy.kind is Kind.INLINE:
             return True
-        if copy.kind is Kind.STORED:
-            # However new the copy seems here, a purge with another clock may have taken it for abandoned.
-            with suppress(Gone):
-                await self._bucket.head(layout.data_mark_key(copy.id))
-                return False
+        # However new the copy seems here, a purge with another clock may have taken it for abandoned.
+        if copy.kind is Kind.STORED and await exists(self._bucket, layout.data_mark_key(copy.id)):
+            return False
         try:
             place = await self.place(copy)
             return (await place.bucket.head(place.key, place.version))["size"] == copy.bytes

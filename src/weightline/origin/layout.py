@@ -3,7 +3,7 @@
     files/SHA256/NAME   one stored copy of a file, or a mark on one
     files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
-    holds/VERSION/ID    the hashes that a version needs, written before they are looked up
+    holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest that owns a name, for ever
     versions/*.purged   the version of that name has been purged
     hints/HASH          shortcuts for publishers; losing one costs only time
@@ -66,6 +66,9 @@ class Record(Data):
 class Claim(Data):
     manifest: Manifest
     gpus: int
+    warm: int | None = None
+    cluster: str = ""
+    """The cluster that was about to commit it. 0.5.0 does not say."""
 
 
 class StoredCopy(Data):
@@ -151,6 +154,16 @@ def is_mark(key: str) -> bool:
 
 def holds_folder(version: str) -> str:
     return f"{HOLDS}/{_hashed(version)}"
+
+
+def hold_mark_key(hold: str) -> str:
+    folder, _, hold_id = hold.rpartition("/")
+    return f"{folder}/{_MARK}.{hold_id}"
+
+
+def name_hash_in(key: str) -> str:
+    """Of a key under holds/ or versions/."""
+    return key.split("/")[2].partition(".")[0]
 
 
 def version_key(version: str) -> str:

@@ -36,7 +36,7 @@ async def whole_pages(
         except Gone:
             raise _unbelievable(bucket, "it answers 404 to a listing") from None
         # If the witness is there, it may have been written just after the first listing.
-        if not (final or strict or await _has_witness(bucket)):
+        if not (final or strict or await exists(bucket, WITNESS)):
             return
     raise _unbelievable(bucket, f"its listing of {folder} ends too early")
 
@@ -58,7 +58,7 @@ async def read_listed(bucket: Bucket, key: str, size: int) -> bytes | None:
 
 async def leave_witness(bucket: Bucket) -> None:
     """Raises if the origin does not answer, but not if it only refuses the write."""
-    if not await _has_witness(bucket):
+    if not await exists(bucket, WITNESS):
         with suppress(Gone, WeightlineError):
             await bucket.put(WITNESS, b"")
 
@@ -72,10 +72,10 @@ def is_beyond(key: str, folder: str) -> bool:
     return key > f"{folder}/" and not key.startswith(f"{folder}/")
 
 
-async def _has_witness(bucket: Bucket) -> bool:
-    """A gateway that answers everything with its own page seems to have it."""
+async def exists(bucket: Bucket, key: str) -> bool:
+    """A gateway that answers everything with its own page seems to have every key."""
     try:
-        await bucket.head(WITNESS)
+        await bucket.head(key)
     except Gone:
         return False
     return True

@@ -26,7 +26,7 @@ _VERSIONS_AT_A_TIME = 500
 class Purge:
     """The deletion of those files of a version that no other version needs.
 
-    Every listing is strict, since the purged version has keys under versions/, which sorts after them.
+    Its listings can be strict, since the purged version has keys under versions/, which sorts late.
     """
 
     def __init__(self, bucket: Bucket, copies: Copies, now: float) -> None:
@@ -45,6 +45,7 @@ class Purge:
         await self._bucket.put(layout.purged_key(manifest.version), b"")
         own_holds = await whole_sizes(self._bucket, layout.holds_folder(manifest.version), strict=True)
         await in_parallel(self._bucket.delete, own_holds)
+        await self._drop_abandoned_holds(known)
         doomed, unlisted = await self._survey(used, {file.sha256 for file in manifest.files})
         freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
         if not doomed:
@@ -55,6 +56,31 @@ class Purge:
         held = set[str]().union(*await in_parallel(lambda hold: self._held_by(*hold), unknown))
         unheld = [copy for copy in doomed if copy.sha256 not in held]
         return freed + sum(await in_parallel(self._delete, unheld))
+
+    async def _drop_abandoned_holds(self, known: set[str]) -> None:
+        """Deletes the old holds of publishes that never claimed their name.
+
+        If a clock is wrong one may be about to, so these too are marked before the last look.
+        """
+        old = [
+            key
+            for key in await whole_sizes(self._bucket, layout.HOLDS, strict=True)
+            if key.rpartition("/")[0] not in known and not layout.is_mark(key)
+            if (hold_id := layout.id_in(key)) and self._is_old(hold_id)
+        ]
+        abandoned = await self._unclaimed(old)
+        # To a purge that knows no such marks, one is a hold on nothing.
+        await in_parallel(lambda hold: self._bucket.put(layout.hold_mark_key(hold), b"[]"), abandoned)
+        abandoned = await self._unclaimed(abandoned)
+        await in_parallel(self._bucket.delete, abandoned)
+        await in_parallel(self._bucket.delete, map(layout.hold_mark_key, abandoned))
+
+    async def _unclaimed(self, holds: list[str]) -> list[str]:
+        keys = await whole_sizes(self._bucket, layout.VERSIONS) if holds else {}
+        purged = {layout.name_hash_in(key) for key in keys if key.endswith(".purged")}
+        claimed = set(map(layout.name_hash_in, keys)) - purged
+        # The purged version's own keys are there, so a listing with none cannot be right.
+        return [hold for hold in holds if keys and layout.name_hash_in(hold) not in claimed]
 
     async def _clear_unrecorded(self, spared_sizes: set[int]) -> int:
         """Deletes the bytes of uploads that ended before their record was written.

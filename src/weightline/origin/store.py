@@ -13,8 +13,8 @@ from weightline.net.network import Network
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
-from weightline.origin.layout import Claim, StoredCopy
-from weightline.origin.listing import read_listed, whole_sizes
+from weightline.origin.layout import Claim, Kind, StoredCopy
+from weightline.origin.listing import exists, read_listed, whole_sizes
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
@@ -38,6 +38,8 @@ class Origin:
         self.copies = Copies(self.bucket)
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0
+        self._failed_at: dict[str, float] = {}
+        """By the id of a link: when its bucket last failed."""
         self._look_up = SharedCalls(self._list_copies)
 
     async def read(
@@ -51,7 +53,7 @@ class Origin:
         """Exactly that range. The caller checks it against the chunk list."""
         if length == 0:
             return
-        problem = Gone("is gone")
+        problem: Gone | WeightlineError = Gone("is gone")
         async for copy in self._candidates(file):
             try:
                 place = await self.copies.place(copy)
@@ -63,8 +65,13 @@ class Origin:
                     yield piece
                 return
             except Gone as error:
-                problem = error
-        raise _changed(file, problem)
+                problem = error if isinstance(problem, Gone) else problem
+            except WeightlineError as error:
+                # Any version may have left a link, to a bucket that has nothing to do with this one.
+                if copy.kind is not Kind.LINKED:
+                    raise
+                problem, self._failed_at[copy.id] = error, time.monotonic()
+        raise _changed(file, problem) if isinstance(problem, Gone) else problem
 
     async def chunk_list(self, file: FileEntry) -> bytes:
         if file.bytes == 0:
@@ -89,19 +96,26 @@ class Origin:
         if time.monotonic() > self._known_until:
             self._known, self._known_until = {}, time.monotonic() + _REMEMBER_S
         tried = self._known.get(file.digest, [])
-        for copy in tried:
+        for copy in sorted(tried, key=self._last_failure):
             yield copy
         found = await self._look_up(file.sha256)
         self._known[file.digest] = found = [copy for copy in found if copy.digest == file.digest]
-        for copy in found:
+        for copy in sorted(found, key=self._last_failure):
             if copy not in tried:
                 yield copy
+
+    def _last_failure(self, copy: StoredCopy) -> tuple[bool, float]:
+        return copy.unfit, self._failed_at.get(copy.id, 0.0)
 
     async def _list_copies(self, sha256: str) -> list[StoredCopy]:
         return (await self.bucket.hedged(lambda: self.copies.find([sha256])))[sha256]
 
     async def complete_manifest(
-        self, version: str, files: Sequence[tuple[str, int, str]], folders: Sequence[str] = ()
+        self,
+        version: str,
+        files: Sequence[tuple[str, int, str]],
+        folders: Sequence[str] = (),
+        hold_id: str | None = None,
     ) -> Manifest:
         """Builds the manifest of uploaded (path, bytes, SHA-256), and keeps purges away from them.
 
@@ -110,7 +124,7 @@ class Origin:
         """
         check_files(version, files)
         hashes = sorted({sha256 for _, _, sha256 in files})
-        hold = f"{layout.holds_folder(version)}/{layout.new_id()}"
+        hold = f"{layout.holds_folder(version)}/{hold_id or layout.new_id()}"
         try:
             await self.bucket.put(hold, msgspec.json.encode(hashes))
         except Gone:
@@ -127,7 +141,19 @@ class Origin:
             raise
         return Manifest(MANIFEST_FORMAT, version, entries, tuple(sorted(folders)))
 
-    async def claim(self, manifest: Manifest, gpus: int = 1) -> Manifest:
+    async def confirm_hold(self, version: str, hold_id: str) -> None:
+        """Call it after the claim. Until then a purge may take the hold for an abandoned one."""
+        hold = f"{layout.holds_folder(version)}/{hold_id}"
+        # In this order, since a purge deletes the hold before its mark.
+        if await exists(self.bucket, layout.hold_mark_key(hold)) or not await exists(self.bucket, hold):
+            message = (
+                f"a purge took the publish of {version} for an abandoned one; check the clocks, and retry"
+            )
+            raise WeightlineError(Code.CONFLICT, message)
+
+    async def claim(
+        self, manifest: Manifest, gpus: int = 1, warm: int | None = None, cluster: str = ""
+    ) -> Manifest:
         """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog.
 
         Returns the manifest with the folders of the first claim.
@@ -135,7 +161,9 @@ class Origin:
         key = layout.version_key(manifest.version)
         # Looking first keeps a name safe on a server that ignores the condition of a write.
         owner = await self._read_claim(key)
-        if owner is None and await self.bucket.create(key, msgspec.json.encode(Claim(manifest, gpus))):
+        if owner is None and await self.bucket.create(
+            key, msgspec.json.encode(Claim(manifest, gpus, warm, cluster))
+        ):
             return manifest
         owner = owner or await self._read_claim(key)
         if owner is None:
@@ -146,9 +174,12 @@ class Origin:
             raise name_taken(manifest.version)
         return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
 
+    async def claim_of(self, version: str) -> Claim | None:
+        return await self._read_claim(layout.version_key(version))
+
     async def is_claimed_by_other(self, manifest: Manifest) -> bool:
         """Whether that version's name is tied to other bytes."""
-        owner = await self._read_claim(layout.version_key(manifest.version))
+        owner = await self.claim_of(manifest.version)
         return owner is not None and not owner.manifest.same_bytes(manifest)
 
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:

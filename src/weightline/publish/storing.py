@@ -1,6 +1,7 @@
 """Getting files into the origin, unless they are there."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
@@ -12,6 +13,7 @@ from weightline.common.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, d
 from weightline.origin import layout
 from weightline.origin.errors import Gone, Passing, TooSlow
 from weightline.origin.layout import Kind, ObjectLink, Record, StoredCopy
+from weightline.origin.listing import exists
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel, together
 from weightline.publish.hashing import Hasher, Hashes, hash_whole
@@ -31,6 +33,7 @@ _LARGE_AT_ONCE = 8
 _PARTS_AT_ONCE = 12
 _ATTEMPTS = 5
 _CLEAN_UP_S = 5.0
+_SILENCE_S = 120.0
 
 
 class Storing:
@@ -48,7 +51,8 @@ class Storing:
         self._source = source
         self._bucket = origin.bucket
         self._copies = origin.copies
-        self._on_bytes = on_bytes
+        self._tell_of_bytes = on_bytes
+        self._moved_at = time.monotonic()
         self._in_place = in_place
         self._repair = repair
         self._width = 2
@@ -80,6 +84,7 @@ class Storing:
                 self._width = 1
                 if not crowded:
                     raise
+                await self._await_origin()
             except (Gone, Passing) as error:
                 if attempt < _ATTEMPTS:
                     continue
@@ -87,6 +92,19 @@ class Storing:
                     raise
                 message = "the origin keeps answering 404; check its URL and bucket"
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
+    async def _await_origin(self) -> None:
+        """Tells a narrow link from an origin that is silent, with which another attempt would be in vain."""
+        try:
+            async with asyncio.timeout(max(_CLEAN_UP_S, self._moved_at + _SILENCE_S - time.monotonic())):
+                await exists(self._bucket, layout.WITNESS)
+        except TimeoutError:
+            message = f"cannot use {self._bucket.access.url}: it does not answer"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
+    def _on_bytes(self, path: str, done: int) -> None:
+        self._moved_at = time.monotonic()
+        self._tell_of_bytes(path, done)
 
     async def hash(self, file: SourceFile) -> Hashes:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))

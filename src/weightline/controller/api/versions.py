@@ -11,11 +11,14 @@ from msgspec import UNSET, Meta
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.refusals import use_up
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.saving import finish_save, save_new
 from weightline.origin.store import name_taken
 from weightline.protocol.messages import VerifyCopies
+from weightline.publish.abandoned import abort_old_uploads
 from weightline.records import views
-from weightline.records.commands import PurgeVersion, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
 from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
@@ -101,13 +104,16 @@ async def purge_version(api: Api, version: str, key: str | None) -> views.Purged
         raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
     others = [each.manifest for each in api.state.versions.values() if not each.purged]
     manifest = (await api.whole_version(version)).manifest
-    return views.Purged(version, await api.core.origin.purge(manifest, others, api.core.now()))
+    freed = await api.core.origin.purge(manifest, others, api.core.now())
+    await abort_old_uploads(api.core.origin.bucket.access, api.core.now())
+    return views.Purged(version, freed)
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)
 async def get_version(api: Api, version: str) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
+    await finish_save(api, version)
     return api.render.version(await api.whole_version(version))
 
 
@@ -134,12 +140,18 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     if body.folders and not saved:
         require_format(api.core.catalog.format, 2, "empty folders, which --exclude can leave out,")
     await api.core.audit.settle({sha256 for _, _, sha256 in files})
-    manifest = await api.core.origin.complete_manifest(version, files, body.folders)
-    manifest = await api.core.origin.claim(manifest, body.gpus)
     if saved:
+        manifest = await api.core.origin.complete_manifest(version, files, body.folders)
+        await api.core.origin.claim(manifest, body.gpus)
         await api.core.audit.examine(version)
     else:
-        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
+        try:
+            await save_new(api, version, files, body, key)
+        except WeightlineError as error:
+            # A file is missing. Once it has been uploaded, a late copy of this call must not be saved.
+            if key and error.reason.code is Code.CONFLICT:
+                await use_up(api, key)
+            raise
     return api.render.version(await api.whole_version(version))
 
 

@@ -1,10 +1,13 @@
-"""The two requests to a bucket for which obstore has no call."""
+"""The requests to a bucket for which obstore has no call."""
 
 import asyncio
 from datetime import datetime, timedelta
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
+
+import aiohttp
+from yarl import URL
 
 from weightline.common.config import OriginAccess
 from weightline.origin.providers import Provider
@@ -16,7 +19,11 @@ if TYPE_CHECKING:
     from obstore import ObjectMeta
 
 _GOOGLE = "https://storage.googleapis.com"
-_GOOGLE_SCOPE = "https://www.googleapis.com/auth/devstorage.read_only"
+_GOOGLE_SCOPES = {
+    "GET": "https://www.googleapis.com/auth/devstorage.read_only",
+    "DELETE": "https://www.googleapis.com/auth/devstorage.read_write",
+}
+_Method = Literal["GET", "DELETE"]
 
 
 async def list_any_keys(access: OriginAccess, folder: str) -> list["ObjectMeta"]:
@@ -59,16 +66,36 @@ async def check_google_versioning(access: OriginAccess) -> None:
         )
 
 
-async def _get(access: OriginAccess, query: dict[str, str]) -> ElementTree.Element:
+async def list_uploads(access: OriginAccess, folder: str) -> list[tuple[str, str]]:
+    """The keys and ids of the first thousand unfinished uploads in parts."""
+    uploads = (await _get(access, {"uploads": "", "prefix": folder})).iterfind("{*}Upload")
+    return [(one.findtext("{*}Key", ""), one.findtext("{*}UploadId", "")) for one in uploads]
+
+
+async def abort_upload(access: OriginAccess, key: str, upload_id: str) -> None:
+    url, headers = await _authorised(access, "DELETE", f"/{quote(key)}", {"uploadId": upload_id})
+    async with aiohttp.ClientSession(trust_env=True) as session:
+        reply = await session.delete(URL(url, encoded=True), headers=headers)
+        if reply.status not in (200, 204, 404):
+            raise bad_file(access.url, f"answered {reply.status}")
+
+
+async def _authorised(
+    access: OriginAccess, method: _Method, path: str, query: dict[str, str]
+) -> tuple[str, dict[str, str]]:
+    """A request's URL and headers."""
     scheme, _, bucket = access.url.partition("://")
     provider = Provider(scheme, access.options)
-    target, headers = f"{bucket}?{urlencode(query, quote_via=quote)}", {}
+    target = f"{bucket}{path}?{urlencode(query, quote_via=quote)}"
     if scheme != "gs":
-        url = await _signed_for_s3(target, access, provider)
-    else:
-        url = f"{(provider.endpoint or _GOOGLE).rstrip('/')}/{target}"
-        if token := await asyncio.to_thread(_google_token, access.url, provider):
-            headers["authorization"] = f"Bearer {token}"
+        return await _signed_for_s3(method, target, access, provider), {}
+    token = await asyncio.to_thread(_google_token, access.url, provider, _GOOGLE_SCOPES[method])
+    url = f"{(provider.endpoint or _GOOGLE).rstrip('/')}/{target}"
+    return url, {"authorization": f"Bearer {token}"} if token else {}
+
+
+async def _get(access: OriginAccess, query: dict[str, str]) -> ElementTree.Element:
+    url, headers = await _authorised(access, "GET", "", query)
     web = Web(headers)
     try:
         return ElementTree.fromstring((await web.document(access.url, url))[0])
@@ -78,7 +105,7 @@ async def _get(access: OriginAccess, query: dict[str, str]) -> ElementTree.Eleme
         await web.close()
 
 
-async def _signed_for_s3(target: str, access: OriginAccess, provider: Provider) -> str:
+async def _signed_for_s3(method: _Method, target: str, access: OriginAccess, provider: Provider) -> str:
     """obstore signs whatever URL it makes of a bucket's name, and adds a slash, which `x-id` takes up."""
     from obstore import sign_async
     from obstore.store import S3Store
@@ -88,11 +115,11 @@ async def _signed_for_s3(target: str, access: OriginAccess, provider: Provider) 
     options["virtual_hosted_style_request"] = False
     if public := provider.flag("skip_signature"):
         options |= {"access_key_id": "unused", "secret_access_key": "unused"}
-    url = await sign_async(S3Store(f"{target}&x-id=", config=options), "GET", "", timedelta(hours=1))
+    url = await sign_async(S3Store(f"{target}&x-id=", config=options), method, "", timedelta(hours=1))
     return url.partition("&X-Amz-")[0] if public else url
 
 
-def _google_token(url: str, provider: Provider) -> str | None:
+def _google_token(url: str, provider: Provider, scope: str) -> str | None:
     key = provider.google_key
     if key.get("disable_oauth") or provider.flag("skip_signature"):
         return None
@@ -104,9 +131,9 @@ def _google_token(url: str, provider: Provider) -> str | None:
 
     try:
         if key:
-            credentials = Credentials.from_service_account_info(key, scopes=[_GOOGLE_SCOPE])
+            credentials = Credentials.from_service_account_info(key, scopes=[scope])
         else:
-            credentials, _ = google.auth.default([_GOOGLE_SCOPE])
+            credentials, _ = google.auth.default([scope])
         credentials.refresh(Request())
     except (google.auth.exceptions.GoogleAuthError, ValueError) as error:
         raise bad_file(url, f"cannot be asked: {' '.join(str(error).split())[:200]}") from None

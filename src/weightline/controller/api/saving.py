@@ -1,0 +1,76 @@
+"""Saving a new version: its name is claimed at the origin, and then its manifest is committed.
+
+A claim cannot be taken back, since it is what keeps a name's bytes through a restore. So whatever could
+refuse the version is checked before it, and whoever meets a claim that was never committed commits it.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+
+from msgspec import msgpack
+
+from weightline.controller.api.context import Api
+from weightline.controller.leader.history import ONCE_KEY_PREFIX
+from weightline.origin.layout import new_id
+from weightline.records.commands import SaveVersion
+from weightline.records.limits import MAX_COMMIT_BYTES
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Request
+from weightline.records.views import VersionBody
+
+LOOK_S = 1.0
+"""How long the origin may hold up the answer that a version is unknown."""
+
+
+async def save_new(
+    api: Api, version: str, files: Sequence[tuple[str, int, str]], body: VersionBody, key: str | None
+) -> None:
+    origin, hold = api.core.origin, new_id()
+    manifest = await origin.complete_manifest(version, files, body.folders, hold)
+    await _refuse_as_the_leader_would(api, SaveVersion(manifest, body.gpus, body.warm), key)
+    try:
+        manifest = await origin.claim(manifest, body.gpus, body.warm, api.core.catalog.cluster)
+    except WeightlineError as error:
+        if error.reason.code is Code.VERSION_CONFLICT and not await finish_save(api, version):
+            message = (
+                f"the origin ties {version} to other bytes, from another cluster or an interrupted publish; "
+                "publish under a new tag, or save those with `weightline catalog recover-versions`"
+            )
+            raise WeightlineError(Code.VERSION_CONFLICT, message) from None
+        raise
+    await origin.confirm_hold(version, hold)
+    try:
+        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
+    except WeightlineError as error:
+        if error.reason.code not in (Code.OVERLOADED, Code.KEY_CONFLICT):
+            raise
+        message = f"{error}; the name is claimed, so the outcome is unknown; retry"
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+
+
+async def finish_save(api: Api, version: str) -> bool:
+    """Commits the version if this cluster has claimed its name. Returns whether the catalog has it."""
+    catalog = api.core.catalog
+    if version not in api.state.versions and not catalog.recovering:
+        claim = None
+        with suppress(TimeoutError, WeightlineError):
+            async with asyncio.timeout(LOOK_S):
+                claim = await api.core.origin.claim_of(version)
+        if claim and claim.cluster and claim.cluster == catalog.cluster:
+            await api.core.submit(SaveVersion(claim.manifest, claim.gpus, claim.warm))
+    return version in api.state.versions
+
+
+async def _refuse_as_the_leader_would(api: Api, command: SaveVersion, key: str | None) -> None:
+    is_used = key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key])
+    await api.catch_up()
+    if command.manifest.version in api.state.versions:
+        return
+    if is_used:
+        message = "this key was already used for a different request, or for a refused one; choose a new key"
+        raise WeightlineError(Code.KEY_CONFLICT, message)
+    if (size := len(msgpack.encode(command))) > MAX_COMMIT_BYTES:
+        raise WeightlineError(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
+    if shortage := api.core.catalog.shortage:
+        raise WeightlineError(Code.OVERLOADED, shortage, "catalog_full")
