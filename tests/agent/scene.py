@@ -10,6 +10,7 @@ from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
+from weightline.records.reasons import Reason
 from weightline.records.reports import Holding, Phase, Report
 from weightline.records.starts import Start, StartSpec, State
 
@@ -25,6 +26,7 @@ class Scene:
         self.starts: dict[str, Start] = {}
         self.manifests: dict[str, Manifest] = {}
         self.lost: tuple[str, ...] = ()
+        self.unmountable: dict[str, Reason] = {}
         self.wants = Wants()
         self.inventory: tuple[str, ...] = ()
         self.report = Report("m0", 0, 0, 0, 0)
@@ -47,7 +49,7 @@ class Scene:
         self._revision += 1
         self.agent.tell(events.ManifestsArrived(tuple(self.manifests.values())))
         machine = Machine("m0", SPEC, self.incarnation, "", lost=self.lost)
-        self.agent.tell(Orders(1, self._revision, machine, tuple(self.starts.values())))
+        self.agent.tell(Orders(1, self._revision, machine, tuple(self.starts.values()), self.unmountable))
 
     def want(self, *fetch: Manifest, **wants: object) -> None:
         self.manifests |= {manifest.version: manifest for manifest in fetch}

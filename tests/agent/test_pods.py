@@ -218,3 +218,78 @@ def test_a_disk_that_cannot_be_listed_is_not_reported_as_damage_to_a_mounted_cop
     scene.agent.tell(events.StoreReplaced())
     scene.settle()
     assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_no_new_mount_is_granted_once_the_allowance_is_withdrawn(rebooted: bool) -> None:
+    scene = Scene()
+    if rebooted:
+        name = run_pod(scene, "pod", A)
+        scene.agent.mounts.clear()
+    else:
+        ask(scene, "pod", A)
+        name = commit_claim(scene)
+    scene.unmountable = {name: (forbidden := Reason(Code.FORBIDDEN, "no"))}
+    if rebooted:
+        scene.crash()
+        ask(scene, "pod", A)
+    else:
+        scene.place(name)
+    scene.settle()
+    assert scene.agent.volume_answers == {"pod/0": forbidden}
+
+
+def test_a_mounted_pod_keeps_its_pin_when_the_allowance_is_withdrawn() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.unmountable = {name: Reason(Code.FORBIDDEN, "no")}
+    assert not has_room_for(scene, B, C)
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)
+
+
+def test_a_mount_waits_while_the_allowances_are_not_confirmed() -> None:
+    scene = Scene()
+    ask(scene, "pod", A)
+    name = commit_claim(scene)
+    scene.unmountable = {name: (unconfirmed := Reason(Code.CATALOG_UNAVAILABLE, "not yet"))}
+    scene.place(name)
+    scene.settle()
+    assert (scene.agent.volume_answers, scene.agent.state.holdings.pods.obstacle("pod")) == ({}, unconfirmed)
+    scene.unmountable = {}
+    scene.send_orders()
+    scene.settle()
+    assert scene.agent.volume_answers == {"pod/0": None}
+
+
+def test_after_a_reboot_a_pod_is_told_that_it_waits_for_the_catalog() -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    scene.agent.mounts.clear()
+    scene.agent.restart()
+    ask(scene, "pod", A)
+    scene.settle()
+    assert scene.agent.state.holdings.pods.obstacle("pod").code is Code.CATALOG_UNAVAILABLE
+
+
+def test_a_pods_damage_is_still_reported_after_the_agent_restarts() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.agent.corrupt("a", silently=True)
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.settle()
+    scene.crash()
+    scene.settle()
+    assert (scene.holding(name).reason.cause, scene.inventory) == (COPY_DAMAGED, ())
+
+
+def test_a_copy_that_is_fetched_anew_does_not_vouch_for_a_mount_of_another_disk() -> None:
+    scene = Scene()
+    scene.starts["old"] = start = Start(
+        "old", StartSpec(A.version, machine="m0"), State.RUNNING, 0, "m0", 1, owner=Owner("ns", "old", "old")
+    )
+    scene.agent.tell(events.PodsFound((events.PodPin(start, ("old/0",)),), frozenset()))
+    run_pod(scene, "new", A)
+    assert scene.holding("old").reason.cause == COPY_DAMAGED
+    scene.crash()
+    scene.settle()
+    assert scene.holding("old").reason.cause == COPY_DAMAGED

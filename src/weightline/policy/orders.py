@@ -8,7 +8,13 @@ from weightline.records.reports import Phase, Report
 
 
 def orders_for(state: CatalogState, machine: Machine, generation: int, revision: int) -> Orders:
-    return Orders(generation, revision, machine, tuple(state.starts_on[machine.name].values()))
+    starts = tuple(state.starts_on[machine.name].values())
+    unmountable = {
+        start.name: reason
+        for start in starts
+        if start.owner and (reason := state.pod_access.objection(generation, start.owner, start.spec))
+    }
+    return Orders(generation, revision, machine, starts, unmountable)
 
 
 def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:

@@ -47,6 +47,8 @@ class Node(Data):
     """Less those of Pods that have no start."""
     exceptions: tuple[str, ...] = ()
     """The groups of Pods that list it but that it does not suit, and those that it suits unlisted."""
+    deleted: bool = False
+    """Kubernetes has no Node of its name."""
 
 
 class Duty(StrEnum):

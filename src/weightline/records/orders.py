@@ -2,6 +2,7 @@
 
 from weightline.records.base import Data
 from weightline.records.machines import Machine
+from weightline.records.reasons import Reason
 from weightline.records.starts import Start
 
 
@@ -13,3 +14,5 @@ class Orders(Data, tag="orders"):
     machine: Machine
     starts: tuple[Start, ...]
     """Every live start on the machine."""
+    unmountable: dict[str, Reason] = {}
+    """By id, the starts whose Pods may make no new mount just now."""

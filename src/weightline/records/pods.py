@@ -54,6 +54,13 @@ class PodAccess(Data, tag="pod_access"):
         """A restore brings back the backup's allowances, which may have been withdrawn since."""
         return not self.allowed or self.generation == generation
 
+    def objection(self, generation: int, owner: Owner, spec: StartSpec) -> Reason | None:
+        """Why this Pod may not mount its versions now, in a catalog of this generation."""
+        if not self.is_confirmed(generation):
+            message = "the gate controller has not confirmed `allowedVersions` since a restore or an upgrade"
+            return Reason(Code.CATALOG_UNAVAILABLE, message, "allowances_unconfirmed")
+        return self.refusal(owner.namespace, spec.versions)
+
     def refusal(self, namespace: str, versions: tuple[str, ...]) -> Reason | None:
         patterns = [
             each for key, some in self.allowed.items() if fnmatchcase(namespace, key) for each in some

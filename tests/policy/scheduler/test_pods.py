@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet, holding
+from weightline.policy.orders import orders_for
 from weightline.records import commands
 from weightline.records.machines import Duty, Node
 from weightline.records.pods import NOT_ALLOWED, POD_RUNTIME, PodAccess, PodGroup, PodRequest
@@ -223,3 +224,36 @@ def test_a_machine_revives_with_its_pods_pin_under_a_new_id() -> None:
     adopted = fleet.catalog.start_of_pod["a"]
     assert (adopted.name, adopted.claimed) == ("s-new", True)
     assert fleet.steer(request("b"))[0].state is State.REFUSED
+
+
+def test_a_withdrawal_ends_waiting_starts_and_forbids_new_mounts_to_the_others() -> None:
+    fleet = Nodes(3)
+    mounted, kept = (
+        fleet.mounted("k0", request("a", gpus=1)),
+        fleet.mounted("k0", request("b", "m:2", gpus=1)),
+    )
+    fleet.stuck.add("k1")
+    (fetching,), (gated,) = fleet.claim("k1", request("c")).starts, fleet.steer(request("d"))
+    fleet.submit(commands.AllowVersions(PodAccess({"team": ("m:2",)})))
+    for start in map(fleet.latest, (fetching, gated)):
+        assert (start.state, start.reason and start.reason.cause) == (State.FAILED, NOT_ALLOWED)
+    assert [fleet.latest(start).state for start in (mounted, kept)] == [State.RUNNING] * 2
+
+    def unmountable(generation: int) -> dict[str, Code]:
+        orders = orders_for(fleet.catalog, fleet.catalog.machines["k0"], generation, fleet.revision)
+        return {name: reason.code for name, reason in orders.unmountable.items()}
+
+    assert unmountable(1) == {mounted.name: Code.FORBIDDEN}
+    assert unmountable(2) == dict.fromkeys((mounted.name, kept.name), Code.CATALOG_UNAVAILABLE)
+
+
+def test_a_node_with_another_store_or_address_is_no_clone_of_itself() -> None:
+    fleet = Nodes(0)
+    fleet.spec = replace(fleet.spec, host_id="before", hardware_id="before")
+    fleet.join("k0")
+    fleet.mounted("k0", request("a"))
+    moved = replace(fleet.spec, host_id="after", hardware_id="after", peer_address="elsewhere:7410")
+    successor = commands.RegisterAgent("k0", "key-k0", "next", 0, 0, moved)
+    assert fleet.submit(successor).refusal.code is Code.NAME_IN_USE
+    fleet.silence("k0")
+    assert fleet.submit(successor).refusal is None

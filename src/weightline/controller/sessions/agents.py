@@ -35,7 +35,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.levels import require_format
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
-from weightline.records.pods import PodRequest
+from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import EndedStart
@@ -159,6 +159,8 @@ class AgentSessions:
         changed = list(machines_in(transitions, (Machine,)))
         if saved := {new.name for old, new in transitions if old is None and type(new) is Version}:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
+        if any(type(new) is PodAccess for _, new in transitions):
+            changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
         for name in dict.fromkeys(changed):
             if session := self._sessions.get(name):
                 self._send_orders(session)

@@ -75,7 +75,7 @@ class Holdings:
         self._lost = orders.machine.lost
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
-        self.pods.obey(self._ordered, self._lost)
+        self.pods.obey(orders)
         for name, hold in list(self.holds.items()):
             start = self._ordered.get(name)
             if hold.phase in ALIVE:

@@ -4,7 +4,7 @@ The agent cannot stop a Pod. So nothing that the catalog says ends a granted pin
 giving back every volume. Even then a container may still run, so the copies stay until the mounts are gone.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 from zlib import crc32
@@ -14,10 +14,11 @@ from msgspec.structs import replace
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import ActionQueue, AnswerVolume, ClaimStart, SavePodPin, ScanMounts
 from weightline.policy.agent.pins import Hold
+from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Phase
-from weightline.records.starts import Owner, Start, StartSpec, State, start_id
+from weightline.records.starts import Owner, StartSpec, State, start_id
 
 CLAIM_AGAIN_S = 1.0
 LONGEST_CLAIM_PAUSE_S = 15.0
@@ -33,6 +34,12 @@ _FINAL_REFUSALS = frozenset(
     {Code.FORBIDDEN, Code.BAD_REQUEST, Code.UNKNOWN_VERSION, Code.VERSION_RETIRED, Code.MODEL_TOO_LARGE}
 )
 """The failures that waiting does not cure, so the kubelet is told of them."""
+_UNRECORDED = Reason(Code.CATALOG_UNAVAILABLE, "waiting for the catalog to record the pin")
+_DAMAGE = Reason(
+    Code.DISK_ERROR,
+    "its copy was found damaged or missing; it is repaired once no Pod on this node has it mounted",
+    COPY_DAMAGED,
+)
 _IN_USE = (Phase.STARTING, Phase.READY)
 
 
@@ -62,6 +69,8 @@ class Pods:
         self._holds = holds
         self._actions_due = actions_due
         self._pods: dict[str, Pod] = {}
+        self._objections: dict[str, Reason | None] = {}
+        """For each start in the orders, why its Pod may make no new mount, if it may not."""
         self._scan_job = 0
         self._scan_at = -inf
 
@@ -95,15 +104,15 @@ class Pods:
             case events.ClaimRefused() if (refused := self._pods.get(event.uid)) and not refused.granted:
                 refused.setback = event.reason
                 if event.reason.code in _FINAL_REFUSALS:
-                    for target in sorted(refused.asking):
-                        self._actions_due.add(AnswerVolume(target, event.reason))
-                    self._release(refused, set(refused.asking))
+                    self._refuse(refused, event.reason)
 
-    def obey(self, ordered: Mapping[str, Start], lost: Collection[str]) -> None:
+    def obey(self, orders: Orders) -> None:
         """Follows the orders.
 
         A pin whose start the catalog has given up or rolled back is adopted under a new id.
         """
+        ordered, lost = {start.name: start for start in orders.starts}, orders.machine.lost
+        self._objections = {name: orders.unmountable.get(name) for name in ordered}
         for name, hold in list(self._holds.items()):
             rolled_back = name in ordered and ordered[name].state is State.QUEUED
             if hold.phase in ALIVE and hold.start.owner and (name in lost or rolled_back):
@@ -120,7 +129,12 @@ class Pods:
     def awaits(self, hold: Hold) -> bool:
         """Whether the kubelet is waiting for mounts that this hold can grant."""
         pod = self._pod_of(hold)
-        if pod is None or not pod.asking or (pod.granted and pod.granted is not hold):
+        if (
+            pod is None
+            or not pod.asking
+            or (pod.granted and pod.granted is not hold)
+            or self._objection(hold)
+        ):
             return False
         return set(pod.spec.versions) <= set(hold.pin.versions)
 
@@ -153,16 +167,19 @@ class Pods:
 
     def watch(self, hold: Hold, sound: bool) -> None:
         """Follows a granted hold: reports damage to its copies, and ends it once its mounts have gone."""
-        hold.due, hold.trouble = self.awaits(hold), None
+        hold.due = self.awaits(hold)
         if hold.phase is Phase.STOPPING:
+            hold.damage = None
             if self._unpinned_mounts().isdisjoint(hold.pin.versions):
                 self.end(hold, None)
-        elif not sound:
-            message = "its copy was found damaged; it is repaired once no Pod on this node has it mounted"
-            hold.trouble = Reason(Code.DISK_ERROR, message, COPY_DAMAGED)
+        elif not sound or hold.damage:
+            # For good, since a copy that is fetched to a new disk is not the one that it has mounted.
+            known, hold.damage = hold.damage, _DAMAGE
             if hold.due:
                 # As after a reboot. The pin would stand in the way of the repair that the Pod needs.
-                self.end(hold, hold.trouble)
+                self.end(hold, _DAMAGE)
+            elif not known and (pod := self._holder(hold)):
+                self._save(pod)
 
     def end(self, hold: Hold, reason: Reason | None) -> None:
         """Gives up a granted pin. Whatever is still mounted stays all the same."""
@@ -170,15 +187,17 @@ class Pods:
             self._doubt(hold.pin.versions)
         if pod := self._holder(hold):
             pod.granted = None
-        hold.phase, hold.reason, hold.trouble, hold.due = Phase.EXITED, reason, None, False
+        hold.phase, hold.reason, hold.damage, hold.due = Phase.EXITED, reason, None, False
         if hold.start.owner and not ((successor := self._pod_of(hold)) and successor.granted):
             self._actions_due.add(SavePodPin(hold.start.owner.uid, None))
 
     def advance(self, now: float) -> None:
-        for pod in self._pods.values():
+        for pod in list(self._pods.values()):
             for hold in self._claimed_by(pod) if pod.direct_io else ():
                 hold.direct_io = True
-            if pod.asking and not pod.granted:
+            if pod.asking and (objection := self._objection_to(pod)) and objection.code in _FINAL_REFUSALS:
+                self._refuse(pod, objection)
+            elif pod.asking and not pod.granted:
                 self._claim(pod, now)
         if self.mounted and not self._scan_job and now >= self._scan_at and self._unpinned_mounts():
             self._scan_job, self._scan_at = self._actions_due.new_job(), now + SCAN_EVERY_S
@@ -187,14 +206,29 @@ class Pods:
     def obstacle(self, uid: str) -> Reason | None:
         """What a Pod's volumes wait for, unless it is work on their copies."""
         pod = self._pods.get(uid)
-        if pod is None or pod.granted:
+        if pod is None:
             return None
+        if (objection := self._objection_to(pod)) or pod.granted:
+            return objection
         claimed = self._claimed_by(pod)
         if any(hold.phase is Phase.WAITING or hold.due for hold in claimed):
             return None
         if pod.setback and not any(hold.phase is Phase.PINNED for hold in claimed):
             return pod.setback
-        return Reason(Code.CATALOG_UNAVAILABLE, "waiting for the catalog to record the pin")
+        return _UNRECORDED
+
+    def _objection(self, hold: Hold) -> Reason | None:
+        """Only the orders can allow a mount. A pin file does not show that the allowance still holds."""
+        return self._objections.get(hold.start.name, _UNRECORDED)
+
+    def _objection_to(self, pod: Pod) -> Reason | None:
+        holds = [pod.granted] if pod.granted else self._claimed_by(pod)
+        return next(filter(None, map(self._objection, holds)), None)
+
+    def _refuse(self, pod: Pod, reason: Reason) -> None:
+        for target in sorted(pod.asking):
+            self._actions_due.add(AnswerVolume(target, reason))
+        self._release(pod, set(pod.asking))
 
     def _claim(self, pod: Pod, now: float) -> None:
         under_way = any(hold.phase in (Phase.WAITING, Phase.PINNED) for hold in self._claimed_by(pod))
@@ -223,13 +257,15 @@ class Pods:
             return
         phase = Phase.READY if pin.targets else Phase.STOPPING
         hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
+        hold.damage = _DAMAGE if pin.start.reason and pin.start.reason.cause == COPY_DAMAGED else None
         if pin.targets and (owner := pin.start.owner):
             self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
             self._save(self._pods[owner.uid])
 
     def _save(self, pod: Pod) -> None:
         if pod.granted:
-            pin = events.PodPin(pod.granted.start, tuple(sorted(pod.targets)))
+            start = replace(pod.granted.start, reason=pod.granted.damage)
+            pin = events.PodPin(start, tuple(sorted(pod.targets)))
             self._actions_due.add(SavePodPin(pod.owner.uid, pin))
 
     def _doubt(self, versions: Iterable[str]) -> None:

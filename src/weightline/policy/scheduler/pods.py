@@ -92,16 +92,19 @@ class Pods:
                 self._cache.write(replace(machine, node=node))
 
     def allow(self, access: PodAccess) -> None:
+        """Ends the queued starts that it forbids. For the others, their nodes' orders forbid new mounts."""
         self._require_upgrade()
         self._cache.write(replace(access, generation=self._cache.generation))
+        for start in list(self._cache.state.start_of_pod.values()):
+            assert start.owner
+            reason = access.refusal(start.owner.namespace, start.spec.versions)
+            if reason and start.state is State.QUEUED:
+                self._cache.end(start, State.FAILED, reason)
 
     def _accepted(self, request: PodRequest) -> StartSpec:
-        spec, access = _as_pod(request.spec), self._cache.state.pod_access
-        if not access.is_confirmed(self._cache.generation):
-            message = "the gate controller has not confirmed `allowedVersions` since a restore or an upgrade"
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "allowances_unconfirmed")
+        spec = _as_pod(request.spec)
         # The namespace comes first, so that a refusal does not show it which versions exist.
-        reason = access.refusal(request.owner.namespace, spec.versions)
+        reason = self._cache.state.pod_access.objection(self._cache.generation, request.owner, spec)
         if reason is None:
             for version in spec.versions:
                 self._cache.version(version)

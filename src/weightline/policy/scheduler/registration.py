@@ -105,7 +105,11 @@ class Registrations:
         """Raises unless a new process with this spec may replace the known one."""
         cache = self._cache
         if _is_other_host(known.spec, spec):
-            doubtful = not _could_be_a_reboot(known.spec, spec) or spec.peer_address == known.rival
+            # Kubernetes gives a Node's name to one host, and the driver has that host's Pods adopted.
+            is_node = known.spec.kubernetes and spec.kubernetes
+            doubtful = not is_node and (
+                not _could_be_a_reboot(known.spec, spec) or spec.peer_address == known.rival
+            )
             starts = cache.state.starts_on[known.name].values()
             if taken or (doubtful and any(start.state is not State.QUEUED for start in starts)):
                 refused = self._refused.setdefault(known.name, _Refused(cache.working_s, cache.working_s))
