@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from math import inf
 from pathlib import Path
 
 import msgspec
@@ -24,6 +25,10 @@ from weightline.records.starts import Start, State, start_id
 log = logging.getLogger(__name__)
 
 REPORT_EVERY_S = 0.5
+LONGEST_PAUSE_S = 130.0
+"""The kubelet pauses for up to 122 s between two calls for a volume."""
+QUICK_CHECK_S = 1.5
+"""A check that takes no longer than this is not repeated between calls. Slower ones are this far apart."""
 SCAN_AGAIN_S = 1.0
 SAVE_AGAIN_S = 2.0
 SAVE_PATIENCE_S = 1.0
@@ -41,6 +46,7 @@ class PodService:
         self._tasks = tasks
         self._emit = emit
         self._answers: dict[str, set[asyncio.Future[Reason | None]]] = {}
+        self._rehearsals: dict[str, asyncio.Task[None]] = {}
         self._saves: asyncio.Queue[actions.SavePodPin] = asyncio.Queue()
         self._latest: dict[str, actions.SavePodPin] = {}
         """By UID, until it is on the disk."""
@@ -81,6 +87,7 @@ class PodService:
                     case volumes.Acquire() as call:
                         await self._acquire(call, reader, writer)
                     case volumes.Release(target=target):
+                        self._stop_rehearsing(target)
                         self._emit(events.VolumeReleased(target))
                         gone = Reason(Code.CONFLICT, "the volume was given back")
                         self.perform(actions.AnswerVolume(target, gone))
@@ -103,19 +110,52 @@ class PodService:
         check_name("Pod UID", call.owner.uid)
         if call.version not in call.spec.versions:
             raise ValueError(f"{call.version} is not among the versions of the Pod's volumes")
+        began = time.monotonic()
+        self._stop_rehearsing(call.target)
+        try:
+            if refusal := await self._ask(call, lambda: volumes.send(writer, self._progress(call))):
+                return volumes.send(writer, volumes.Refused(refusal))
+            await self._saved()
+            volumes.send(writer, volumes.Granted(self._state.model_dir(call.version)))
+            return self._confirm(await volumes.receive(reader, volumes.Mounted), writer)
+        except OSError:
+            if call.target in self._state.holdings.pods.targets and not self._answers.get(call.target):
+                self._stop_rehearsing(call.target)
+                rehearsal = self._rehearse(call, max(QUICK_CHECK_S, (time.monotonic() - began) / 2))
+                self._rehearsals[call.target] = self._tasks.create_task(rehearsal)
+            raise
+
+    async def _ask(self, call: volumes.Acquire, report: Callable[[], None]) -> Reason | None:
+        """Returns the refusal, or None once the copies have just been verified."""
         answer: asyncio.Future[Reason | None] = asyncio.get_running_loop().create_future()
         self._answers.setdefault(call.target, set()).add(answer)
         try:
             self._emit(events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io))
             while (await asyncio.wait([answer], timeout=REPORT_EVERY_S))[1]:
-                volumes.send(writer, self._progress(call))
+                report()
         finally:
             self._answers.get(call.target, set()).discard(answer)
-        if refusal := answer.result():
-            return volumes.send(writer, volumes.Refused(refusal))
-        await self._saved()
-        volumes.send(writer, volumes.Granted(self._state.model_dir(call.version)))
-        return self._confirm(await volumes.receive(reader, volumes.Mounted), writer)
+        return answer.result()
+
+    async def _rehearse(self, call: volumes.Acquire, quick_s: float) -> None:
+        """Keeps a slow check under way between the kubelet's calls, so that one ends during a call.
+
+        A check counts only for a mount that follows at once. Begun anew by each call, one that takes longer
+        than a call would always end in the pause.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_PAUSE_S):
+                # The first answer may end a check that was nearly done, so its time says nothing.
+                refusal, took_s = await self._ask(call, lambda: None), inf
+                while refusal is None and took_s > quick_s:
+                    await asyncio.sleep(QUICK_CHECK_S)
+                    began = time.monotonic()
+                    refusal = await self._ask(call, lambda: None)
+                    took_s = time.monotonic() - began
+
+    def _stop_rehearsing(self, target: str) -> None:
+        if rehearsal := self._rehearsals.pop(target, None):
+            rehearsal.cancel()
 
     def _confirm(self, call: volumes.Mounted, writer: asyncio.StreamWriter) -> None:
         if self._state.holdings.pods.is_granted(call.target):
