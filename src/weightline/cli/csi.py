@@ -73,8 +73,9 @@ def node_agent(
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
-    from weightline.kubernetes.joining import enrol
+    from weightline.kubernetes.joining import drop_useless, enrol
     from weightline.kubernetes.node import disk_fill, machine_name, rack_of
+    from weightline.net.pki.identity import Credentials
 
     home, name = dir.absolute(), machine_name(node)
     logs.configure(name)
@@ -91,6 +92,7 @@ def node_agent(
         "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
         "rack": rack_of(node, rack_label) if rack_label else "default",
     }
+    drop_useless(Credentials(home / "credentials"), ca_file, name)
     settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
     keep_renewing(lambda: machine.renew(home))
     try:
