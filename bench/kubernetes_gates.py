@@ -24,7 +24,7 @@ from bench.control_plane.fleet import Fleet, light_fleet
 from tests.support.gates import running_gates
 from tests.support.kubernetes import ControlPlane, control_plane, node, pod
 from weightline.client.kubernetes import KubernetesCalls
-from weightline.kubernetes.gate.transport import Connection, WatchedPod
+from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.pods import GATE
 from weightline.lab.workloads.summary import percentile
@@ -56,7 +56,7 @@ class Traffic:
 
     async def run(self, rate: float, seconds: float) -> dict[str, object]:
         listed, rng = asyncio.Event(), self._fleet.rng
-        watch = asyncio.create_task(follow(self._kube, WatchedPod, self._see, lambda *_: None, listed))
+        watch = asyncio.create_task(follow(self._kube, Pod, self._see, lambda *_: None, listed))
         await listed.wait()
         lives, due = [], time.monotonic()
         for index in range(round(rate * seconds)):

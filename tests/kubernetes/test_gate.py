@@ -271,6 +271,67 @@ def test_a_gate_is_lifted_with_a_reason_once_the_catalog_has_been_away_too_long(
     scene.cluster.up()
 
 
+def test_a_pod_that_the_clients_models_cannot_hold_stops_no_gate(scene: Scene) -> None:
+    odd = pod("odd", "small:1").to_dict() | {"apiVersion": "v1", "kind": "Pod"}
+    odd["spec"]["volumes"].append(
+        {"name": "v", "scaleIO": {"gateway": "g", "system": "s", "volumeName": "v"}}
+    )
+    scene.plane.kubectl("create", "--filename=-", stdin=json.dumps(odd))
+    try:
+        scene.kube.create(pod("after", "small:1"))
+        scene.bound("after")
+        eventually(lambda: scene.plane.kubectl("get", "pod", "odd", "--output=jsonpath={.spec.nodeName}"))
+    finally:
+        scene.plane.kubectl("delete", "pod", "odd", "--force")
+
+
+def test_describe_shows_why_a_pod_is_gated(scene: Scene) -> None:
+    publish(scene.cluster, "shown:1", 60 * LINK_BYTES_PER_S, warm=0)
+    mistyped = pod("mistyped", "small:1")
+    mistyped.spec.volumes[0].csi.volumeAttributes["directio"] = "true"
+    for each in (pod("fetching", "shown:1"), pod("unknown", "absent:1"), mistyped):
+        scene.kube.create(each)
+    for name, text in (
+        ("fetching", "fetching shown:1"),
+        ("unknown", "absent:1"),
+        ("mistyped", "'directio' is"),
+    ):
+        eventually(
+            lambda n=name, t=text: t in scene.plane.kubectl("describe", "pod", n).partition("Events:")[2]
+        )
+        assert text in scene.plane.kubectl("events", f"--for=pod/{name}")
+        assert scene.get(name).spec.schedulingGates
+
+
+def test_a_gated_pod_in_mid_fetch_is_refused_once_its_allowance_is_withdrawn(scene: Scene) -> None:
+    publish(scene.cluster, "withdrawn:1", 60 * LINK_BYTES_PER_S, warm=0)
+    scene.kube.create(pod("p", "withdrawn:1"))
+    scene.shows("p", "Fetching")
+    scene.gates.configure(allowedVersions={"default": ["small:1"]})
+    scene.shows("p", "Forbidden")
+    assert scene.get("p").spec.schedulingGates
+
+
+def test_settings_that_cannot_be_read_leave_no_allowance_in_force(scene: Scene) -> None:
+    scene.gates.configure(allowedVersions={"default": "small:1"})
+    eventually(lambda: not KubernetesCalls(scene.client).read().allowed, 20)
+
+
+def test_a_fetch_leaves_a_node_that_is_cordoned_and_the_gate_is_lifted_once_none_is_left(
+    scene: Scene,
+) -> None:
+    publish(scene.cluster, "moved:1", 200 * LINK_BYTES_PER_S, warm=0)
+    scene.kube.create(pod("p", "moved:1"))
+    scene.shows("p", "Fetching")
+    first = scene.get("p").status.nominatedNodeName
+    scene.patch_node(first, {"spec": {"unschedulable": True}})
+    eventually(lambda: scene.get("p").status.nominatedNodeName not in (first, None), 20)
+    for name in MACHINES:
+        scene.patch_node(name, {"spec": {"unschedulable": True}})
+    scene.shows("p", "NoRoom")
+    assert scene.get("p").spec.affinity is None
+
+
 async def test_a_pod_whose_copy_is_found_damaged_is_evicted(scene: Scene) -> None:
     publish(scene.cluster, "rots:1", 50_000, warm=0)
     for name, version in (("harmed", "rots:1"), ("sound", "small:1")):
@@ -325,7 +386,7 @@ def test_the_gates_token_cannot_remove_or_replace_a_machine_that_answers(
 
 
 def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene: Scene) -> None:
-    """Last, since it uses machines up."""
+    """It and the next come last, since they use machines up."""
     before = KubernetesCalls(scene.client).read().groups
     scene.kube.create(pod("grouped", "unknown:1", tolerations=[{"key": "new", "operator": "Exists"}]))
     (group,) = eventually(lambda: KubernetesCalls(scene.client).read().groups.keys() - before.keys())
@@ -340,3 +401,9 @@ def test_a_silent_machine_is_forgotten_if_its_node_is_deleted_or_replaced(scene:
     assert (scene.described()["m0"].gpus, group in scene.described()["m0"].exceptions) == (0, True)
     scene.kube.create(node("m0"))
     eventually(lambda: scene.described()["m0"].uid == scene.kube.get(Node, "m0").metadata.uid)
+
+
+def test_a_machine_that_still_answers_is_forgotten_once_its_node_stays_deleted(scene: Scene) -> None:
+    scene.kube.delete(Node, "m0")
+    eventually(lambda: "m0" not in scene.described(), 90)
+    assert [machine.name for machine in scene.client.machines()] == ["m3"]

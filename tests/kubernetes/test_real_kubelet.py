@@ -157,9 +157,7 @@ def test_a_volume_that_is_not_read_only_is_refused(site: Installation, gated: bo
     volume = {"name": "v0", "csi": {"driver": "weightline", "volumeAttributes": {"version": version}}}
     site.create(name := f"writable-{gated:d}", version, gated=gated, volumes=[volume])
 
-    eventually(
-        lambda: "`csi.readOnly: true`" in site.describe(name) + str(site.api.get(Pod, name).status), 30
-    )
+    eventually(lambda: "`csi.readOnly: true`" in site.describe(name), 30)
     assert site.api.get(Pod, name).status.phase == "Pending"
     assert list(site.client.copies(version=version)) == []
 
@@ -290,7 +288,7 @@ def test_without_the_catalog_a_new_pod_says_so_and_a_running_one_is_unharmed(sit
     assert site.checked("later") == under("v0", hashes)
 
 
-@pytest.mark.parametrize("name", ["victim", "unfiled"])
+@pytest.mark.parametrize("name", ["victim", "unfiled", "unknown"])
 def test_a_pod_on_a_damaged_copy_is_evicted_and_its_successor_reads_good_bytes(
     site: Installation, name: str
 ) -> None:
@@ -298,9 +296,11 @@ def test_a_pod_on_a_damaged_copy_is_evicted_and_its_successor_reads_good_bytes(
     owner["uid"] = site.plane.kubectl("get", "node", NODE, "--output=jsonpath={.metadata.uid}")
     hashes, version = run_pod(site, name), f"ok/{name}:1"
     site.api.patch(Pod, name, {"metadata": {"ownerReferences": [owner]}})
-    if name == "unfiled":
+    if name != "victim":
         pins = site.pins(version)
         shutil.rmtree(site.node.box.path(f"{STORE}/pins"))
+        if name == "unknown":
+            kill(site, "csi")
         kill(site, "node-agent")
         eventually(lambda: site.pins(version) not in (pins, []), 30)
         eventually(lambda: list(site.node.box.path(f"{STORE}/pins").glob("*")))

@@ -3,16 +3,17 @@
 import re
 from collections.abc import Mapping
 
-from lightkube.models.core_v1 import Container
-from lightkube.resources.core_v1 import Pod
+from lightkube.models.core_v1 import CSIVolumeSource
 from lightkube.utils.quantity import parse_quantity
 
+from weightline.kubernetes.objects import Container, Pod
 from weightline.records.limits import MAX_GPUS, MAX_SPEC_BYTES
-from weightline.records.names import check_version
+from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner, StartSpec
 
 DRIVER = "weightline"
+VERSION, DIRECT_IO = "version", "directIO"
 GATE = "weightline/copy"
 """The scheduling gate, and the Pod condition that says what it waits for."""
 MACHINE_LABEL = "weightline/machine"
@@ -22,25 +23,38 @@ NOT_READY_TAINT = "weightline/not-ready"
 
 
 def owner_of(pod: Pod) -> Owner:
-    assert pod.metadata
     return Owner(pod.metadata.namespace or "", pod.metadata.name or "", pod.metadata.uid or "")
+
+
+def sources_of(pod: Pod) -> dict[str, CSIVolumeSource]:
+    """Its Weightline volumes, by name."""
+    volumes = pod.spec.volumes or ()
+    return {volume.name: volume.csi for volume in volumes if volume.csi and volume.csi.driver == DRIVER}
+
+
+def version_in(attributes: Mapping[str, str]) -> str:
+    """Checks a volume's attributes. The kubelet adds some of its own."""
+    for name in attributes:
+        if name not in (VERSION, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
+            message = f"{shown(name)} is not a volume attribute; they are `{VERSION}` and `{DIRECT_IO}`"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+    if not (version := attributes.get(VERSION, "").strip()):
+        raise WeightlineError(Code.BAD_REQUEST, f'add `{VERSION}: "NAME:TAG"` to the `volumeAttributes`')
+    if attributes.get(DIRECT_IO, "true") not in ("true", "false"):
+        raise WeightlineError(Code.BAD_REQUEST, f'`{DIRECT_IO}` must be "true" or "false"')
+    check_version(version)
+    return version
 
 
 def spec_of(pod: Pod) -> StartSpec | None:
     """The versions of all its Weightline volumes, and its GPUs. None if it has no such volume."""
     versions = {}
-    for volume in (pod.spec and pod.spec.volumes) or ():
-        if volume.csi and volume.csi.driver == DRIVER:
-            version = (volume.csi.volumeAttributes or {}).get("version", "").strip()
-            if not version:
-                message = f"volume {volume.name} needs `volumeAttributes.version`, such as llama:v1"
-                raise WeightlineError(Code.BAD_REQUEST, message)
-            check_version(version)
-            if not volume.csi.readOnly:
-                # Our own mount is read-only, but from 1.2 on runc clears that flag unless the Pod sets it.
-                message = f"volume {volume.name} needs `csi.readOnly: true`, since Pods share the copy"
-                raise WeightlineError(Code.BAD_REQUEST, message)
-            versions[volume.name] = version
+    for name, source in sources_of(pod).items():
+        versions[name] = version_in(source.volumeAttributes or {})
+        if not source.readOnly:
+            # Our own mount is read-only, but from 1.2 on runc clears that flag unless the Pod sets it.
+            message = f"volume {name} needs `csi.readOnly: true`, since Pods share the copy"
+            raise WeightlineError(Code.BAD_REQUEST, message)
     if not versions:
         return None
     main = versions.pop(next(iter(versions)))
@@ -58,7 +72,6 @@ def gpus_of(pod: Pod) -> int:
 
     Init containers run one at a time, but sidecars stay.
     """
-    assert pod.spec
     sidecars = peak = 0
     for container in pod.spec.initContainers or ():
         peak = max(peak, sidecars + _gpus_for(container))

@@ -144,10 +144,9 @@ def running_unpinned(history: PodHistory) -> Iterator[Violation]:
 
 
 def _driver_cannot_help(history: PodHistory, mounted: Entry, recently: Span) -> bool:
-    """It stands in for a lost pin file, unless it has forgotten the mount or has had no chance yet."""
-    node, delays = mounted["node"], UNHEARD | {"lose_pin_files", "pause_driver"}
-    forgot = history.suffered(node, mounted["began"], recently[1], {"crash_driver"})
-    return forgot or history.suffered(node, *recently, delays)
+    """It stands in for a lost pin file, unless it has had no chance yet."""
+    delays = UNHEARD | {"lose_pin_files", "pause_driver", "crash_driver"}
+    return history.suffered(mounted["node"], *recently, delays)
 
 
 def _lost_pin_file(history: PodHistory, mounted: Entry, at: float) -> bool:
@@ -159,12 +158,12 @@ def _lost_pin_file(history: PodHistory, mounted: Entry, at: float) -> bool:
 
 
 def bad_status(history: PodHistory) -> Iterator[Violation]:
-    """A final error is true, and leaves no mount. A running Pod's repeated Publish never fails."""
+    """A refusal is true, and leaves no mount. A running Pod's repeated Publish never fails."""
     for call in history.publishes + history.unpublishes:
         away = history.suffered(call["node"], call["sent"], call["at"], {"crash_driver", "reboot"})
         if call["status"] == "OK":
             right = call["bound"] == (call["method"] == "NodePublishVolume") or away
-        elif call["status"] == "FAILED_PRECONDITION":
+        elif call["status"] == "ABORTED":
             right = not (call["bound"] or call["repeated"]) and _is_true(history, call)
         else:
             hurried = call["method"] == "NodePublishVolume" and not call["repeated"]

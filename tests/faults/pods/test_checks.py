@@ -68,7 +68,7 @@ def test_a_sound_record_is_clean():
         ("server_on_node", "list", listing(START, START | {"id": "server", "owner": None})),
         ("bad_status", "unpublish", {"bound": True}),
         ("bad_status", "repeat", {"status": "DEADLINE_EXCEEDED"}),
-        ("bad_status", "repeat", {"status": "FAILED_PRECONDITION", "message": "deleted [not_found]"}),
+        ("bad_status", "repeat", {"status": "ABORTED", "message": "deleted [not_found]"}),
         ("silent_pod", "waits", {"at": 1}),
         ("silent_gate", "seen", {"condition": None}),
     ],

@@ -88,12 +88,13 @@ async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -
 
 @routes("DELETE /v1/kubernetes/nodes/{name}", "gate", Lane.WRITE)
 async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
-    """Give up on a Kubernetes node that has fallen silent, revoke its key and free its name."""
+    """Give up on a node that is silent or whose Node is deleted, revoke its key and free its name."""
     await api.catch_up()
     if not _is_unregistered(api, name):
-        if not api.machine(name).spec.kubernetes:
+        if not (machine := api.machine(name)).spec.kubernetes:
             raise WeightlineError(Code.FORBIDDEN, f"machine {name} is not a Kubernetes node")
-        if api.core.telemetry.presence(name) is not Presence.SILENT:
+        deleted = machine.node is not None and machine.node.deleted
+        if not deleted and api.core.telemetry.presence(name) is not Presence.SILENT:
             raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
         await api.core.submit(DeclareDead((name,)))
     await api.core.submit(ForgetMachines((name,)), key)

@@ -2,25 +2,28 @@
 
 import asyncio
 import logging
+import os
+import socket
+import struct
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
 
 from lightkube import ApiError, AsyncClient
-from lightkube.resources.core_v1 import Pod
 
 from weightline.kubernetes.csi import binding, protocol
+from weightline.kubernetes.csi.notes import Notes
 from weightline.kubernetes.csi.progress import Progress
-from weightline.kubernetes.pods import DRIVER, owner_of, spec_of
+from weightline.kubernetes.objects import Pod
+from weightline.kubernetes.pods import DIRECT_IO, DRIVER, owner_of, sources_of, spec_of, version_in
 from weightline.protocol import volumes
-from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner
 
 log = logging.getLogger(__name__)
 
-VERSION, DIRECT_IO = "version", "directIO"
+KUBELET_DIR = Path("/var/lib/kubelet")
 RETRY_S = 0.2
 API_RETRY_S = 1.0
 PATIENCE_S = 4.0
@@ -32,21 +35,23 @@ SWEEP_EVERY_S = 5.0
 class Driver:
     """Answers the kubelet's calls for volumes.
 
-    It may restart at any moment, since the agent remembers the targets. What it keeps in memory only stands
-    in for a pin file that the agent could not write.
+    It may restart at any moment, since the agent remembers the targets. Its own notes only stand in for a pin
+    file that the agent has lost.
     """
 
-    def __init__(self, agent_socket: str, client: AsyncClient, progress: Progress) -> None:
+    def __init__(
+        self, agent_socket: str, client: AsyncClient, progress: Progress, kubelet_dir: Path = KUBELET_DIR
+    ) -> None:
         self._agent_socket = agent_socket
         self._client = client
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._mounted: dict[str, volumes.Acquire] = {}
+        self._notes = Notes(kubelet_dir)
 
     async def publish(self, target: str, context: dict[str, str]) -> None:
         """Waits for as long as waiting can help, since the kubelet doubles its pause after each failure.
 
-        After a WeightlineError the target holds no pin, for the kubelet will not unpublish it.
+        After a WeightlineError the target holds no pin.
         """
         version, owner = _read_context(context)
         async with self._lock(target):
@@ -66,7 +71,7 @@ class Driver:
     async def unpublish(self, target: str) -> None:
         """Without the agent it still succeeds, and `sweep` releases the pin later."""
         async with self._lock(target):
-            self._mounted.pop(target, None)
+            self._notes.remove(target)
             await asyncio.to_thread(binding.unbind, Path(target))
             await self._try_to_call(volumes.Release(target))
 
@@ -74,7 +79,8 @@ class Driver:
         """Keeps the agent's list of targets right, also where no call from the kubelet will come."""
         while True:
             if isinstance(listed := await self._try_to_call(volumes.ListTargets()), volumes.Done):
-                for owner in {call.owner for t, call in self._mounted.items() if t not in listed.targets}:
+                noted = self._notes.mounted.items()
+                for owner in {call.owner for target, call in noted if target not in listed.targets}:
                     await self._offer_for_adoption(owner)
                 for target in listed.targets:
                     if target not in self._locks and not Path(target).parent.exists():
@@ -82,9 +88,9 @@ class Driver:
             await asyncio.sleep(SWEEP_EVERY_S)
 
     async def _offer_for_adoption(self, owner: Owner) -> None:
-        """A Pod that still lacks a volume needs no adoption, since the call for that one claims anew."""
-        calls = [c for c in self._mounted.values() if c.owner == owner and binding.is_bound(Path(c.target))]
-        if calls and {call.version for call in calls} == set(calls[0].spec.versions):
+        """One mounted volume is enough, since the kubelet never asks for those that no container uses."""
+        noted = (call for call in self._notes.mounted.values() if call.owner == owner)
+        if calls := [call for call in noted if binding.is_bound(Path(call.target))]:
             await self._try_to_call(volumes.Adopt(owner, calls[0].spec, tuple(call.target for call in calls)))
 
     async def _read_pod(self, owner: Owner) -> Pod:
@@ -104,7 +110,7 @@ class Driver:
         try:
             async with asyncio.timeout(PATIENCE_S):
                 pod = await self._client.get(Pod, owner.name, namespace=owner.namespace)
-            if owner_of(pod) == owner and not (pod.metadata and pod.metadata.deletionTimestamp):
+            if owner_of(pod) == owner and not pod.metadata.deletionTimestamp:
                 return pod
         except Exception as error:  # The client's errors share no base class.
             if not (isinstance(error, ApiError) and error.status.code == 404):
@@ -127,18 +133,26 @@ class Driver:
                 if isinstance(reply, volumes.Refused):
                     raise WeightlineError.of(reply.reason)
                 if isinstance(reply, volumes.Granted):
-                    _bind(reply.folder, target)
+                    self._bind(call, reply.folder, _process_behind(writer))
                     volumes.send(writer, volumes.Mounted(call.target))
                     confirmed = isinstance(await _reply(reader), volumes.Done)
         except OSError as error:
             cause = error.strerror or str(error) or "no answer"
             self._explain(call.owner, f"the Weightline agent of this node is away: {cause}", "agent_away")
         finally:
-            if confirmed:
-                self._mounted[call.target] = call
-            else:
+            if not confirmed:
+                self._notes.remove(call.target)
                 binding.unbind(target)
         return confirmed
+
+    def _bind(self, call: volumes.Acquire, folder: str, agent: int) -> None:
+        try:
+            self._notes.add(call)
+            binding.bind(folder, agent, Path(call.target))
+        except OSError as error:
+            if agent and not os.path.exists(f"/proc/{agent}/ns/mnt"):
+                raise ConnectionResetError("it has just ended") from None
+            raise WeightlineError(Code.DISK_ERROR, f"cannot mount {folder}: {error}") from None
 
     async def _try_to_call(self, call: volumes.Call) -> volumes.Reply | None:
         with suppress(OSError):
@@ -166,24 +180,14 @@ def _read_context(context: dict[str, str]) -> tuple[str, Owner]:
     except KeyError:
         message = f"the kubelet did not name the Pod; set `podInfoOnMount: true` in the CSIDriver {DRIVER}"
         raise WeightlineError(Code.BAD_REQUEST, message) from None
-    for name in context:
-        if name not in (VERSION, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
-            message = f"{shown(name)} is not a volume attribute; they are `{VERSION}` and `{DIRECT_IO}`"
-            raise WeightlineError(Code.BAD_REQUEST, message)
-    if VERSION not in context:
-        raise WeightlineError(Code.BAD_REQUEST, f'add `{VERSION}: "NAME:TAG"` to the `volumeAttributes`')
-    if context.get(DIRECT_IO, "true") not in ("true", "false"):
-        raise WeightlineError(Code.BAD_REQUEST, f'`{DIRECT_IO}` must be "true" or "false"')
-    check_version(version := context[VERSION].strip())
-    return version, owner
+    return version_in(context), owner
 
 
 def _call_for(target: str, version: str, owner: Owner, pod: Pod) -> volumes.Acquire:
     """The kubelet names one volume in each call, and the pin must cover them all."""
-    if not (pod.spec and (spec := spec_of(pod))):
+    if not (spec := spec_of(pod)):
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
-    sources = (volume.csi for volume in pod.spec.volumes or () if volume.csi)
-    ours = [source.volumeAttributes or {} for source in sources if source.driver == DRIVER]
+    ours = [source.volumeAttributes or {} for source in sources_of(pod).values()]
     return volumes.Acquire(target, version, owner, spec, any(each.get(DIRECT_IO) == "true" for each in ours))
 
 
@@ -199,11 +203,10 @@ async def _first_of(*work: Coroutine[None, None, None]) -> None:
     next(task for task in tasks if task in done).result()
 
 
-def _bind(folder: str, target: Path) -> None:
-    try:
-        binding.bind(folder, target)
-    except OSError as error:
-        raise WeightlineError(Code.DISK_ERROR, f"cannot mount {folder}: {error.strerror}") from None
+def _process_behind(writer: asyncio.StreamWriter) -> int:
+    credentials = struct.Struct("3i")
+    peer = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, credentials.size)
+    return int(credentials.unpack(peer)[0])
 
 
 async def _reply(reader: asyncio.StreamReader) -> volumes.Reply:

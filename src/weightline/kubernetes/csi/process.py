@@ -28,16 +28,17 @@ def socket_path(kubelet_dir: Path) -> Path:
 
 def run(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
     """Returns on SIGTERM or SIGINT, and leaves every mount in place."""
-    run_until_stopped(node, lambda: _serve(node, agent_socket, socket_path(kubelet_dir)))
+    run_until_stopped(node, lambda: _serve(node, agent_socket, kubelet_dir))
 
 
-async def _serve(node: str, agent_socket: Path, endpoint: Path) -> None:
+async def _serve(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
+    endpoint = socket_path(kubelet_dir)
     if not endpoint.parent.is_dir():
         message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
         raise WeightlineError(Code.BAD_CONFIG, message)
     client, server = AsyncClient(kube_config()), grpc.aio.server()
     async with asyncio.TaskGroup() as tasks:
-        driver = Driver(str(agent_socket), client, Progress(client, node, tasks))
+        driver = Driver(str(agent_socket), client, Progress(client, node, tasks), kubelet_dir)
         service = _Service(driver, node, endpoint)
         protocol.serve(server, service.handlers())
         server.add_insecure_port(f"unix:{endpoint}")
@@ -85,7 +86,8 @@ class _Service:
         except WeightlineError as error:
             # The kubelet uses the message as a format string.
             message = f"{error} [{error.reason.code}]".replace("%", " percent")
-            await context.abort(grpc.StatusCode.FAILED_PRECONDITION, message)
+            # After a status that is final, a kubelet that has restarted can never unmount the volume.
+            await context.abort(grpc.StatusCode.ABORTED, message)
         return {}
 
     async def _unpublish(self, request: Any, context: Any) -> dict[str, Any]:

@@ -1,36 +1,22 @@
 """Shows what a Pod waits for, as Kubernetes events. The kubelet itself shows nothing while a call lasts."""
 
 import asyncio
-import logging
 import time
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
-from typing import Any, NamedTuple, cast
 
-from lightkube import ApiError, AsyncClient
-from lightkube.resources.core_v1 import Event
-from lightkube.types import PatchType
+from lightkube import AsyncClient
 
+from weightline.kubernetes.events import Notice, write_event
 from weightline.protocol.volumes import Waiting
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Owner
 from weightline.records.units import format_bytes
-
-log = logging.getLogger(__name__)
 
 QUIET_S = 2.0
 """A wait that is shorter than this makes no event."""
 UPDATE_EVERY_S = 4.0
 """No longer than the driver's patience, so that each time-out makes an event."""
 FORGET_AFTER_S = 300.0
-
-
-class Notice(NamedTuple):
-    """One event. A later one with the same `reason` replaces it, so a long fetch takes a single line."""
-
-    type: str
-    reason: str
-    message: str
 
 
 def describe(waiting: Waiting) -> Notice:
@@ -87,27 +73,4 @@ class Progress:
 
     def _tell(self, pod: Owner, story: _Story, notice: Notice) -> None:
         count = story.counts[notice.reason] = story.counts.get(notice.reason, 0) + 1
-        self._tasks.create_task(self._write(pod, notice, count))
-
-    async def _write(self, pod: Owner, notice: Notice, count: int) -> None:
-        name, now = f"{pod.uid}.{notice.reason.lower()}", f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
-        news = {"message": notice.message[:1000], "count": count, "lastTimestamp": now}
-        whole: dict[str, Any] = news | {
-            "metadata": {"name": name, "namespace": pod.namespace},
-            "involvedObject": {"kind": "Pod", "namespace": pod.namespace, "name": pod.name, "uid": pod.uid},
-            "type": notice.type,
-            "reason": notice.reason,
-            "source": {"component": "weightline", "host": self._node},
-            "firstTimestamp": now,
-        }
-        try:
-            try:
-                await self._client.patch(
-                    Event, name, news, namespace=pod.namespace, patch_type=PatchType.MERGE
-                )
-            except ApiError as error:
-                if error.status.code != 404:
-                    raise
-                await self._client.create(cast(Event, Event.from_dict(whole)))
-        except Exception as error:  # The client's errors share no base class, and none may stop the driver.
-            log.warning("cannot write an event for Pod %s/%s: %s", pod.namespace, pod.name, error)
+        self._tasks.create_task(write_event(self._client, pod, notice, count, self._node))

@@ -4,11 +4,10 @@ import hashlib
 from collections import Counter
 from dataclasses import dataclass
 
-from lightkube.resources import core_v1
-
+from weightline.kubernetes import objects
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.pods import DRIVER, count_gpus, gpus_of, owner_of
+from weightline.kubernetes.pods import count_gpus, gpus_of, owner_of, sources_of
 from weightline.records.machines import Node
 from weightline.records.pods import PodGroup
 
@@ -59,16 +58,19 @@ class Cluster:
         """A machine with no Node has no UID and no GPUs, and suits no group."""
         exceptions = tuple(sorted(self._exceptions.get(machine, ())))
         if (node := self.nodes.get(machine)) is None:
-            return Node(exceptions=exceptions)
+            return Node(exceptions=exceptions, deleted=True)
         return Node(node.uid, max(0, node.gpus - self._used_without_start[node.name]), exceptions)
 
-    def fits(self, machine: str, group: str, gpus: int) -> bool:
-        node, known = self.nodes.get(machine), self._groups.get(group)
-        suits = known and (machine in known.listed) != (group in self._exceptions.get(machine, ()))
-        return bool(node and suits and node.gpus - self._used[node.name] >= gpus)
+    def suits(self, machine: str, group: str) -> bool:
+        known = self._groups.get(group)
+        return known is not None and (machine in known.listed) != (group in self._exceptions.get(machine, ()))
 
-    def set_node(self, node: core_v1.Node) -> None:
-        assert node.metadata and node.metadata.name and node.spec
+    def fits(self, machine: str, group: str, gpus: int) -> bool:
+        node = self.nodes.get(machine)
+        return bool(node and self.suits(machine, group) and node.gpus - self._used[node.name] >= gpus)
+
+    def set_node(self, node: objects.Node) -> None:
+        assert node.metadata.name
         facts = NodeFacts(
             node.metadata.name,
             node.metadata.uid or "",
@@ -104,13 +106,12 @@ class Cluster:
             del self._exceptions[machine]
         self.changed.add(machine)
 
-    def set_pod(self, pod: core_v1.Pod) -> None:
-        assert pod.spec
+    def set_pod(self, pod: objects.Pod) -> None:
         uid, phase = owner_of(pod).uid, pod.status.phase if pod.status else None
         if not pod.spec.nodeName or phase in ("Succeeded", "Failed"):
             return self.remove_pod(uid)
         if uid not in self._bound and (gpus := gpus_of(pod)):
-            ours = any(volume.csi and volume.csi.driver == DRIVER for volume in pod.spec.volumes or ())
+            ours = bool(sources_of(pod))
             self._bound[uid] = _Bound(pod.spec.nodeName, gpus, ours)
             self._count(self._bound[uid], 1)
             if ours:

@@ -3,8 +3,11 @@
 import hashlib
 from typing import Self
 
-from lightkube.models.core_v1 import NodeSelectorRequirement, NodeSelectorTerm, PodSpec, Taint, Toleration
+from lightkube.models.core_v1 import NodeSelectorRequirement, NodeSelectorTerm, Taint, Toleration
+from lightkube.models.meta_v1 import LabelSelector, LabelSelectorRequirement
 from msgspec import Struct, json
+
+from weightline.kubernetes.objects import PodSpec
 
 _CORDON = Taint(effect="NoSchedule", key="node.kubernetes.io/unschedulable")
 
@@ -56,6 +59,12 @@ class Constraints(Struct, frozen=True):
         )
 
 
+def selects(selector: LabelSelector, labels: dict[str, str]) -> bool:
+    return (selector.matchLabels or {}).items() <= labels.items() and all(
+        _meets(each, labels.get(each.key)) for each in selector.matchExpressions or ()
+    )
+
+
 def _matches(term: NodeSelectorTerm, node: NodeFacts) -> bool:
     """Whether a node meets a term of a node affinity.
 
@@ -66,7 +75,7 @@ def _matches(term: NodeSelectorTerm, node: NodeFacts) -> bool:
     return bool(verdicts) and all(verdicts)
 
 
-def _meets(requirement: NodeSelectorRequirement, value: str | None) -> bool:
+def _meets(requirement: NodeSelectorRequirement | LabelSelectorRequirement, value: str | None) -> bool:
     values = requirement.values or []
     match requirement.operator:
         case "In":

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from lightkube import ALL_NS
-from lightkube.resources.core_v1 import Node, Pod
+from msgspec.structs import replace
 
 from weightline.client import Client
 from weightline.client.kubernetes import KubernetesCalls
@@ -16,10 +16,13 @@ from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
 from weightline.kubernetes.gate.enrolment import Enrolment
+from weightline.kubernetes.gate.evictions import Evictions
 from weightline.kubernetes.gate.steering import Steering
-from weightline.kubernetes.gate.transport import Connection, WatchedPod
+from weightline.kubernetes.gate.telling import keep_telling
+from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.gate.watching import follow
+from weightline.kubernetes.objects import Node, Pod
 from weightline.records.reasons import WeightlineError
 
 RELOAD_S = 1.0
@@ -39,6 +42,7 @@ class GateController:
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
         self._cluster = Cluster()
         self._steering = Steering(connection, self._calls, self._cluster, lambda: self._settings)
+        self._evictions = Evictions(connection, self._steering.refused_by)
         self._enrolment = Enrolment(kube, self._calls, self._cluster, self._settings.node_account)
 
     async def run(self) -> None:
@@ -50,9 +54,7 @@ class GateController:
         async with kube, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reload_settings())
             tasks.create_task(follow(kube, Node, self._cluster.set_node, self._remove_node, nodes))
-            tasks.create_task(
-                follow(kube, WatchedPod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS)
-            )
+            tasks.create_task(follow(kube, Pod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS))
             # With half a list, it would forget machines and cancel starts.
             await nodes.wait()
             await pods.wait()
@@ -62,7 +64,9 @@ class GateController:
 
     async def _lead(self) -> None:
         log.info("this replica now steers Pods")
-        upkeep = Upkeep(self._kube, self._calls, self._cluster, self._steering, lambda: self._settings)
+        upkeep = Upkeep(
+            self._kube, self._calls, self._cluster, self._steering, self._evictions, lambda: self._settings
+        )
         try:
             async with asyncio.TaskGroup() as tasks:
                 work = [
@@ -71,6 +75,7 @@ class GateController:
                         upkeep.run(),
                         self._steering.run(upkeep.describe_nodes),
                         self._enrolment.run(),
+                        keep_telling(self._kube, lambda: self._steering.notices() | self._evictions.notices),
                     )
                 ]
                 await self._election.hold()
@@ -88,16 +93,19 @@ class GateController:
                 self._settings, complaint = settings.load(self._settings_file), ""
             except WeightlineError as error:
                 if complaint != str(error):
-                    log.error("keeping the earlier settings: %s", error)
-                complaint = str(error)
+                    log.error("no Pod may mount anything until the settings are mended: %s", error)
+                # The change that cannot be read may have been a withdrawal.
+                self._settings, complaint = replace(self._settings, allowed_versions={}), str(error)
 
     def _set_pod(self, pod: Pod) -> None:
         self._cluster.set_pod(pod)
         self._steering.set_pod(pod)
+        self._evictions.set_pod(pod)
 
     def _remove_pod(self, name: str, uid: str) -> None:
         self._cluster.remove_pod(uid)
         self._steering.remove_pod(uid)
+        self._evictions.remove_pod(uid)
 
     def _remove_node(self, name: str, uid: str) -> None:
         self._cluster.remove_node(name)

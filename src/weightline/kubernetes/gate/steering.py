@@ -9,19 +9,22 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from httpx2 import HTTPError, TransportError
-from lightkube.resources.core_v1 import Pod
 from msgspec.structs import replace
 
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes.events import Notice
 from weightline.kubernetes.gate import verdicts
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.constraints import Constraints
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
+from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import GATE, owner_of, spec_of
 from weightline.records.pods import MAX_PODS_A_CALL, PodRequest, PodStarts
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import ENDED_STATES, Owner, State
+from weightline.records.views import StartView
 
 POLL_S = 0.2
 RETRY_S = 0.5
@@ -54,6 +57,8 @@ class _Gated:
     patching: bool = False
     denial: str | None = None
     """Why the API server last refused to lift the gate. The condition shows this instead of the verdict."""
+    refused_by: str | None = None
+    """The machine whose disk failed its latest start to end."""
 
     @property
     def lifted(self) -> bool:
@@ -96,7 +101,6 @@ class Steering:
         return {group for each in self._gated.values() if each.request for group in each.request.spec.labels}
 
     def set_pod(self, pod: Pod) -> None:
-        assert pod.metadata and pod.spec
         uid, gates = owner_of(pod).uid, [gate.name for gate in pod.spec.schedulingGates or ()]
         if pod.metadata.deletionTimestamp or _cannot_start(pod):
             return self.remove_pod(uid)
@@ -123,12 +127,22 @@ class Steering:
 
     def ask_again(self) -> None:
         """Asks again about every gated Pod, after a change that may end refusals."""
+        now = time.monotonic()
         for gated in self._gated.values():
-            gated.ask_at = 0.0
+            gated.ask_at = min(gated.ask_at, now)
         self._woken.set()
 
-    def expects(self, uid: str) -> bool:
-        return uid in self._expected
+    def refused_by(self, uid: str) -> str | None:
+        return self._gated[uid].refused_by if uid in self._gated else None
+
+    def notices(self) -> dict[Owner, Notice]:
+        """What each gated Pod waits for."""
+        waiting = ((each.pod, each.verdict, each.denial) for each in self._gated.values())
+        return {
+            owner_of(pod): verdicts.notice(verdicts.denied(verdict, denial) if denial else verdict)
+            for pod, verdict, denial in waiting
+            if verdict and (denial or not verdict.lift)
+        }
 
     async def run(self, describe_nodes: Callable[[], Awaitable[None]]) -> None:
         try:
@@ -143,7 +157,6 @@ class Steering:
             self._tasks = None
 
     def _examined(self, pod: Pod, gates: list[str]) -> _Gated:
-        assert pod.spec
         try:
             spec = spec_of(pod)
         except WeightlineError as error:
@@ -215,7 +228,14 @@ class Steering:
                 continue
             gated.answered_at, gated.start_id = now, None
             # A restored catalog may have lost the start. The Pod is then asked for again.
-            if start := answer.starts.get(gated.request.owner.uid):
+            start = answer.starts.get(gated.request.owner.uid)
+            if start and self._is_stranded(gated.request, start):
+                self._released.add(gated.request.owner.uid)
+                gated.ask_at = now + RETRY_S
+            elif start:
+                if start.state in ENDED_STATES:
+                    failed = start.reason and start.reason.code is Code.DISK_ERROR
+                    gated.refused_by = start.machine if failed else None
                 gated.verdict = verdicts.verdict_on(start, lead_s)
                 gated.holders = answer.holders.get(start.version, ())
                 if gated.verdict.machine:
@@ -223,6 +243,14 @@ class Steering:
                 else:
                     gated.ask_at, gated.pause_s = now + gated.pause_s, min(MOST_PAUSE_S, 2 * gated.pause_s)
                 self._patch_soon(gated)
+
+    def _is_stranded(self, request: PodRequest, start: StartView) -> bool:
+        """Whether it is fetched to a node that the Pod cannot use. The catalog then chooses afresh."""
+        (group,) = request.spec.labels
+        if start.state is not State.QUEUED or start.machine is None:
+            return False
+        silent = start.reason is not None and start.reason.code is Code.MACHINE_SILENT
+        return silent or not self._cluster.suits(start.machine, group)
 
     def _patch_soon(self, gated: _Gated) -> None:
         if self._tasks and not gated.patching and (_is_urgent(gated) or _progress_is_due(gated)):
@@ -257,10 +285,7 @@ class Steering:
             await self._connection.patch_pod(owner_of(gated.pod), lift)
         except HTTPError as error:
             if not isinstance(error, TransportError) and gated.denial != str(error):
-                message = f"the API server refuses to lift the gate: {error}"
-                await self._write_status(
-                    gated.pod, Verdict(False, "CannotLiftGate", message, verdict.machine)
-                )
+                await self._write_status(gated.pod, verdicts.denied(verdict, str(error)))
                 gated.denial = str(error)
             raise
         if gated.denial is not None:

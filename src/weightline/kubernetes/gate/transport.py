@@ -12,25 +12,14 @@ import aiohttp
 import httpx2
 from lightkube import AsyncClient, KubeConfig
 from lightkube.config.client_adapter import verify_cluster
-from lightkube.models.meta_v1 import ObjectMeta
-from lightkube.resources.core_v1 import Pod
 from lightkube.types import PatchType
-from msgspec import Raw, json
+from msgspec import json
 from yarl import URL
 
+from weightline.kubernetes.gate.watching import SILENT_WATCH_S
 from weightline.records.starts import Owner
 
-PATCH_TIMEOUT = aiohttp.ClientTimeout(total=10)
-
-
-class _Metadata(ObjectMeta):
-    managedFields: Raw = Raw()  # type: ignore[assignment]
-
-
-class WatchedPod(Pod):
-    """A Pod whose `managedFields`, the costliest part to decode, are skipped."""
-
-    metadata: _Metadata | None = None
+WRITE_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
 class Connection(httpx2.AsyncBaseTransport):
@@ -45,15 +34,23 @@ class Connection(httpx2.AsyncBaseTransport):
         self.client = AsyncClient(chosen, transport=self)
 
     async def patch_pod(self, pod: Owner, patch: object, subresource: str = "") -> None:
-        """A strategic merge that skips the client's layers. A Pod that has gone is no error.
+        """A strategic merge."""
+        await self._write("PATCH", pod, subresource, PatchType.STRATEGIC.value, patch)
+
+    async def delete_pod(self, pod: Owner) -> None:
+        """Unlike the client's call, it never deletes a newer Pod of the same name."""
+        await self._write("DELETE", pod, "", "application/json", {"preconditions": {"uid": pod.uid}})
+
+    async def _write(self, method: str, pod: Owner, subresource: str, kind: str, content: object) -> None:
+        """A call that skips the client's layers. A Pod that has gone is no error.
 
         It uses the credentials of the client's latest call, which the Lease's renewals keep fresh.
         """
         url = f"{self._server}/api/v1/namespaces/{pod.namespace}/pods/{pod.name}{subresource}"
-        headers = self._credentials | {"Content-Type": PatchType.STRATEGIC.value}
+        headers = self._credentials | {"Content-Type": kind}
         with _as_httpx_errors():
-            async with self._session.patch(
-                url, data=json.encode(patch), headers=headers, ssl=self._tls, timeout=PATCH_TIMEOUT
+            async with self._session.request(
+                method, url, data=json.encode(content), headers=headers, ssl=self._tls, timeout=WRITE_TIMEOUT
             ) as reply:
                 body = await reply.read()
         if reply.status not in (200, 404):
@@ -63,6 +60,8 @@ class Connection(httpx2.AsyncBaseTransport):
         if "Authorization" in request.headers:
             self._credentials = {"Authorization": request.headers["Authorization"]}
         limits = request.extensions["timeout"]
+        # The client sets no limit on reading a watch.
+        read_s = limits["read"] or SILENT_WATCH_S
         with _as_httpx_errors():
             reply = await self._session.request(
                 request.method,
@@ -70,7 +69,7 @@ class Connection(httpx2.AsyncBaseTransport):
                 headers=request.headers.multi_items(),
                 data=await request.aread() or None,
                 ssl=self._tls,
-                timeout=aiohttp.ClientTimeout(connect=limits["connect"], sock_read=limits["read"]),
+                timeout=aiohttp.ClientTimeout(connect=limits["connect"], sock_read=read_s),
                 allow_redirects=False,
             )
         return httpx2.Response(reply.status, headers=reply.raw_headers, stream=_Body(reply))

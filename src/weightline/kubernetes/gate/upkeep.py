@@ -8,7 +8,6 @@ from itertools import islice
 
 from httpx2 import HTTPError
 from lightkube import AsyncClient
-from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
 from lightkube.resources import core_v1
 from lightkube.types import PatchType
 from msgspec.structs import replace
@@ -16,17 +15,19 @@ from msgspec.structs import replace
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.constraints import NodeFacts
+from weightline.kubernetes.gate.evictions import Evictions
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.pods import MACHINE_LABEL, NOT_READY_TAINT
 from weightline.records.machines import Node
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
 from weightline.records.reasons import WeightlineError
-from weightline.records.starts import Owner
 
 PERIOD_S = 1.0
 FORGET_AFTER_S = 5.0
 """How long a machine must be both silent and without its Node."""
+FORGET_ANSWERING_AFTER_S = 30.0
+"""The same for one that still answers, whose kubelet may be about to register it again."""
 FORGOTTEN_A_PASS = 50
 GROUPS_A_CALL = 16
 """How many groups of Pods one call describes. It is small because each may list every machine."""
@@ -45,12 +46,14 @@ class Upkeep:
         calls: KubernetesCalls,
         cluster: Cluster,
         steering: Steering,
+        evictions: Evictions,
         settings: Callable[[], Settings],
     ) -> None:
         self._kube = kube
         self._calls = calls
         self._cluster = cluster
         self._steering = steering
+        self._evictions = evictions
         self._settings = settings
         self._described: dict[str, Node | None] | None = None
         """What the catalog has, for each machine that is a Kubernetes node."""
@@ -117,8 +120,7 @@ class Upkeep:
             tainted = any(taint.key == NOT_READY_TAINT for taint in node.taints)
             if tainted and MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent:
                 await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
-        for owner in view.damaged:
-            await _logging_failure(f"evict {owner.namespace}/{owner.name}", self._evict(owner))
+        await self._evictions.evict(view.damaged)
 
     async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
         """A `stale` view was read while Nodes were being described, so it may lack those changes."""
@@ -155,16 +157,21 @@ class Upkeep:
                 self._cluster.set_has_start(uid, uid in known)
 
     async def _forget_orphans(self, unregistered: Sequence[str]) -> None:
-        """A machine that still answers is kept, whatever has become of its Node."""
+        """A machine that still answers under a new Node of its name is kept."""
         now, nodes = time.monotonic(), self._cluster.nodes
         orphans = [name for name in unregistered if name not in nodes] + [
             name
             for name, described in (self._described or {}).items()
-            if name in self._silent
-            and (name not in nodes or (described and described.uid not in ("", nodes[name].uid)))
+            if name not in nodes
+            or (name in self._silent and described and described.uid not in ("", nodes[name].uid))
         ]
         self._orphaned_at = {name: self._orphaned_at.get(name, now) for name in orphans}
-        due = [name for name, since in self._orphaned_at.items() if now - since >= FORGET_AFTER_S]
+        answering = (self._described or {}).keys() - self._silent
+        due = [
+            name
+            for name, since in self._orphaned_at.items()
+            if now - since >= (FORGET_ANSWERING_AFTER_S if name in answering else FORGET_AFTER_S)
+        ]
         for name in due[:FORGOTTEN_A_PASS]:
             log.info("forgetting machine %s, whose Node was deleted", name)
             self._replaced_at.pop(name, None)
@@ -177,16 +184,6 @@ class Upkeep:
             {"op": "remove", "path": path},
         ]
         await self._kube.patch(core_v1.Node, node.name, patch, patch_type=PatchType.JSON)
-
-    async def _evict(self, owner: Owner) -> None:
-        """A restarted container would load the damaged copy again, since it gets no new mount."""
-        eviction = core_v1.Pod.Eviction(
-            metadata=ObjectMeta(name=owner.name, namespace=owner.namespace),
-            deleteOptions=DeleteOptions(preconditions=Preconditions(uid=owner.uid)),
-        )
-        if self._steering.expects(owner.uid):
-            log.warning("evicting Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
-            await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
 
 
 async def _logging_failure(aim: str, work: Awaitable[object]) -> None:

@@ -10,9 +10,10 @@ from lightkube.models.core_v1 import (
     NodeSelectorTerm,
     PreferredSchedulingTerm,
 )
-from lightkube.resources.core_v1 import Pod
 from msgspec.structs import replace
 
+from weightline.kubernetes.events import Notice
+from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import GATE, MACHINE_LABEL, owner_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -72,6 +73,18 @@ def refusal(reason: Reason) -> Verdict:
     return Verdict(False, _camel(reason.code), reason.message)
 
 
+def denied(verdict: Verdict, why: str) -> Verdict:
+    message = f"the API server refuses to lift the gate: {why}"
+    return Verdict(False, "CannotLiftGate", message, verdict.machine)
+
+
+def notice(verdict: Verdict) -> Notice:
+    """The event for a Pod that stays gated. It is not named as the driver's are, which follow it."""
+    if verdict.reason in ("Fetching", "OtherGates"):
+        return Notice("Normal", "GateWaiting", verdict.message)
+    return Notice("Warning", "GateHeld", verdict.message)
+
+
 def status_patch(pod: Pod, verdict: Verdict, node: str | None) -> dict[str, Any]:
     """The UID makes a patch fail on a newer Pod of the same name."""
     condition = {
@@ -86,7 +99,6 @@ def status_patch(pod: Pod, verdict: Verdict, node: str | None) -> dict[str, Any]
 
 def lift_patch(pod: Pod, machines: Sequence[str], strict: bool) -> dict[str, Any]:
     """Removes the gate, and adds to the user's terms an affinity for `machines`, the first above all."""
-    assert pod.spec
     spec: dict[str, Any] = {"schedulingGates": [{"$patch": "delete", "name": GATE}]}
     if machines:
         own = (pod.spec.affinity and pod.spec.affinity.nodeAffinity) or NodeAffinity()

@@ -8,14 +8,30 @@ from typing import Any
 from httpx2 import HTTPError
 from lightkube import AsyncClient
 from lightkube.core.resource import api_info
-from msgspec import DecodeError
+from msgspec import DecodeError, Raw, Struct, field, json
+
+from weightline.kubernetes.objects import Metadata
 
 RETRY_S = 1.0
 PAGE = 1_000
-WATCH_S = 300
-"""The server ends each watch after this long, so one that has been silent for longer is dead."""
+WATCH_S = 3
+"""The server ends each watch after this long, and the client goes on from where it was."""
+SILENT_WATCH_S = WATCH_S + 4.0
+"""A watch that has been silent for this long has lost its connection."""
 
 log = logging.getLogger(__name__)
+
+
+class _Undecoded(Struct):
+    """An object of any kind. Each is decoded by itself, so one that cannot be read spoils no list."""
+
+    head: Raw = field(name="metadata")
+    spec: Raw = Raw(b"null")
+    status: Raw = Raw(b"null")
+
+    @property
+    def metadata(self) -> Metadata:
+        return json.decode(self.head, type=Metadata)
 
 
 async def follow(
@@ -27,33 +43,36 @@ async def follow(
     **scope: Any,
 ) -> None:
     """Lists and then watches, for ever. `remove` gets the name and UID, also of what went during a gap."""
-    names: dict[str, str] = {}
+    info, names = api_info(kind), dict[str, str]()
+    undecoded: Any = type(kind.__name__, (kind.__bases__[0], _Undecoded), {"_api_info": info})
+
+    def take(each: _Undecoded) -> None:
+        about = each.metadata
+        names[about.uid or ""] = about.name or ""
+        try:
+            put(json.decode(json.encode(each), type=kind))
+        except Exception:  # Any tenant can write such an object, and the others must not wait for it.
+            log.exception("passing over %s %s/%s", info.resource.kind, about.namespace or "", about.name)
+
     while True:
         try:
-            listing, present = kube.list(kind, chunk_size=PAGE, **scope), {}
-            async for each in listing:
-                present[each.metadata.uid] = each
+            listing = kube.list(undecoded, chunk_size=PAGE, **scope)
+            present = {each.metadata.uid: each async for each in listing}
             for uid in names.keys() - present.keys():
-                remove(names[uid], uid)
-            names = {uid: each.metadata.name for uid, each in present.items()}
+                remove(names.pop(uid), uid)
             for each in present.values():
-                put(each)
+                take(each)
             present.clear()
             listed.set()
-            events = kube.watch(
-                kind, resource_version=listing.resourceVersion, server_timeout=WATCH_S, **scope
-            )
-            while True:
-                async with asyncio.timeout(2 * WATCH_S):
-                    event, each = await anext(aiter(events))
+            async for event, each in kube.watch(
+                undecoded, resource_version=listing.resourceVersion, server_timeout=WATCH_S, **scope
+            ):
                 if event == "DELETED":
-                    names.pop(each.metadata.uid, None)
-                    remove(each.metadata.name, each.metadata.uid)
+                    about = each.metadata
+                    names.pop(about.uid, None)
+                    remove(about.name, about.uid)
                 else:
-                    names[each.metadata.uid] = each.metadata.name
-                    put(each)
-        except TimeoutError:
-            continue
+                    take(each)
         except (HTTPError, DecodeError) as error:
-            log.warning("cannot follow %s, and will list them again: %r", api_info(kind).plural, error)
+            log.warning("cannot follow %s, and will list them again: %r", info.plural, error)
             await asyncio.sleep(RETRY_S)

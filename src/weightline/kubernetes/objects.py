@@ -1,0 +1,83 @@
+"""The fields of Pods and Nodes that Weightline reads.
+
+The client library's models have every field, and refuse some values that the API server accepts. With these,
+whatever else a tenant writes in a Pod is skipped.
+"""
+
+from lightkube.core.resource import GlobalResource, NamespacedResourceG, api_info
+from lightkube.models.core_v1 import CSIVolumeSource, NodeAffinity, PodSchedulingGate, Taint, Toleration
+from lightkube.resources import core_v1
+from msgspec import Struct
+
+
+class Metadata(Struct):
+    name: str | None = None
+    namespace: str | None = None
+    uid: str | None = None
+    resourceVersion: str | None = None
+    deletionTimestamp: str | None = None
+    labels: dict[str, str] | None = None
+
+
+class Resources(Struct):
+    limits: dict[str, str] | None = None
+
+
+class Container(Struct):
+    resources: Resources | None = None
+    restartPolicy: str | None = None
+
+
+class Volume(Struct):
+    name: str
+    csi: CSIVolumeSource | None = None
+
+
+class Affinity(Struct):
+    nodeAffinity: NodeAffinity | None = None
+
+
+class PodSpec(Struct):
+    containers: list[Container]
+    initContainers: list[Container] | None = None
+    volumes: list[Volume] | None = None
+    nodeName: str | None = None
+    nodeSelector: dict[str, str] | None = None
+    affinity: Affinity | None = None
+    tolerations: list[Toleration] | None = None
+    schedulingGates: list[PodSchedulingGate] | None = None
+
+
+class Condition(Struct):
+    type: str = ""
+    reason: str | None = None
+
+
+class PodStatus(Struct):
+    phase: str | None = None
+    conditions: list[Condition] | None = None
+
+
+class Pod(NamespacedResourceG, Struct):
+    _api_info = api_info(core_v1.Pod)
+
+    metadata: Metadata
+    spec: PodSpec
+    status: PodStatus | None = None
+
+
+class NodeSpec(Struct):
+    taints: list[Taint] | None = None
+    unschedulable: bool | None = None
+
+
+class NodeStatus(Struct):
+    allocatable: dict[str, str] | None = None
+
+
+class Node(GlobalResource, Struct):
+    _api_info = api_info(core_v1.Node)
+
+    metadata: Metadata
+    spec: NodeSpec
+    status: NodeStatus | None = None
