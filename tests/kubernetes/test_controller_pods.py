@@ -138,3 +138,22 @@ def test_one_lost_volume_is_refilled_but_a_majority_waits_for_an_operator(site: 
 def test_a_controller_names_the_host_that_init_was_not_given(site: Installation, tmp_path: Path) -> None:
     with pytest.raises(WeightlineError, match=r"give `weightline init` the host other-0\.svc"):
         unpack(site.cluster.root / "setup.tar", "other-0.svc", tmp_path)
+
+
+def test_an_update_takes_no_second_controller_while_one_is_down(site: Installation) -> None:
+    eventually(lambda: ready(site) == CONTROLLERS)
+    (victim,) = (p for p in site.node.processes("pod-controller") if p.environ()["POD"].endswith("-0"))
+    frozen, others = [victim, *victim.children(recursive=True)], set(site.node.processes("pod-controller"))
+    for process in frozen:
+        process.suspend()
+    try:
+        budget = ("get", "pdb", "weightline-controller", "--output=jsonpath={.status.currentHealthy}")
+        eventually(lambda: kubectl(site, *budget) == str(CONTROLLERS - 1))
+        kubectl(site, "rollout", "restart", STATEFUL_SET)
+        eventually(lambda: "waits until every" in kubectl(site, "describe", STATEFUL_SET), 30)
+        assert set(site.node.processes("pod-controller")) == others
+    finally:
+        for process in frozen:
+            process.resume()
+    kubectl(site, "rollout", "status", STATEFUL_SET)
+    run_pod(site, "updated")

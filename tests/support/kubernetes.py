@@ -39,7 +39,7 @@ class ControlPlane:
         self.folder = folder
         self.kubeconfig = folder / "kubeconfig"
         self.ca_file = folder / "certs" / "apiserver.crt"
-        self.token = secrets.token_hex(16)
+        self.token, self.manager_token = secrets.token_hex(16), secrets.token_hex(16)
         self.port, self.etcd_port, self.etcd_peer_port = _free_ports(3)
         self.url = f"https://127.0.0.1:{self.port}"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -109,11 +109,12 @@ def control_plane(
     try:
         _run_apiserver(plane, apiserver_flags)
         eventually(lambda: plane.ca_file.exists() and plane.answers("get", "--raw", "/readyz"))
-        common = [f"--kubeconfig={plane.kubeconfig}", "--secure-port=0", "--leader-elect=false"]
+        common = ["--secure-port=0", "--leader-elect=false"]
         common += [f"--kube-api-qps={qps}", f"--kube-api-burst={qps}"] if qps else []
-        plane.run(server_program("kube-scheduler"), *common)
+        plane.run(server_program("kube-scheduler"), f"--kubeconfig={plane.kubeconfig}", *common)
         plane.run(
             server_program("kube-controller-manager"),
+            f"--kubeconfig={plane.write_kubeconfig(folder / 'manager', plane.manager_token)}",
             *common,
             f"--controllers={','.join((*CONTROLLERS, *controllers))}",
             f"--flex-volume-plugin-dir={folder}/flex",
@@ -134,7 +135,10 @@ def _run_apiserver(plane: ControlPlane, flags: Sequence[str]) -> None:
         serialization.NoEncryption(),
     )
     (plane.folder / "accounts.key").write_bytes(key)
-    (plane.folder / "tokens.csv").write_text(f"{plane.token},admin,1,system:masters\n")
+    users = {plane.token: "admin", plane.manager_token: "system:kube-controller-manager"}
+    (plane.folder / "tokens.csv").write_text(
+        "".join(f"{t},{u},{u},system:masters\n" for t, u in users.items())
+    )
     clients, peers = (f"http://127.0.0.1:{port}" for port in (plane.etcd_port, plane.etcd_peer_port))
     plane.run(
         find_etcd(None),

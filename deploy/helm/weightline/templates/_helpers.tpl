@@ -9,3 +9,29 @@
 {{- end }}
 {{- toJson $hosts }}
 {{- end }}
+
+{{/* An agent on another store could neither verify nor keep the copies that Pods have mounted from this one. */}}
+{{- define "weightline.checkStore" -}}
+{{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace (printf "%s-node" .Release.Name) }}
+{{- range $volume := dig "spec" "template" "spec" "volumes" list $installed }}
+{{- if and (eq $volume.name "store") (ne (clean $volume.hostPath.path) (clean $.Values.node.storePath)) }}
+{{- range $pod := (lookup "v1" "Pod" "" "").items }}
+{{- range $pod.spec.volumes }}
+{{- if and (eq (dig "csi" "driver" "" .) "weightline") (eq $pod.status.phase "Running") }}
+{{- fail (printf "Pod %s/%s still runs on a copy in %s; stop such Pods before you change `node.storePath`, or drain each node in turn and mount its new disk at that path" $pod.metadata.namespace $pod.metadata.name $volume.hostPath.path) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{/* The gate controller's settings. A list or a table that was left empty allows nothing. */}}
+{{- define "weightline.settings" -}}
+{{- $allowed := dict }}
+{{- range $namespace, $versions := .Values.allowedVersions }}
+{{- $_ := set $allowed $namespace (default list $versions) }}
+{{- end }}
+{{- $account := printf "system:serviceaccount:%s:%s-node" .Release.Namespace .Release.Name }}
+{{- dict "allowedVersions" $allowed "liftAfterSeconds" .Values.gate.liftAfterSeconds "strict" .Values.gate.strict "nodeAccount" $account | toJson }}
+{{- end }}

@@ -47,8 +47,10 @@ metadata:
 spec:
   replicas: {{ $controller.replicas }}
   serviceName: {{ $name }}
-  # A closed catalog opens only once every controller runs. Updates still go one at a time.
+  # A closed catalog opens only once every controller runs. The policy below makes updates go one at a time.
   podManagementPolicy: Parallel
+  # An update is thereby tried again after the disruption budget has counted the Pod that came back.
+  minReadySeconds: 2
   selector:
     matchLabels: {app.kubernetes.io/name: {{ $name }}}
   template:
@@ -128,4 +130,38 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app.kubernetes.io/name: {{ $name }}}
+---
+# An update of this StatefulSet consults no budget, and would take a controller while one with a lower number is down.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: {{ $name }}.{{ .Release.Namespace }}
+spec:
+  paramKind: {apiVersion: policy/v1, kind: PodDisruptionBudget}
+  matchConstraints:
+    namespaceSelector:
+      matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}
+    objectSelector:
+      matchLabels: {app.kubernetes.io/name: {{ $name }}}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [DELETE], resources: [pods]}
+  matchConditions:
+    - name: by-an-update
+      expression: request.userInfo.username in ["system:serviceaccount:kube-system:statefulset-controller", "system:kube-controller-manager"]
+    - name: voting
+      expression: >-
+        !has(oldObject.metadata.deletionTimestamp) && has(oldObject.status.conditions)
+        && oldObject.status.conditions.exists(each, each.type == "Ready" && each.status == "True")
+  validations:
+    - expression: params.status.disruptionsAllowed > 0
+      message: the update waits until every Weightline controller is ready
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: {{ $name }}.{{ .Release.Namespace }}
+spec:
+  policyName: {{ $name }}.{{ .Release.Namespace }}
+  paramRef: {name: {{ $name }}, namespace: {{ .Release.Namespace }}, parameterNotFoundAction: Allow}
+  validationActions: [Deny]
 {{- end }}

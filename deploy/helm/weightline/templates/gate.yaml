@@ -1,6 +1,5 @@
 {{- $name := printf "%s-gate" .Release.Name }}
 {{- $gate := .Values.gate }}
-{{- $nodeAccount := printf "system:serviceaccount:%s:%s-node" .Release.Namespace .Release.Name }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -16,8 +15,11 @@ rules:
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
   # To nominate a node and show progress.
   - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
-  # For a Pod whose copy is damaged.
+  - {apiGroups: [""], resources: [events], verbs: [create, patch]}
+  # For a Pod whose copy is damaged. It is deleted only if its budget waits for that copy's repair.
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
+  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list]}
+  - {apiGroups: [""], resources: [pods], verbs: [delete]}
   # `patch` removes the taint weightline/not-ready.
   - {apiGroups: [""], resources: [nodes], verbs: [list, watch, patch]}
   # To answer the nodes that ask to enrol. It can approve no other signer's requests.
@@ -57,7 +59,7 @@ metadata:
   name: {{ $name }}
   namespace: {{ .Release.Namespace }}
 data:
-  settings.json: {{ dict "allowedVersions" .Values.allowedVersions "liftAfterSeconds" $gate.liftAfterSeconds "strict" $gate.strict "nodeAccount" $nodeAccount | toJson | quote }}
+  settings.json: {{ include "weightline.settings" . | quote }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -71,6 +73,8 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: {{ $name }}}
+      # New settings get new Pods, since a kubelet takes a minute or more to refresh a mounted ConfigMap.
+      annotations: {weightline/settings: {{ include "weightline.settings" . | sha256sum | quote }}}
     spec:
       serviceAccountName: {{ $name }}
       priorityClassName: system-cluster-critical

@@ -1,6 +1,7 @@
 {{- $image := required "set `image` to the image that you built from deploy/Containerfile" .Values.image }}
 {{- $name := printf "%s-node" .Release.Name }}
 {{- $node := .Values.node }}
+{{- include "weightline.checkStore" . }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -46,7 +47,8 @@ spec:
     spec:
       serviceAccountName: {{ $name }}
       priorityClassName: system-node-critical
-      # The agent looks at every process's mounts before it lets go of a copy.
+      # The agent looks at every process's mounts before it lets go of a copy,
+      # and the driver takes each copy from the agent's own view of the store.
       hostPID: true
       # Weights travel between nodes at the speed of their own links.
       hostNetwork: true
@@ -116,7 +118,6 @@ spec:
             privileged: true
             readOnlyRootFilesystem: true
           volumeMounts:
-            - {name: store, mountPath: {{ quote $node.storePath }}, readOnly: true}
             - {name: socket, mountPath: /run/weightline}
             - {name: pods, mountPath: {{ printf "%s/pods" $node.kubeletDir | quote }}, mountPropagation: Bidirectional}
             - {name: plugins, mountPath: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}}

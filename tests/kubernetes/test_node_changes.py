@@ -1,0 +1,134 @@
+"""Pods on a real kubelet while their node's disk, keys, chart values or kubelet change."""
+
+import json
+import os
+from collections.abc import Iterator
+
+import pytest
+from lightkube.resources.core_v1 import Pod
+
+from tests.kubernetes.test_real_kubelet import await_shown, kill, run_pod, seen_by, under
+from tests.support.clusters import eventually, sha256_of_files
+from tests.support.installed_chart import (
+    CHART,
+    DISK,
+    STORE,
+    Installation,
+    container_pod,
+    installed_chart,
+    report,
+)
+from tests.support.kubelet import NODE
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
+
+MB = 1_000_000
+
+
+@pytest.fixture(scope="module")
+def installation() -> Iterator[Installation]:
+    with installed_chart({"link": "10MB/s", "disk": "300MB"}, {"default": ["ok/*"]}) as site:
+        yield site
+
+
+@pytest.fixture
+def site(installation: Installation) -> Iterator[Installation]:
+    yield installation
+    print(report(installation))
+    installation.plane.kubectl("delete", "poddisruptionbudgets,deployments,pods", "--all")
+    eventually(lambda: not any(copy.pins for copy in installation.client.copies()))
+
+
+def rot(site: Installation, name: str) -> None:
+    with site.node.box.path(f"{STORE}/copies/ok+{name}@1/shards/0.bin").open("r+b") as file:
+        file.write(b"rot")
+
+
+def deploy(site: Installation, name: str, gated: bool, unavailable: int) -> dict[str, str]:
+    """Three replicas, and a disruption budget."""
+    hashes, labels, kubectl = site.publish(f"ok/{name}:1"), {"app": name}, site.plane.kubectl
+    template = {"metadata": {"labels": labels}, "spec": container_pod(name, f"ok/{name}:1", gated=gated)}
+    spec = {"replicas": 3, "selector": {"matchLabels": labels}, "template": template}
+    deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": name}, "spec": spec}
+    kubectl("apply", "--filename=-", stdin=json.dumps(deployment))
+    kubectl("rollout", "status", f"deployment/{name}")
+    kubectl(
+        "create", "poddisruptionbudget", name, f"--selector=app={name}", f"--max-unavailable={unavailable}"
+    )
+    eventually(lambda: kubectl("get", "pdb", name, "--output=jsonpath={.status.currentHealthy}") == "3")
+    return hashes
+
+
+@pytest.mark.parametrize("gated", [False, True])
+def test_a_budget_and_a_repair_do_not_wait_for_each_other(site: Installation, gated: bool) -> None:
+    hashes = deploy(site, name := f"budgeted-{gated:d}", gated, unavailable=1)
+    before = set(site.node.processes(name))
+    rot(site, name)
+    site.client.verify([NODE])
+    eventually(lambda: len(now := site.node.processes(name)) == 3 and before.isdisjoint(now), 90)
+    for shell in site.node.processes(name):
+        assert sha256_of_files(f"/proc/{shell.pid}/root/models/v0") == hashes
+
+
+def test_a_budget_that_allows_no_disruption_is_kept_and_the_pods_say_why(site: Installation) -> None:
+    deploy(site, "guarded", False, unavailable=0)
+    before = {pod.metadata.name for pod in site.api.list(Pod)}
+    rot(site, "guarded")
+    site.client.verify([NODE])
+    site.plane.kubectl("scale", "deployment/guarded", "--replicas=4")
+    (added,) = eventually(lambda: {pod.metadata.name for pod in site.api.list(Pod)} - before)
+    await_shown(site, added, "is damaged")
+    for name in before:
+        await_shown(site, name, "CopyDamaged .*disruption budget")
+    assert len(site.node.processes("guarded")) == 3
+
+
+def test_a_waiting_pod_can_be_deleted_after_the_kubelet_has_restarted(site: Installation) -> None:
+    site.create("refused", "ok/never-published:1")
+    site.publish("ok/awaited:1", 250 * MB)
+    site.create("awaited", "ok/awaited:1")
+    await_shown(site, "awaited", "fetching")
+    site.node.kill()
+    site.node.start()
+    await_shown(site, "awaited", "(?s)FailedMount|fetching ok/awaited:1: 1\\d\\d")
+    site.plane.kubectl("delete", "pod", "awaited", "refused", "--timeout=60s")
+
+
+def test_a_pod_with_a_volume_that_no_container_uses_is_adopted(site: Installation) -> None:
+    for name in ("used", "unused"):
+        site.publish(f"ok/{name}:1")
+    containers = container_pod("partial", "ok/used:1")["containers"]
+    site.create("partial", "ok/used:1", "ok/unused:1", containers=containers)
+    assert site.checked("partial")
+    pins = site.pins("ok/used:1")
+    site.node.box.run("rm", "-r", f"{STORE}/pins")
+    kill(site, "node-agent")
+    eventually(lambda: site.pins("ok/used:1") not in (pins, []), 30)
+
+
+def test_the_store_cannot_be_moved_from_under_a_running_pod(site: Installation) -> None:
+    run_pod(site, "settled")
+    eventually(lambda: site.api.get(Pod, "settled").status.phase == "Running")
+    with pytest.raises(AssertionError, match="Pod default/settled still runs on a copy"):
+        site.helm("upgrade", "weightline", CHART, "--reuse-values", f"--set=node.storePath={DISK}/other")
+
+
+def test_a_node_that_has_lost_only_its_key_file_enrols_again(site: Installation) -> None:
+    site.node.box.run("rm", f"{DISK}/agent/credentials/key.pem")
+    kill(site, "node-agent")
+    run_pod(site, "rekeyed")
+
+
+def test_a_pod_mounts_from_the_disk_that_the_agent_has_verified(site: Installation) -> None:
+    """Last, since it replaces the store. The driver's container goes on, and started with the old disk."""
+    hashes = run_pod(site, "swapped")
+    site.delete("swapped")
+    eventually(lambda: not site.pins("ok/swapped:1"))
+    rot(site, "swapped")
+    site.node.box.run("mv", STORE, f"{DISK}/old")
+    site.node.box.run("mount", "--mkdir", "-t", "tmpfs", "-o", "size=100M", "new-disk", STORE)
+    kill(site, "node-agent")
+    eventually(lambda: not list(site.client.copies()))
+
+    site.create("after-swap", "ok/swapped:1")
+    assert site.checked("after-swap") == under("v0", hashes) == under("v0", seen_by(site, "after-swap"))
