@@ -6,7 +6,7 @@
 
 **Cause.** A catalog that was founded from nothing got a new cluster id unless it was restored, and the lasting facts are kept by that id.
 
-**Fix.** The founder keeps the id after an accepted loss too. A version that is saved again from the origin stays retired or purged if any cluster's list there says so, which covers a new cluster on the same origin.
+**Fix.** The founder keeps the id after an accepted loss too, and takes it from the others' news if it has never seen it. A version that is saved again from the origin stays retired or purged if any cluster's list there says so, which covers a new cluster on the same origin.
 
 **Test.** `test_accepting_the_loss_of_every_disk_keeps_the_lasting_facts` in `tests/catalog/test_operator_slips.py`.
 

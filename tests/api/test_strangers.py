@@ -3,6 +3,7 @@
 import gzip
 import json
 import socket
+import time
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -10,6 +11,7 @@ import pytest
 
 from tests.support.api import Http
 from tests.support.clusters import PATIENCE_S
+from weightline.common import config
 from weightline.controller.api import connections
 from weightline.controller.api.connections import Strangers
 
@@ -66,6 +68,18 @@ def test_a_header_that_cannot_be_parsed_is_neither_logged_nor_quoted(cluster, he
     )
     assert refusal == [400, "bad_request"]
     assert token not in body + (cluster.layout.logs / "c0.log").read_text()
+
+
+def test_a_demoted_token_loses_its_stream(cluster):
+    path, listener = cluster.layout.config("c0").with_name("tokens.toml"), Http(cluster, token="n" * 32)
+    admin = config.load(path, config.Tokens).admin
+    config.save(path, config.Tokens(admin=admin, read=(listener.token,)))
+    with listener.open("GET", "/v1/events") as stream:
+        assert stream.status == 200
+        config.save(path, config.Tokens(admin=admin, metrics=(listener.token,)))
+        give_up_at = time.monotonic() + PATIENCE_S
+        while stream.readline():
+            assert time.monotonic() < give_up_at
 
 
 def test_connections_without_a_token_share_a_budget_and_may_not_idle():

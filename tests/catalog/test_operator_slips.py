@@ -31,11 +31,13 @@ def test_accepting_the_loss_of_every_disk_keeps_the_lasting_facts(up: Up, tmp_pa
         return [path for path in cluster.layout.root.rglob("lasting.json") if '"m0"' in path.read_text()]
 
     eventually(lambda: len(lists()) == len(CONTROLLERS))
+    # Of empty disks the last by name founds the catalog. It is as if that controller were a new one.
+    max(lists()).unlink()
     lose_every_disk(cluster)
     generation = weightline_json("catalog", "accept-loss", *CONTROLLERS, cluster=cluster)["generation"]
     with cluster.client() as client:
         assert [each.retired for each in client.versions()] == [True]
-    assert len(lists()) == len(CONTROLLERS)
+    eventually(lambda: len(lists()) == len(CONTROLLERS))
     weightline_json("catalog", "restore", tmp_path / "backup", "--discard", generation, cluster=cluster)
 
 

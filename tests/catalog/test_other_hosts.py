@@ -6,7 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor import debian, keepalive
+from weightline.etcd.supervisor.programs import may_use_new_series
+
+OLD, NEW = (3, 4), (3, 5)
 
 
 def test_the_keepalive_is_set_on_a_python_without_pidfd_open(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -17,6 +21,25 @@ def test_the_keepalive_is_set_on_a_python_without_pidfd_open(monkeypatch: pytest
         except PermissionError:
             pytest.skip("this host forbids pidfd_getfd")
         assert line.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == keepalive.IDLE_S
+
+
+@pytest.mark.parametrize(
+    ("written_by", "others_use", "moves"),
+    [
+        (OLD, [OLD] * 4, True),
+        (OLD, [OLD] * 3, False),
+        ((), [OLD] * 3, False),
+        (OLD, [OLD, OLD, NEW], True),
+        ((), [NEW] * 2, True),
+        ((), [()] * 2, True),
+    ],
+)
+def test_the_first_to_leave_the_old_series_hears_all_five(written_by, others_use, moves) -> None:
+    heard = [
+        ReplicaNews(ReplicaPhase.VOTING, "run", Membership(0, ()), etcd_series=NEW, etcd_used=used)
+        for used in (written_by, *others_use)
+    ]
+    assert may_use_new_series(NEW, written_by, heard, 5) is moves
 
 
 def test_every_source_that_may_be_debians_is_tried(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

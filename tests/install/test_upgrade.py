@@ -1,6 +1,7 @@
 """What earlier releases stored opens whole. Each is taken from the repository's history, and run."""
 
 import json
+import shutil
 import subprocess
 import sys
 import threading
@@ -13,6 +14,7 @@ import psutil
 import pytest
 from msgspec import msgpack
 
+import weightline
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.cli.deployments import scale
@@ -198,3 +200,29 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster, request: pytest.F
     assert stored(old)["versions"] == versions
     old.await_ready(*MACHINES)
     assert server_ids(old) == servers
+
+
+def test_an_old_agent_starts_servers_between_the_install_and_its_restart(
+    release: Path, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    if request.node.callspec.params["release"] == "0.3.0":
+        reason = "pip_upgrade_fails_starts: an agent of 0.3.0 asks for a keeper module that has moved"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    installed = shutil.copytree(release, tmp_path / "installed")
+    with real_cluster(controllers=1, release=installed) as cluster:
+        cluster.join("gpu1")
+        cluster.await_ready("gpu1")
+        for version in ("before:1", "after:1"):
+            cluster.run(
+                "publish",
+                version,
+                write_model(source_of(cluster, version), {"a.bin": 80_000_000}, version),
+                "--warm",
+                0,
+            )
+        check_it_serves(cluster, "before:1")
+        shutil.rmtree(installed / "weightline")
+        shutil.copytree(Path(weightline.__file__).parent, installed / "weightline")
+        check_it_serves(cluster, "after:1")
+        cluster.run("verify")
+        check_it_serves(cluster, "before:1")

@@ -7,6 +7,9 @@ from hashlib import sha256
 from pathlib import Path
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+BOARD_FROM_UNIT = Path("/run/weightline-board-uuid")
+"""Only root may read the board's UUID, so the systemd unit puts a copy here."""
+_PERMANENT, _SET = b"0", b"3"
 
 
 def host_id(root: Path) -> str:
@@ -25,15 +28,25 @@ def hardware_id(root: Path, classes: Path = Path("/sys/class")) -> str:
     A disk image keeps the store's inode number but runs on other hardware, and a copy of the files gets
     another number. A host that shows no hardware gets a new id at each boot, so it is never mistaken.
     """
-    hardware = _read(classes / "dmi/id/product_uuid")
-    cards = [
-        (int(_read(card / "ifindex") or 0), _read(card / "address"))
-        for card in classes.glob("net/*")
-        if (card / "device").exists() and _read(card / "addr_assign_type") == b"0"
-    ]
-    # The first card with a permanent address, since clouds add and remove later ones.
-    hardware += min(cards, default=(0, b""))[1]
+    board = _read(classes / "dmi/id/product_uuid") or _read(BOARD_FROM_UNIT)
+    hardware = board + _first_card(classes, _PERMANENT) or _first_card(classes, _SET)
     return sha256(b"%s %d" % (hardware or BOOT_ID.read_bytes(), root.stat().st_ino)).hexdigest()[:16]
+
+
+def _first_card(classes: Path, assigned: bytes) -> bytes:
+    """The address of the first card that got it in that way, since clouds add and remove later ones.
+
+    A bond sets its cards' addresses, and shows what they had before.
+    """
+    cards = [
+        (
+            int(_read(card / "ifindex") or 0),
+            _read(card / "bonding_slave/perm_hwaddr") or _read(card / "address"),
+        )
+        for card in classes.glob("net/*")
+        if (card / "device").exists() and _read(card / "addr_assign_type") == assigned
+    ]
+    return min(cards, default=(0, b""))[1]
 
 
 def _read(file: Path) -> bytes:

@@ -48,6 +48,7 @@ class Recovery:
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
+        self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
         await asyncio.gather(
             self._keep_on_disk(),
             self._keep_at_origin(),
@@ -204,6 +205,7 @@ class Recovery:
             while self._unsaved:
                 self._lasting = self._lasting.merged(self._unsaved.pop(0))
             if self._lasting != before:
+                self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
                 self._to_upload.set()
                 await asyncio.to_thread(lasting.remember, self._config, self._lasting)
 

@@ -134,6 +134,10 @@ class ReplicaNews(Data, tag="replica"):
     level: int = 1
     etcd_series: tuple[int, ...] = ()
     """The newest that it can run, as (3, 5). Releases before 0.5.0 do not say."""
+    etcd_used: tuple[int, ...] = ()
+    """The series that it last ran, or that wrote its disk. 0.5.0 does not say."""
+    cluster: str = ""
+    """The id that its controller last saw, which outlasts the disk."""
     lag_s: float = 0.0
     """How long a write through it takes, while that is slow."""
     reading: int = 0

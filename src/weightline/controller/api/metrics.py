@@ -1,7 +1,8 @@
-"""Prometheus metrics. They pass no barrier, because they matter most when there is no majority."""
+"""Prometheus metrics. A controller's own need no majority, since they matter most when there is none."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Counter, Gauge, Histogram, generate_latest
@@ -19,15 +20,27 @@ REQUESTS = Counter("weightline_api_requests", "Calls answered.", ["call", "statu
 SECONDS = Histogram("weightline_api_request_seconds", "Time to answer a call.", ["call"])
 IN_PROGRESS = Gauge("weightline_api_requests_in_progress", "Calls being answered.", ["lane"])
 
+CATCH_UP_S = 3.0
+"""Longer than an election, and well within the deadline of a call."""
+
 routes = Routes()
 
 
 @routes("GET /metrics", "metrics", Lane.READ, "text/plain")
 async def read_metrics(api: Api) -> web.Response:
-    """Prometheus metrics of this controller, and of the cluster as it last saw it."""
+    """Prometheus metrics of this controller, and of the cluster unless it is out of touch with that."""
+    try:
+        await api.core.catalog.barrier(CATCH_UP_S)
+    except WeightlineError:
+        # Frozen values would hide true alerts and raise false ones.
+        return _exposition(generate_latest() + generate_latest(_OwnGauges(api, is_current=False)))
     status = await sum_up(api, ClusterView(api.core.leader(), (), ()))
     deployments = await api.pacer.collect(map(api.render.deployment, list(api.state.deployments.values())))
-    return _exposition(generate_latest() + generate_latest(_ClusterGauges(api, status, deployments)))
+    return _exposition(
+        generate_latest()
+        + generate_latest(_OwnGauges(api, is_current=True))
+        + generate_latest(_ClusterGauges(status, deployments))
+    )
 
 
 @routes("GET /v1/metrics/targets", "metrics", Lane.LIST)
@@ -64,29 +77,46 @@ def _exposition(text: bytes) -> web.Response:
 
 
 @dataclass
+class _OwnGauges:
+    """Gives Prometheus what this controller knows by itself."""
+
+    api: Api
+    is_current: bool
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        core = self.api.core
+        states = list(core.controllers().values())
+        yield _by_state(
+            "controllers", "Controllers.", {s: states.count(s) for s in ("voting", "catching_up", "down")}
+        )
+        leads = self.is_current and core.leader() == core.config.name
+        for name, meaning, value in (
+            ("leader", "1 if this controller runs the scheduler.", leads),
+            ("agents", "Agents that this controller serves.", core.agents()),
+            ("catalog_revision", "It stands still while this controller is cut off.", core.catalog.revision),
+            ("notices", "Things that `weightline status` wants an operator to know.", len(core.notices())),
+        ):
+            yield GaugeMetricFamily(f"weightline_{name}", meaning, value=value)
+
+
+def _by_state(name: str, meaning: str, counts: Mapping[Any, int]) -> GaugeMetricFamily:
+    family = GaugeMetricFamily(f"weightline_{name}", meaning, labels=["state"])
+    for state, count in counts.items():
+        family.add_metric([state], count)
+    return family
+
+
+@dataclass
 class _ClusterGauges:
     """Gives Prometheus the state of the cluster, read afresh at each scrape."""
 
-    api: Api
     status: StatusView
     deployments: list[DeploymentView]
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
-        core, status = self.api.core, self.status
-        controllers = list(core.controllers().values())
-        for name, meaning, counts in (
-            ("machines", "Machines.", status.machines),
-            ("starts", "Live starts.", status.starts),
-            (
-                "controllers",
-                "Controllers.",
-                {s: controllers.count(s) for s in ("voting", "catching_up", "down")},
-            ),
-        ):
-            family = GaugeMetricFamily(f"weightline_{name}", meaning, labels=["state"])
-            for state, count in counts.items():
-                family.add_metric([state], count)
-            yield family
+        status = self.status
+        yield _by_state("machines", "Machines.", status.machines)
+        yield _by_state("starts", "Live starts.", status.starts)
         replicas = GaugeMetricFamily(
             "weightline_deployment_replicas", "A deployment's replicas.", labels=["deployment", "kind"]
         )
@@ -100,10 +130,6 @@ class _ClusterGauges:
         yield replicas
         halted = sum(deployment.halted for deployment in self.deployments)
         for name, meaning, value in (
-            ("leader", "1 if this controller runs the scheduler.", status.leader == core.config.name),
-            ("agents", "Agents that this controller serves.", core.agents()),
-            ("catalog_revision", "It stands still while this controller is cut off.", core.catalog.revision),
-            ("notices", "Things that `weightline status` wants an operator to know.", len(core.notices())),
             ("gpus", "GPUs on machines that are not dead.", status.gpus),
             ("free_gpus", "Free GPUs on ready machines.", status.free_gpus),
             ("disk_bytes", "Disk caps of machines that are not dead.", status.disk_bytes),

@@ -49,9 +49,12 @@ async def found(
     elif founding.term is not None:
         raise codec.DamagedError(codec.HEADER_KEY)
     else:
-        cluster = (founding.after_loss and lasting.cluster) or new_cluster_id()
+        heard = rejoin.recent(monotonic()).values()
+        # A founder that has replaced another controller may never have seen the cluster's id.
+        known = lasting.cluster or ("" if restoration else max(news.cluster for news in heard))
+        cluster = (founding.after_loss and known) or new_cluster_id()
         # In the middle of an upgrade, the older controllers must be able to open it too.
-        level = min(news.level for news in rejoin.recent(monotonic()).values())
+        level = min(news.level for news in heard)
         header = codec.Header(min(CATALOG_FORMAT, level), 0, rejoin.own.membership, 0, cluster=cluster)
     if restoration:
         header = replace(header, serials=restoration.serials)

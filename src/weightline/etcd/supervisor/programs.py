@@ -1,7 +1,7 @@
 """Which etcd program a replica runs, when the operator has named none and there may be two."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,6 +19,19 @@ from weightline.records.reasons import WeightlineError
 _UPGRADE_WAIT_S = 1.0
 
 
+def may_use_new_series(
+    newest: tuple[int, ...], written_by: tuple[int, ...], heard: Sequence[ReplicaNews], controllers: int
+) -> bool:
+    """An absent controller may lack it. So the first to leave the old series must hear every one."""
+    if written_by > OLD_SERIES:
+        return True
+    if any(news.etcd_series < newest for news in heard):
+        return False
+    used = {written_by, *(news.etcd_used for news in heard)}
+    has_moved = max(used) > OLD_SERIES or OLD_SERIES not in used
+    return len(heard) >= controllers or (has_moved and 2 * len(heard) > controllers)
+
+
 class Programs:
     """Stays with the old series of etcd until every controller has the new one.
 
@@ -29,6 +42,7 @@ class Programs:
     def __init__(self, configured: str | None) -> None:
         self.newest: Path | None = None
         self.running: Path | None = None
+        self.used_series: tuple[int, ...] = ()
         self._configured = configured
         self._upgrade: asyncio.Task[None] | None = None
 
@@ -38,6 +52,7 @@ class Programs:
 
     async def find(self, written_by: tuple[int, ...]) -> None:
         """`written_by` is the series that wrote this replica's disk."""
+        self.used_series = written_by
         if written_by == OLD_SERIES and not named_etcd(self._configured):
             with suppress(WeightlineError):
                 self.newest = await asyncio.to_thread(install_old_etcd)
@@ -51,13 +66,12 @@ class Programs:
         self, written_by: tuple[int, ...], heard: Mapping[str, ReplicaNews], controllers: int
     ) -> Path:
         assert self.newest
-        all_have_it = 2 * len(heard) > controllers and all(
-            news.etcd_series >= self.newest_series for news in heard.values()
-        )
         self.running = self.newest
-        if not (all_have_it or written_by > OLD_SERIES or named_etcd(self._configured)):
+        may_move = may_use_new_series(self.newest_series, written_by, list(heard.values()), controllers)
+        if not (may_move or named_etcd(self._configured)):
             with suppress(WeightlineError):
                 self.running = await asyncio.to_thread(install_old_etcd)
+        self.used_series = etcd_version(self.running)[:2]
         return self.running
 
     def notice(self) -> str | None:

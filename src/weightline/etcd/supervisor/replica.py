@@ -267,7 +267,7 @@ class Replica:
             # Nobody else could found either, so the cause may not have been this disk.
             self._distrusted_until = 0.0
             self.rejoin.stopped()
-        self.rejoin.update(etcd_series=self._programs.newest_series)
+        self.rejoin.update(etcd_series=self._programs.newest_series, etcd_used=self._programs.used_series)
         action = self.rejoin.step(now, time())
         if not self.rejoin.waiting_for:
             self._content_at = now

@@ -71,6 +71,8 @@ class Fleet:
         self.freed: dict[MachineEntry, None] = {}
         """Machines whose GPUs, disk or link have lately come free."""
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
+        self._nodes: Mask = 0
+        """The machines that are Kubernetes nodes."""
         self._groups: dict[str, frozenset[str]] = {}
         """The machines that each group of Pods lists."""
         self._by_free_block: defaultdict[int, Mask] = defaultdict(int)
@@ -120,7 +122,9 @@ class Fleet:
             self.by_free_gpus += [0] * (spec.gpus + 1 - len(self.by_free_gpus))
             self._further_names.update(*spec.runtime_versions.values())
             self._disk_digits = max(self._disk_digits, spec.disk_bytes.bit_length())
-            groups = [("label", group, "") for group, listed in self._groups.items() if host.name in listed]
+            self._nodes ^= host.bit if spec.kubernetes else 0
+            listings = self._groups.items() if spec.kubernetes else ()
+            groups = [("label", group, "") for group, listed in listings if host.name in listed]
             for trait in (*set(_traits(spec)), *groups):
                 self._toggle(trait, host.bit)
         host.spec = machine.spec if machine else UNREGISTERED
@@ -128,10 +132,10 @@ class Fleet:
         self.reindex(host)
 
     def set_group(self, group: str, machines: Iterable[str]) -> None:
-        """Gives the machines the group's name as a label, or takes it from those that carry it themselves."""
+        """Gives Kubernetes nodes the group's name as a label, or takes it from those that carry it."""
         listed = frozenset(machines)
         changed = listed ^ self._groups.pop(group, frozenset())
-        self._toggle(("label", group, ""), self.mask(changed) & self.registered)
+        self._toggle(("label", group, ""), self.mask(changed) & self._nodes)
         if listed:
             self._groups[group] = listed
 

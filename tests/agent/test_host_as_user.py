@@ -1,0 +1,28 @@
+"""What tells a reboot from a clone, for an agent that is not root."""
+
+from pathlib import Path
+
+from tests.agent.test_host import add_card
+from weightline.agent import host
+
+
+def test_bonded_cards_and_the_units_copy_of_the_uuid_outlast_a_reboot(tmp_path, monkeypatch):
+    unit = (Path(__file__).parents[2] / "deploy/systemd/weightline-agent.service").read_text()
+    assert f"/sys/class/dmi/id/product_uuid {host.BOARD_FROM_UNIT}\n" in unit
+    monkeypatch.setattr(host, "BOOT_ID", tmp_path / "boot_id")
+    monkeypatch.setattr(host, "BOARD_FROM_UNIT", tmp_path / "uuid")
+
+    def boots(number: int) -> str:
+        host.BOOT_ID.write_text(str(number))
+        return host.hardware_id(tmp_path, tmp_path)
+
+    add_card(tmp_path, "eth0", 2, "0a:00:00:00:00:05")
+    (tmp_path / "net/eth0/addr_assign_type").write_text("1")
+    assert boots(1) != boots(2)
+    (tmp_path / "net/eth0/addr_assign_type").write_text("3")
+    assert boots(1) == boots(2)
+    host.BOARD_FROM_UNIT.write_text("one board")
+    original = boots(3)
+    assert boots(4) == original
+    host.BOARD_FROM_UNIT.write_text("another")
+    assert boots(5) != original
