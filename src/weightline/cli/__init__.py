@@ -1,13 +1,17 @@
 """The `weightline` command. Each command's module is imported only when it runs."""
 
 import io
+import math
 import os
+import re
 import signal
 import sys
+from collections.abc import Sequence
+from decimal import Decimal
 from importlib import import_module
-from typing import NoReturn
+from typing import Any, NoReturn
 
-from cyclopts import App, CycloptsError, Group, Parameter
+from cyclopts import App, CycloptsError, Group, Parameter, Token, convert
 
 from weightline.records.reasons import Code, WeightlineError
 
@@ -26,11 +30,21 @@ _COMMANDS = {
 """Heading, module and commands. A command is the function, or App, of that name in the module."""
 
 
+def _convert_exactly(kind: Any, tokens: Sequence[Token]) -> object:
+    """cyclopts would round a fraction that is given for a count, and take `nan` for a number."""
+    value = convert(kind, tokens)
+    if type(value) is int and re.search(r"\.|[eE]-", tokens[0].value) and Decimal(tokens[0].value) != value:
+        raise ValueError("it must be a whole number")
+    if isinstance(value, float) and not math.isfinite(value):
+        raise ValueError("it must be a finite number")
+    return value
+
+
 def build_app(load_all: bool) -> App:
     app = App(
         name="weightline",
         help="Keeps model weights on each machine's disk and starts servers only on a pinned, verified copy.",
-        default_parameter=Parameter(negative_iterable=()),
+        default_parameter=Parameter(negative_iterable=(), converter=_convert_exactly),
         result_action="return_value",
         # After a command, `--version` names a model version.
         version_flags=(),

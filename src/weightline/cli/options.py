@@ -9,8 +9,18 @@ from cyclopts import Parameter
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_setting
 
+
+def _not_empty(_: object, value: str | None) -> None:
+    """An unset shell variable must not send the command to the default cluster."""
+    if value == "":
+        raise ValueError("it is empty; leave the option out for the default")
+
+
 ClusterOption = Annotated[
-    str | None, Parameter(name="--cluster", help="The cluster.json file. Default: $WEIGHTLINE_CLUSTER.")
+    str | None,
+    Parameter(
+        name="--cluster", validator=_not_empty, help="The cluster.json file. Default: $WEIGHTLINE_CLUSTER."
+    ),
 ]
 JsonOption = Annotated[bool, Parameter(name="--json", negative=(), help="Print JSON.")]
 ParamOption = Annotated[
@@ -39,8 +49,8 @@ def parse_pairs(option: str, words: Iterable[str] | None) -> dict[str, str]:
 
 
 def split_commas(words: Iterable[str] | None) -> list[str]:
-    """`a=1,b=2` as two words, as kubectl takes labels. Any other comma is part of a value."""
-    return [part for word in words or () for part in re.split(r",\s*(?=[\w./-]+=)", word)]
+    """`a=1,b=2` or `a=1,b-` as two words, as kubectl takes labels. Any other comma is part of a value."""
+    return [part for word in words or () for part in re.split(r",\s*(?=[\w./-]+=|[\w./-]+-(?:,|$))", word)]
 
 
 def parse_quantity(option: str, setting: str, text: str, *, real: bool = False) -> int:

@@ -13,7 +13,15 @@ import msgspec
 from weightline.common.chunks import Buffer
 from weightline.origin.tasks import in_parallel
 from weightline.publish.completeness import Completeness, beside
-from weightline.publish.formats import WEIGHTS, WITH_HEADERS, BrokenFile, Contents, Reader, read_contents
+from weightline.publish.formats import (
+    WEIGHTS,
+    BrokenFile,
+    Contents,
+    Reader,
+    gguf,
+    needs_header,
+    read_contents,
+)
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
@@ -21,6 +29,8 @@ from weightline.records.names import shown
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
 _INDEX = re.compile(r"\.index(\.\w+)?\.json$")
 """Diffusers puts a variant's name, such as fp16, before .json."""
+_BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
+"""Ollama keeps GGUF files under such names."""
 _POINTER_SIZES = range(100, 300)
 _POINTER = re.compile(rb"version https://git-lfs\.github\.com/spec/v1\r?\n")
 _ERROR_PAGE = re.compile(
@@ -42,7 +52,11 @@ async def inspect(
     gaps = await source.unfinished(files)
     if not allow_incomplete:
         _refuse(gaps)
-    suspects = [file for file in files if _is_model_file(file.path) or file.bytes in _POINTER_SIZES]
+    suspects = [
+        file
+        for file in files
+        if _is_model_file(file.path) or _BLOB.search(file.path) or file.bytes in _POINTER_SIZES
+    ]
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
@@ -78,7 +92,7 @@ async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> 
     head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES))) if file.bytes else b""
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
-    if not _is_model_file(file.path):
+    if not (_is_model_file(file.path) or (_BLOB.search(file.path) and head.startswith(gguf.MAGIC))):
         return Contents()
     loop = asyncio.get_running_loop()
     stopped: Future[Buffer] = Future()
@@ -101,11 +115,8 @@ async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> 
 def _check_beginning(name: str, head: bytes) -> None:
     if _ERROR_PAGE.match(head):
         raise BrokenFile("is an error page, not weights")
-    if name.endswith(WITH_HEADERS) or re.search(r"(pytorch|adapter)_model[^/]*\.bin$", name):
-        if not head:
-            raise BrokenFile("is empty")
-        if not any(head):
-            raise BrokenFile("has only zeros where its header should be")
+    if needs_header(name) and not head:
+        raise BrokenFile("is empty")
 
 
 def _check_external_data(contents: Mapping[str, Contents], sizes: Mapping[str, int]) -> None:

@@ -1,6 +1,7 @@
 """Which of a source's files a version takes."""
 
 import os
+import re
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from glob import glob
@@ -8,6 +9,7 @@ from itertools import chain
 
 from weightline.publish.typos import near_misses
 
+_MOST_DOUBLE_STARS = 8
 _PARTS_OF_MODELS = (
     ".gitattributes",
     ".metadata",
@@ -98,11 +100,20 @@ def _readings(given: Iterable[str] | str, source: str) -> dict[str, list[str]]:
     root = _absolute(source).rstrip("/") + "/"
     readings = {}
     for word in [given] if isinstance(given, str) else given:
-        pattern = word.removeprefix("./").removeprefix("**/").strip("/")
-        readings[word] = [pattern]
+        typed = word.removeprefix("./").strip("/")
+        readings[word] = _with_and_without_folders(typed)
         whole = _absolute(word)
-        if "/" in word and whole.startswith(root) and not glob(pattern, root_dir=root, include_hidden=True):
-            readings[word].append(whole.removeprefix(root))
+        if "/" in word and whole.startswith(root) and not glob(typed, root_dir=root, include_hidden=True):
+            readings[word] += _with_and_without_folders(whole.removeprefix(root))
+    return readings
+
+
+def _with_and_without_folders(pattern: str) -> list[str]:
+    """As in Git, `**/` stands for any number of folders, or none."""
+    first, *rest = re.split(r"(?<![^/])(?:\*\*/)+", pattern, maxsplit=_MOST_DOUBLE_STARS)
+    readings = [first]
+    for part in rest:
+        readings = [before + folders + part for before in readings for folders in ("", "*/")]
     return readings
 
 

@@ -8,15 +8,15 @@ import re
 from weightline.publish.formats import archives, gguf, onnx, safetensors
 from weightline.publish.formats.base import BrokenFile, Contents, Reader
 
-__all__ = ["WEIGHTS", "WITH_HEADERS", "BrokenFile", "Contents", "Reader", "read_contents"]
+__all__ = ["WEIGHTS", "BrokenFile", "Contents", "Reader", "needs_header", "read_contents"]
 
-WITH_HEADERS = (
+_WITH_HEADERS = (
     *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
     *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
 )
 """Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
-WEIGHTS = (*WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
-_MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, archives.TORCH_MAGIC, archives.HDF5_MAGIC)
+WEIGHTS = (*_WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
+_MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, *archives.TORCH_MAGICS, archives.HDF5_MAGIC)
 _LENGTH_BYTES = 8
 _ARCHIVE = re.compile(rb"\x1f\x8b\x08(?!\0{5}\{)|.{257}ustar(\x0000|  \0)", re.DOTALL)
 """A safetensors header of 559,903 bytes begins like gzip."""
@@ -28,7 +28,7 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
     The format is told from the first bytes, as loaders do. A file in no known format passes.
     """
     name = path.lower()
-    if name.endswith(WITH_HEADERS) and any(magic != head and magic.startswith(head) for magic in _MAGICS):
+    if name.endswith(_WITH_HEADERS) and any(magic != head and magic.startswith(head) for magic in _MAGICS):
         raise BrokenFile("is cut short inside its header")
     if name.endswith((".safetensors", ".sft")) and len(head) < _LENGTH_BYTES:
         raise BrokenFile("is cut short inside its header")
@@ -37,13 +37,23 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
     if head.startswith(gguf.MAGIC):
         return gguf.read(file)
     if head.startswith(archives.ZIP_MAGIC):
-        archives.check_zip(file)
-    elif head.startswith(archives.TORCH_MAGIC):
+        (archives.check_zips if name.endswith(".distcp") else archives.check_zip)(file)
+    elif head.startswith(archives.TORCH_MAGICS):
         archives.check_legacy_torch(file)
     elif head.startswith(archives.HDF5_MAGIC):
         archives.check_hdf5(file)
+    elif name.endswith((".h5", ".hdf5")) and (start := archives.find_hdf5(file)):
+        archives.check_hdf5(file, start)
+    elif needs_header(name) and not any(head):
+        raise BrokenFile("has only zeros where its header should be")
     elif name.endswith(".onnx") and onnx.BEGINNING.match(head):
         return onnx.read(file)
     elif name.endswith((".safetensors", ".sft")) and safetensors.begins(head):
         return safetensors.read(file)
+    elif name.endswith((".safetensors", ".sft")) and safetensors.has_traces(head):
+        raise BrokenFile("has a damaged safetensors header")
     return Contents()
+
+
+def needs_header(name: str) -> bool:
+    return name.endswith(_WITH_HEADERS) or bool(re.search(r"(pytorch|adapter)_model[^/]*\.bin$", name))

@@ -1,5 +1,6 @@
 """Containers: zip (PyTorch, Keras and NumPy), PyTorch's format before 1.6, and HDF5."""
 
+import io
 import pickle
 import zipfile
 from typing import Any
@@ -8,9 +9,12 @@ from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.records.reasons import WeightlineError
 
 ZIP_MAGIC = b"PK\x03\x04"
-TORCH_MAGIC = pickle.dumps(0x1950A86A20F9469CFC6C, protocol=2)
+TORCH_MAGICS = tuple(pickle.dumps(0x1950A86A20F9469CFC6C, protocol) for protocol in range(2, 6))
+TORCH_MAGIC = TORCH_MAGICS[0]
 HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 
+_ZIP_END_MAGIC, _ZIP_END_BYTES = b"PK\x05\x06", 22
+_LEAST_USER_BLOCK_BYTES = 512
 _ELEMENT_BYTES = {
     "Half": 2, "BFloat16": 2, "Short": 2, "Float": 4, "Int": 4, "QInt32": 4,
     "Double": 8, "Long": 8, "ComplexFloat": 8, "ComplexDouble": 16,
@@ -31,6 +35,13 @@ def check_zip(file: Reader) -> None:
         raise BrokenFile("is a zip archive with bytes missing from, or added to, its middle")
 
 
+def check_zips(file: Reader) -> None:
+    """Checks a part of a distributed checkpoint, which is one zip archive for each tensor, end to end."""
+    file.seek(-_ZIP_END_BYTES, io.SEEK_END)
+    if not file.take(_ZIP_END_BYTES).startswith(_ZIP_END_MAGIC):
+        raise BrokenFile("is cut short: its last zip archive lacks the directory at its end")
+
+
 def check_legacy_torch(file: Reader) -> None:
     """Checks PyTorch's old format: five pickles, then each storage as an 8-byte count and its elements."""
     storages: dict[object, int] = {}
@@ -46,12 +57,24 @@ def check_legacy_torch(file: Reader) -> None:
     file.check_reaches(file.tell() + sum(8 + size for size in storages.values()))
 
 
-def check_hdf5(file: Reader) -> None:
+def find_hdf5(file: Reader) -> int | None:
+    """Where the superblock is, if it follows a block of the user's own."""
+    at = _LEAST_USER_BLOCK_BYTES
+    while at < file.size:
+        file.seek(at)
+        if file.read(len(HDF5_MAGIC)) == HDF5_MAGIC:
+            return at
+        at *= 2
+    return None
+
+
+def check_hdf5(file: Reader, start: int = 0) -> None:
     """Checks an HDF5 file's length against the third address in its superblock, which is that of its end."""
+    file.seek(start)
     head = file.take(16)
     if (version := head[8]) <= 3:
         address_bytes = head[13 if version < 2 else 9]
-        file.seek((24, 28, 12, 12)[version] + 2 * address_bytes)
+        file.seek(start + (24, 28, 12, 12)[version] + 2 * address_bytes)
         file.check_reaches(int.from_bytes(file.take(address_bytes), "little"))
 
 

@@ -18,6 +18,11 @@ def begins(head: bytes) -> bool:
     )
 
 
+def has_traces(head: bytes) -> bool:
+    """Whether it has a header's words, though its first bytes are wrong."""
+    return b'"data_offsets"' in head or b'"__metadata__"' in head
+
+
 def read(file: Reader) -> Contents:
     text = file.take(int.from_bytes(file.take(8), "little"))
     try:
