@@ -61,7 +61,15 @@ def made_up_core(now: float, tokens_file: str) -> Any:
         pass
 
     catalog = SimpleNamespace(
-        state=state, loaded=True, loads=1, generation=1, revision=1, members=(), scan=scan, read=read
+        state=state,
+        loaded=True,
+        loads=1,
+        generation=1,
+        format=2,
+        revision=1,
+        members=(),
+        scan=scan,
+        read=read,
     )
     return SimpleNamespace(
         catalog=catalog,

@@ -46,7 +46,7 @@ class IdleReplica:
     """Stands for the supervisor of an etcd member, of which the simulation has none."""
 
     members, barred, slow, limits = MEMBERS, (), frozenset(), Limits()
-    is_passed_over = False
+    is_passed_over, quorum = False, len(MEMBERS) // 2 + 1
 
     async def run(self) -> None:
         await asyncio.Event().wait()

@@ -121,6 +121,7 @@ class Catalog(Mirror):
         writes = [write async for part in slices(changes) for write in map(codec.write_of, part)]
         writes += [(codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, new)), (codec.RECEIPT_KEY, receipt)]
         if staging.is_too_large(writes):
+            staging.check_fit(writes)
             await staging.commit(etcd, fence, writes)
             await self.barrier(SLOW_CALL_S)
             return self.revision if self.fence == new else None

@@ -10,6 +10,7 @@ from weightline.common.config import ControllerConfig
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
+from weightline.controller.hearing import Hearing
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
 from weightline.controller.mesh import Mesh
@@ -31,9 +32,10 @@ from weightline.origin.store import Origin
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
-from weightline.policy.telemetry import FAILOVER_S, Telemetry
+from weightline.policy.telemetry import DEAF, FAILOVER_S, Telemetry
 from weightline.protocol.messages import Answer
 from weightline.records.machines import Machine
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
 
@@ -65,7 +67,8 @@ class Core:
         self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
-        self._leadership = Leadership(config, clock, catalog, mesh, self.telemetry, rng, amend)
+        self._hearing = Hearing(clock, catalog, mesh, self.telemetry)
+        self._leadership = Leadership(config, clock, catalog, mesh, self._hearing, self.telemetry, rng, amend)
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
@@ -121,11 +124,19 @@ class Core:
         self._health.refuse_if_others_serve()
         await self.catalog.barrier(self._health.hold_calls_s)
 
-    async def await_fleet(self) -> None:
-        """After a restart of all controllers, lets agents report before anyone hears that they are silent."""
+    async def await_fleet(self, only: str | None = None) -> None:
+        """Returns once this controller can say which machines are silent, or whether that one is.
+
+        After a restart of all controllers, it lets agents report first.
+        """
         until_s = self._loaded_s + FAILOVER_S
         while self._clock.awake_s < until_s and not self._leadership.scheduler.liveness.settled:
             await asyncio.sleep(RETRY_S)
+        telemetry, machines = self.telemetry, self.catalog.state.machines
+        while any(only in (None, n) and n in machines and not machines[n].dead for n in telemetry.unsure):
+            if telemetry.deaf:
+                raise WeightlineError.of(DEAF)
+            await asyncio.sleep(TICK_S)
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
         self._subscribers.append(subscriber)
@@ -163,7 +174,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
-        notices += self.telemetry.notices(self.monotonic())
+        notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
 
     async def _listen(self) -> None:
@@ -171,8 +182,9 @@ class Core:
         await self._surroundings.listen(lambda: network.channel(agents.DECODER, None, self._accept))
 
     async def _tick(self) -> None:
+        links = self._mesh, self._hearing, self._health
         while True:
-            for part in (self._clock, self._mesh, self._health, self._sessions, self._relay, self._balancer):
+            for part in (self._clock, *links, self._sessions, self._relay, self._balancer):
                 part.tick()
             self.replica.stretch_limits(self._clock.stretch)
             if self._newly_silent:

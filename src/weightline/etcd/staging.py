@@ -15,9 +15,10 @@ from aetcd import rpc
 from msgspec import msgpack
 
 from weightline.etcd import codec
-from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError, add_put
+from weightline.etcd.client import MAX_TRANSACTION_BYTES, SLOW_CALL_S, Etcd, UnavailableError, add_put
 from weightline.records.base import Data
 from weightline.records.limits import MAX_COMMIT_BYTES
+from weightline.records.reasons import Code, WeightlineError
 
 Write = tuple[bytes, bytes | None]
 """A key and its new value. None deletes it."""
@@ -25,6 +26,7 @@ Write = tuple[bytes, bytes | None]
 PREFIX = b"staged/"
 MARKER_KEY = PREFIX + b"committed"
 _PART_BYTES = 2 * 1024 * 1024
+_MAX_WRITE_BYTES = MAX_TRANSACTION_BYTES - 1024 * 1024
 _OVERHEAD_BYTES = 24
 """What etcd's encoding adds to one write, at most."""
 
@@ -37,6 +39,13 @@ class _Marker(Data):
 
 def is_too_large(writes: Iterable[Write]) -> bool:
     return sum(map(_size, writes)) > MAX_COMMIT_BYTES
+
+
+def check_fit(writes: Iterable[Write]) -> None:
+    """Raises WeightlineError if one of them fits in no transaction, so that trying again would be in vain."""
+    if (size := max(map(_size, writes))) > _MAX_WRITE_BYTES:
+        message = f"this would make a record of {size:,} bytes; the limit is {_MAX_WRITE_BYTES:,}"
+        raise WeightlineError(Code.TOO_LARGE, message)
 
 
 def parts_of(writes: Iterable[Write]) -> Iterator[list[Write]]:

@@ -15,7 +15,14 @@ RECONNECT_S = 1.5
 """How long an agent whose connection closed has to show up at another controller."""
 FAILOVER_S = 4.0
 """The same when its controller went quiet, which the agent first has to notice."""
+REVIVAL_S = 3.0
+"""A controller that is heard again needs this long to notice which of its agents have gone meanwhile."""
 STALL_NOTICE_S = 5.0
+DEAF = Reason(
+    Code.CATALOG_UNAVAILABLE,
+    "this controller does not hear all the others, so cannot tell which machines answer; ask another",
+    "ask_another",
+)
 
 
 class Progress(Data):
@@ -38,7 +45,13 @@ class Telemetry:
         self.inventories: dict[str, Inventory] = {}
         self.on_change: Callable[[str], None] = lambda _: None
         """A machine has a new report or presence."""
+        self.deaf = False
+        """Whether this controller may be missing news that others have."""
+        self.unsure: set[str] = set()
+        """Not heard while it was deaf, nor for long enough since to be called silent."""
         self._on_presence = on_presence
+        self._awake_s = 0.0
+        self._revived_at: dict[str, float] = {}
         self._reachability = Reachability()
         self._claimed: dict[str, dict[str, None]] = {}
         self._relaying: set[str] = set()
@@ -68,13 +81,27 @@ class Telemetry:
     def forget(self, machine: str) -> None:
         for table in (self.reports, self.inventories, self._presence, self._silent_at, self._advanced_at):
             table.pop(machine, None)
+        self.unsure.discard(machine)
         self._reachability.forget(machine)
+
+    def set_deaf(self, deaf: bool, awake_s: float) -> None:
+        """Call it before each `tick`. Once the deafness ends, machines have the usual time to show up."""
+        self.deaf = deaf
+        for machine, presence in list(self._presence.items()) if deaf else ():
+            if presence is not Presence.HEARD:
+                self._set(machine, Presence.UNKNOWN)
+                self._silent_at[machine] = awake_s + FAILOVER_S
+                self.unsure.add(machine)
 
     def claim(self, controller: str, machines: Iterable[str]) -> None:
         claimed = self._claimed.setdefault(controller, {})
         for machine in machines:
-            claimed[machine] = None
-            self._set(machine, Presence.HEARD)
+            if machine in claimed and self.presence(machine) is Presence.SILENT:
+                # This repeats a claim from before the silence, and is no fresh word from the machine.
+                self._revived_at.setdefault(machine, self._awake_s + REVIVAL_S)
+            else:
+                claimed[machine] = None
+                self._set(machine, Presence.HEARD)
 
     def release(self, controller: str, machines: Iterable[str], silent_at: float) -> None:
         claimed = self._claimed.setdefault(controller, {})
@@ -97,9 +124,15 @@ class Telemetry:
         else:
             self._relaying.discard(controller)
             for machine in self.claimed_by(controller):
+                self._revived_at.pop(machine, None)
                 self._doubt(machine, awake_s + FAILOVER_S)
 
     def tick(self, awake_s: float) -> None:
+        self._awake_s = awake_s
+        for machine in [machine for machine, at in self._revived_at.items() if at <= awake_s]:
+            del self._revived_at[machine]
+            if self.homes(machine):
+                self._set(machine, Presence.HEARD)
         for machine in [machine for machine, at in self._silent_at.items() if at <= awake_s]:
             self._set(machine, Presence.SILENT)
 
@@ -143,7 +176,7 @@ class Telemetry:
         return holding_of(self.reports.get(start.machine or ""), start)
 
     def trouble(self, start: Start) -> Reason | None:
-        """What is wrong with a running or stopping start, as heard here or as the leader has committed it."""
+        """What is wrong with a running or stopping start, for a catalog whose leader does not commit that."""
         silent = self.presence(start.machine or "") is Presence.SILENT
         return trouble_of(start, silent, self.holding(start)) or start.reason
 
@@ -167,7 +200,7 @@ class Telemetry:
         # A start that does not fit is rejected, so that reason is left over from a fetch ahead.
         if reason is None and work and work.reason and work.reason.code is not Code.NO_DISK_SPACE:
             reason = work.reason
-        if reason is None and still_s > STALL_NOTICE_S:
+        if reason is None and still_s > STALL_NOTICE_S and start.machine not in self.unsure:
             doing = work.phase if work else "taking up the start"
             reason = Reason(
                 Code.STALLED, f"machine {start.machine} has made no progress {doing} for {still_s:.0f} s"
@@ -187,6 +220,7 @@ class Telemetry:
 
     def _set(self, machine: str, presence: Presence) -> None:
         self._silent_at.pop(machine, None)
+        self.unsure.discard(machine)
         if self._presence.get(machine) is not presence:
             self._presence[machine] = presence
             if presence is Presence.SILENT:

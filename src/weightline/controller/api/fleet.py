@@ -46,7 +46,7 @@ async def list_machines(api: Api, query: MachinesQuery) -> Page[MachineView]:
 async def get_machine(api: Api, name: str) -> MachineView:
     """Read a machine."""
     await api.catch_up()
-    await api.core.await_fleet()
+    await api.core.await_fleet(name)
     return api.render.machine(api.machine(name))
 
 

@@ -8,6 +8,7 @@ from weightline.policy.telemetry import runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine, copy_folder
+from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.versions import Version
@@ -40,7 +41,7 @@ class Renderer:
                     seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
                 )
         elif start.state in (State.RUNNING, State.STOPPING):
-            reason = self._core.telemetry.trouble(start)
+            reason = self._trouble(start)
         # By position, which is twice as fast for a long list.
         return views.StartView(
             start.name,
@@ -142,7 +143,11 @@ class Renderer:
                 yield views.CopyView(version, machine, path, pinned_by, version not in unsynced)
 
     def is_serving(self, start: Start) -> bool:
-        return start.state is State.RUNNING and self._core.telemetry.trouble(start) is None
+        return start.state is State.RUNNING and self._trouble(start) is None
+
+    def _trouble(self, start: Start) -> Reason | None:
+        """Only what the leader has committed is alike on every controller, and is taken back by an event."""
+        return start.reason if self._core.catalog.format > 1 else self._core.telemetry.trouble(start)
 
     def deployment(self, deployment: Deployment) -> views.DeploymentView:
         spec, limits = deployment.spec, deployment.limits
@@ -151,9 +156,7 @@ class Renderer:
         serving = list(filter(self.is_serving, starts))
         as_specified = [start for start in serving if start.spec == spec]
         # Nobody can wait for replicas that are on a silent machine, or whose processes will not end.
-        pending = sum(
-            start.state is State.QUEUED or not self._core.telemetry.trouble(start) for start in starts
-        )
+        pending = sum(start.state is State.QUEUED or not self._is_held_up(start) for start in starts)
         return views.DeploymentView(
             name=deployment.name,
             version=spec.version,
@@ -174,6 +177,12 @@ class Renderer:
             settled=len(as_specified) == pending == deployment.replicas and not deployment.needs_operator,
             etag=deployment.etag,
             with_versions=spec.with_versions,
+        )
+
+    def _is_held_up(self, start: Start) -> bool:
+        """A placed start's trouble is not committed."""
+        return bool(
+            self._core.telemetry.trouble(start) if start.state is State.PLACED else self._trouble(start)
         )
 
     def _is_outdated(self, start: Start) -> bool:

@@ -3,13 +3,14 @@
 import asyncio
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from random import Random
 
 from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
 from weightline.controller.clock import Clock
+from weightline.controller.hearing import Hearing
 from weightline.controller.leader.term import DeposedError, Term
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Guide, Submit
@@ -30,6 +31,8 @@ PATIENCE_IF_GONE_S = 0.35
 PATIENCE_IF_ISOLATED_S = 1.0
 PATIENCE_IF_IN_TOUCH_S = 1.6
 """A leader that still talks and listens is probably waiting for the catalog, as its successor would."""
+PATIENCE_IF_DEAF_S = 2.0
+"""A controller that hears no quorum gets few commands and reports, so any other would lead better."""
 PATIENCE_A_RECENT_TERM_S = 0.4
 """If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
 REMEMBER_OUSTING_S = 30.0
@@ -63,6 +66,7 @@ class Leadership:
         clock: Clock,
         catalog: Catalog,
         mesh: Mesh,
+        hearing: Hearing,
         telemetry: Telemetry,
         rng: Random,
         amend: Amendment | None = None,
@@ -83,6 +87,7 @@ class Leadership:
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
+        self._hearing = hearing
         self._telemetry = telemetry
         self._term: Term | None = None
         self._fence: Fence | None = None
@@ -160,7 +165,7 @@ class Leadership:
         if awake_s < self._needed_until_s:
             return True
         # A leader can go on committing although no command or report reaches it.
-        if fence is None or not self._mesh.is_isolated(fence.leader):
+        if fence is None or not self._is_isolated(fence.leader):
             self._reachable_s = awake_s
         if fence is None or fence.leader not in slow:
             self._quick_s = awake_s
@@ -169,8 +174,15 @@ class Leadership:
         isolated = awake_s - self._reachable_s >= PATIENCE_IF_ISOLATED_S + self._stagger_s()
         return isolated or awake_s - self._fence_moved_s >= self._patience_s() + self._stagger_s()
 
+    def _is_isolated(self, leader: str) -> bool:
+        mesh, hears_quorum = self._mesh, self._hearing.hears_quorum
+        is_deaf = mesh.hears(leader) and not hears_quorum(leader) and hears_quorum(mesh.name)
+        return is_deaf or mesh.is_isolated(leader)
+
     def _stagger_s(self) -> float:
         fence, mesh = self._catalog.fence, self._mesh
+        if not self._hearing.hears_quorum(mesh.name):
+            return PATIENCE_IF_DEAF_S
         rivals = [
             m.name
             for m in self._catalog.members
@@ -215,7 +227,10 @@ class Leadership:
         self._term = None
         self._fence_moved_s = self._clock.awake_s
         with self._guard():
+            forgotten = catalog.state.machines.keys() - self.scheduler.state.machines.keys()
             self.scheduler.follow(catalog.state, self._clock.now())
+            # Their removal was decided but never committed, and took with it what had been heard of them.
+            self._repeat_news(forgotten)
 
     def _send_guidance(self, guidance: dict[str, Guidance]) -> None:
         if self._broken:
@@ -241,14 +256,19 @@ class Leadership:
             self._broken = True
 
     def _rebuild(self) -> None:
-        catalog, telemetry, now = self._catalog, self._telemetry, self._clock.now()
+        catalog, now = self._catalog, self._clock.now()
         earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random(self._rng.random()))
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
         self.scheduler.continue_drains_of(earlier)
-        latest: list[Inventory | Report] = [*telemetry.inventories.values(), *telemetry.reports.values()]
-        for news in latest:
-            self.scheduler.hear(news, now)
-        for machine in catalog.state.machines:
-            self.scheduler.set_presence(machine, telemetry.presence(machine), now)
+        self._repeat_news({*catalog.state.machines, *self._telemetry.inventories, *self._telemetry.reports})
         self._broken = False
+
+    def _repeat_news(self, machines: Iterable[str]) -> None:
+        telemetry, now = self._telemetry, self._clock.now()
+        for machine in sorted(machines):
+            if inventory := telemetry.inventories.get(machine):
+                self.scheduler.hear(inventory, now)
+            if report := telemetry.reports.get(machine):
+                self.scheduler.hear(report, now)
+            self.scheduler.set_presence(machine, telemetry.presence(machine), now)

@@ -17,6 +17,7 @@ from prometheus_client import Histogram
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.leader.history import MAX_START_KEYS, START_KEY_PREFIX, History
+from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
@@ -31,7 +32,6 @@ from weightline.records.commands import (
 )
 from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
-from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import EndedStart, Request, Start
 
@@ -42,10 +42,10 @@ BEAT_S = 0.15
 IDLE_STEP_S = 0.004
 COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
+HOLD_S = 4.0
+"""While other machines could take it, a start waits no longer for those that are about to report."""
 BATCH_DECIDING_S = 0.04
 MAX_BATCH_COMMANDS = 500
-START_BYTES = 600
-"""About what a new start takes in a commit, apart from its spec."""
 YIELD_S_A_CALL = 0.004
 """A command is held back this long for each other call that its caller has in progress.
 
@@ -124,7 +124,7 @@ class Term:
             if changes or outcomes or self._monotonic() >= beat_at:
                 beat_at = self._monotonic() + BEAT_S
                 with COMMITTING.time():
-                    revision = await self._commit(changes)
+                    revision = await self._commit(changes, taken[: len(outcomes)])
                 for waiting, outcome in zip(taken, outcomes, strict=False):
                     self._unanswered.pop(waiting.submit.key, None)
                     for reply in waiting.replies.values():
@@ -141,12 +141,14 @@ class Term:
         taken: list[_Waiting] = []
         held: list[_Waiting] = []
         # Just after a restart, a start would be refused for want of machines that are about to report.
-        settled = self._scheduler.liveness.settled
+        liveness = self._scheduler.liveness
+        settled, held_since = liveness.settled, self._monotonic() - HOLD_S
         self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
         while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
             waiting = self._waiting.popleft()
             must_hold = not settled and isinstance(waiting.submit.command, CreateStarts | SteerPods)
-            (held if must_hold else taken).append(waiting)
+            overdue = must_hold and waiting.due_at < held_since and bool(liveness.usable)
+            (held if must_hold and not overdue else taken).append(waiting)
         self._waiting.extendleft(reversed(held))
         if len(taken) == MAX_BATCH_COMMANDS:
             self.wake()
@@ -197,16 +199,10 @@ class Term:
         return outcome
 
     def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
-        if size > MAX_COMMIT_BYTES:
-            return Reason(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
-        if isinstance(command, CreateStarts):
-            if command.replicas > (most := MAX_COMMIT_BYTES // (size + START_BYTES)):
-                message = f"at most {most:,} replicas with these params and labels fit in one request"
-                return Reason(Code.TOO_LARGE, message)
-            if not self._history.has_room_for_keys:
-                return Reason(
-                    Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached"
-                )
+        if refusal := refusal_for_size(command, size):
+            return refusal
+        if isinstance(command, CreateStarts) and not self._history.has_room_for_keys:
+            return Reason(Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached")
         if (shortage := self._catalog.shortage) and self._is_new_work(command):
             return Reason(Code.OVERLOADED, shortage, "catalog_full")
         return None
@@ -216,15 +212,24 @@ class Term:
         match command:
             case SaveVersion():
                 return command.manifest.version not in state.versions and not self._catalog.recovering
-            case SetDeployment():
+            case SetDeployment() | ChangeDeployment(create=True):
                 return command.name not in state.deployments
         return isinstance(command, CreateStarts | SteerPods)
 
-    async def _commit(self, changes: list[Change]) -> int:
+    async def _commit(self, changes: list[Change], decided: list[_Waiting]) -> int:
         """Sending a batch again is safe: the fence lets it through at most once."""
         catalog, expected = self._catalog, self.fence
         new = replace(expected, sequence=expected.sequence + 1)
-        revision = await self._persist(lambda: catalog.commit(expected, new, changes, COMMIT_TIMEOUT_S))
+        try:
+            revision = await self._persist(lambda: catalog.commit(expected, new, changes, COMMIT_TIMEOUT_S))
+        except WeightlineError as error:
+            if error.reason.code is not Code.TOO_LARGE or not decided:
+                raise
+            # The batch cannot be undone in part, so the term ends. The other commands go to the next.
+            largest = max(decided, key=lambda waiting: len(_canonical(waiting.submit.command)))
+            for reply in largest.replies.values():
+                reply(Outcome(refusal=error.reason), 0)
+            raise DeposedError from None
         if revision is None:
             await self._persist(catalog.barrier)
             if catalog.fence != new:

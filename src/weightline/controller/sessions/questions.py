@@ -7,7 +7,7 @@ from random import Random
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Ask
 from weightline.controller.sessions.agents import AgentSessions
-from weightline.policy.telemetry import Telemetry
+from weightline.policy.telemetry import DEAF, Telemetry
 from weightline.protocol.messages import Answer, Query, Question, VerifyCopies
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
@@ -40,6 +40,8 @@ class Questions:
         try:
             asked: list[str] = []
             while not answer.done() and self._may_answer(machine) and loop.time() < give_up_at:
+                if self._telemetry.deaf and machine in self._telemetry.unsure:
+                    raise WeightlineError.of(DEAF)
                 homes = self._telemetry.homes(machine)
                 if homes and not (asked and asked[-1] in homes):
                     if len(asked) == MAX_ASKINGS:

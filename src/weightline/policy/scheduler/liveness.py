@@ -1,5 +1,6 @@
 """Which machines can take work, and when silence becomes death."""
 
+import math
 from itertools import islice
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
-from weightline.records.starts import State
+from weightline.records.starts import Start, State
 
 SUSPICION_PATIENCE = 3
 """Silence must last this many times longer to count while over a third of the fleet is silent.
@@ -19,6 +20,10 @@ The fault is then more likely the controllers' own.
 """
 MIN_SUSPICIOUS_MACHINES = 3
 AWAITED_SHARE = 0.02
+REPORT_WITHIN_S = 4.0
+"""Starts wait no longer than this for a machine that is heard, but has yet to say what it holds."""
+NAME_UNREPORTED_AFTER_S = 15.0
+NAMED_MACHINES = 10
 REMOVE_DEAD_AFTER_S = 7 * 86_400.0
 MOST_DEAD_LISTED = 1_000
 REMOVE_SURPLUS_DEAD_AFTER_S = 3_600.0
@@ -37,11 +42,17 @@ class Liveness:
         self._silent_since: dict[str, float] = {}
         self._undecided: dict[str, None] = {}
         """Silent, and not yet dead."""
-        self._awaited: set[str] = set()
-        """Neither silent nor reconciled: about to be one or the other."""
+        self._presence: dict[str, Presence] = {}
+        self._unconfirmed: set[str] = set()
+        """Silent when this controller went deaf, and not heard since."""
+        self._said_silent: dict[str, set[str]] = {}
+        """Each machine's starts whose committed reason is its silence."""
+        self._awaited: dict[str, float] = {}
+        """Neither silent nor reconciled, and since when it has been heard, if it has."""
         self._dead_since: dict[str, float] = {}
         """Longest dead first. A controller that restarts begins to count again."""
         cache.listen(Machine, self._changed)
+        cache.listen(Start, self._start_changed)
 
     @property
     def alive(self) -> int:
@@ -54,7 +65,10 @@ class Liveness:
 
         In a large fleet some agent is always restarting, which must not hold up every start.
         """
-        return len(self._awaited) <= AWAITED_SHARE * len(self.usable)
+        awaited_since = self._cache.working_s - REPORT_WITHIN_S
+        return sum(since > awaited_since for since in self._awaited.values()) <= AWAITED_SHARE * len(
+            self.usable
+        )
 
     @property
     def suspects_itself(self) -> bool:
@@ -70,37 +84,63 @@ class Liveness:
             return False
         return self._cache.working_s - since >= seconds * (SUSPICION_PATIENCE if self.suspects_itself else 1)
 
+    def notices(self) -> list[str]:
+        since = self._cache.working_s - NAME_UNREPORTED_AFTER_S
+        names = sorted(name for name, heard_s in self._awaited.items() if heard_s < since)
+        if not names:
+            return []
+        more = f" and {len(names) - NAMED_MACHINES} more" if names[NAMED_MACHINES:] else ""
+        return [
+            f"the agent of {', '.join(names[:NAMED_MACHINES])}{more} answers, but has not said what its disk "
+            "holds, so it gets no starts; check whether that disk is slow or hangs"
+        ]
+
     def set_presence(self, machine: str, presence: Presence) -> None:
-        if presence is Presence.SILENT:
-            self._silent_since.setdefault(machine, self._cache.working_s)
-        else:
-            self._silent_since.pop(machine, None)
+        if presence is not Presence.UNKNOWN:
+            self._unconfirmed.discard(machine)
+        elif self._presence.get(machine) is Presence.SILENT:
+            self._unconfirmed.add(machine)
+        self._presence[machine] = presence
         self.review(machine)
 
     def review(self, name: str) -> None:
         machine = self._cache.state.machines.get(name)
         alive = machine is not None and not machine.dead
-        silent = name in self._silent_since
+        presence = self._presence.get(name, Presence.UNKNOWN)
+        # With no word either way, what a leader has committed stands.
+        silent = presence is Presence.SILENT or (presence is Presence.UNKNOWN and name in self._said_silent)
+        if silent:
+            self._silent_since.setdefault(name, self._cache.working_s)
+        else:
+            self._silent_since.pop(name, None)
         reconciled = machine is not None and self._cache.report_of(machine) is not None
         if machine and machine.dead:
             self._dead_since.setdefault(name, self._cache.working_s)
         else:
             self._dead_since.pop(name, None)
-        _set_member(self._awaited, name, alive and not silent and not reconciled)
+        if not alive or silent or reconciled or name in self._unconfirmed:
+            self._awaited.pop(name, None)
+        else:
+            heard_s = self._cache.working_s if presence is Presence.HEARD else math.inf
+            self._awaited[name] = min(self._awaited.get(name, heard_s), heard_s)
         if alive and silent:
             self._undecided[name] = None
         else:
             self._undecided.pop(name, None)
         self._planner.set_silent(name, silent)
         on_duty = machine is not None and machine.duty is Duty.ACTIVE and not machine.set_aside_until
-        usable = alive and reconciled and on_duty and not silent
+        usable = alive and reconciled and on_duty and not silent and name not in self._unconfirmed
         if usable != (name in self.usable):
             _set_member(self.usable, name, usable)
             self._planner.set_usable(name, usable)
 
     def overdue(self) -> list[Machine]:
-        known = self._cache.state.machines
-        return [known[name] for name in self._undecided if self.silent_for(name, self._dead_after_s)]
+        """Death takes this controller's own judgement too, since the machine may have come back unheard."""
+        return [
+            self._cache.state.machines[name]
+            for name in self._undecided
+            if self._presence.get(name) is Presence.SILENT and self.silent_for(name, self._dead_after_s)
+        ]
 
     def declare_dead(self, machine: Machine, why: str) -> None:
         """Gives up on a machine.
@@ -144,9 +184,32 @@ class Liveness:
                 self._silent_since[new.name] = self._cache.working_s
             self.review(new.name)
         elif old:
-            self._silent_since.pop(old.name, None)
+            # A machine that registers again at once may be heard throughout.
+            if self._presence.get(old.name) is not Presence.HEARD:
+                self._presence.pop(old.name, None)
+            self._unconfirmed.discard(old.name)
             self._cache.reports.pop(old.name, None)
             self.review(old.name)
+
+    def _start_changed(self, old: Start | None, new: Start | None) -> None:
+        before, after = _silent_machine(old), _silent_machine(new)
+        if old and before and before != after:
+            self._said_silent[before].discard(old.name)
+            if not self._said_silent[before]:
+                del self._said_silent[before]
+                self.review(before)
+        if new and after and before != after:
+            self._said_silent.setdefault(after, set()).add(new.name)
+            self.review(after)
+
+
+def _silent_machine(start: Start | None) -> str | None:
+    serving = start is not None and start.state in (State.RUNNING, State.STOPPING)
+    return (
+        start.machine
+        if start and serving and start.reason and start.reason.code is Code.MACHINE_SILENT
+        else None
+    )
 
 
 def _set_member(members: set[str], name: str, present: bool) -> None:

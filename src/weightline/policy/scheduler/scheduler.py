@@ -122,6 +122,7 @@ class Scheduler:
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
+        self._waiting.lead()
         self._deployments.lead()
 
     def follow(self, committed: CatalogState, now: float) -> None:
@@ -196,7 +197,7 @@ class Scheduler:
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
-        return self._registrations.notices() + self.planner.notices(now)
+        return self._registrations.notices() + self.liveness.notices() + self.planner.notices(now)
 
     def _shunned_by(self, start: Start) -> list[str]:
         reserved = self._starts.reserved_against(start.deployment)

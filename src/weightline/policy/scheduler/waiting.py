@@ -47,6 +47,11 @@ class Waiting:
     def queued(self) -> int:
         return len(self._queued)
 
+    def lead(self) -> None:
+        """Only a leader watches progress, so a new one cannot tell how long a start has made none."""
+        for wait in self._queued.values():
+            wait.advanced_s = self._cache.working_s
+
     def rejected_by(self, start: Start) -> list[str]:
         return self._queued[start.name].rejected_by
 

@@ -1,0 +1,44 @@
+"""Commands that are refused for their size, because what they would write could not be committed or sent."""
+
+from collections.abc import Iterator
+
+from msgspec import msgpack
+
+from weightline.records import commands
+from weightline.records.limits import MAX_COMMIT_BYTES, MAX_SPEC_BYTES
+from weightline.records.reasons import Code, Reason
+
+START_BYTES = 600
+"""About what a new start takes in a commit, apart from its spec."""
+MAX_OWNER_BYTES = 1_024
+MAX_PART_BYTES = 1_536 * 1_024
+"""Of what shares a record with other things. No object of Kubernetes is larger."""
+
+
+def refusal_for_size(command: commands.Command, size: int) -> Reason | None:
+    """`size` is that of the encoded command."""
+    if size > MAX_COMMIT_BYTES:
+        return Reason(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
+    most = MAX_COMMIT_BYTES // (size + START_BYTES)
+    if isinstance(command, commands.CreateStarts) and command.replicas > most:
+        message = f"at most {most:,} replicas with these params and labels fit in one request"
+        return Reason(Code.TOO_LARGE, message)
+    for what, part, limit in _parts(command):
+        if (taken := len(msgpack.encode(part))) > limit:
+            return Reason(Code.TOO_LARGE, f"{what} takes {taken:,} bytes; the limit is {limit:,}")
+    return None
+
+
+def _parts(command: commands.Command) -> Iterator[tuple[str, object, int]]:
+    match command:
+        case commands.SteerPods() | commands.ClaimPod():
+            for pod in command.pods if isinstance(command, commands.SteerPods) else (command.pod,):
+                yield "a Pod's `owner`", pod.owner, MAX_OWNER_BYTES
+                yield "a Pod's `labels`", pod.spec.labels, MAX_SPEC_BYTES
+                yield "a Pod's `spec`", pod.spec, MAX_PART_BYTES
+        case commands.DescribeNodes():
+            yield from (("a node", node, MAX_PART_BYTES) for node in command.nodes.values())
+        case commands.AllowVersions():
+            yield "`allowed`", command.access, MAX_PART_BYTES
+        case commands.RegisterAgent():
+            yield "the machine's description", command.spec, MAX_PART_BYTES

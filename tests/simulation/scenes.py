@@ -1,0 +1,176 @@
+"""Single faults of the controllers, played on the simulated cluster. Each scene asserts what must hold."""
+
+import asyncio
+import os
+import sys
+import traceback
+from collections.abc import Awaitable, Callable
+
+from tests.simulation.network import NetworkLoop
+from tests.simulation.nodes import DEAD_AFTER_S, GPUS, MEMBERS, Controller, Machine
+from tests.simulation.world import MACHINES, MANIFESTS, World
+from weightline.controller.api.render import Renderer
+from weightline.records import commands
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import StartSpec, State
+from weightline.records.views import MachineState
+
+SCENES: dict[str, Callable[["Stage"], Awaitable[None]]] = {}
+SPEC = StartSpec(MANIFESTS[-1].version)
+
+
+def scene(play: Callable[["Stage"], Awaitable[None]]) -> None:
+    SCENES[play.__name__] = play
+
+
+class Stage(World):
+    """A cluster that is well, with a server on each machine."""
+
+    async def set_up(self) -> None:
+        self.consensus.is_flaky = False
+        self.state = self.referee.state
+        self.controllers = [Controller(member.name, self.rng, self.consensus) for member in MEMBERS]
+        self.machines = [Machine(f"m{index}", self.rng, self.referee) for index in range(MACHINES)]
+        await self._insist(commands.SaveVersion(MANIFESTS[-1], gpus=1))
+        await self._until("all machines join", lambda: len(self.state.inventories) == MACHINES)
+        await asyncio.sleep(1)
+        await self._insist(commands.CreateStarts("all", StartSpec(SPEC.version, GPUS), MACHINES))
+        await self._until("all run", lambda: len(self.healthy()) == MACHINES)
+        await asyncio.sleep(10)
+
+    def healthy(self) -> list[str]:
+        return [s.name for s in self.state.starts.values() if s.state is State.RUNNING and not s.reason]
+
+    def cast(self) -> list[Controller]:
+        """The leader, and then the standbys."""
+        return sorted(self.controllers, key=lambda each: each.name != self.consensus.fence.leader)
+
+    def deafen(self, controller: Controller) -> None:
+        """Only the catalog reaches it."""
+        self.network.severed |= {(node.name, controller.name) for node in (*self.controllers, *self.machines)}
+
+    async def watch(self, seconds: float, holds: Callable[[], bool], what: str) -> None:
+        for _ in range(round(seconds * 20)):
+            await asyncio.sleep(0.05)
+            assert holds(), what
+
+    async def ask(self, controller: Controller, call: Awaitable[object]) -> Code | None:
+        async def refusal() -> Code | None:
+            try:
+                await call
+            except WeightlineError as error:
+                return error.reason.code
+            return None
+
+        return await controller.process.spawn(refusal())
+
+
+@scene
+async def a_deaf_standby_that_takes_the_lead_ends_no_start(stage: Stage) -> None:
+    leader, deaf, other = stage.cast()
+    stage.deafen(deaf)
+    await asyncio.sleep(5 * DEAD_AFTER_S)
+    for controller in (leader, other):
+        stage.network.kill(controller.process, with_goodbye=True)
+    await stage.watch(10 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+    assert stage.consensus.fence.leader == deaf.name
+    other.boot()
+    await stage.watch(10 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+
+
+@scene
+async def a_standby_that_missed_one_controller_ends_no_start(stage: Stage) -> None:
+    leader, one, other = stage.cast()
+    stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
+    await asyncio.sleep(5 * DEAD_AFTER_S)
+    assert f"{one.name} does not hear {other.name}" in str(leader.core._hearing.notices())
+    leader.process.paused = True
+    await stage._until("another leads", lambda: stage.consensus.fence.leader != leader.name)
+    leader.process.resume()
+    await stage.watch(5 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+
+
+@scene
+async def a_deaf_standby_shows_what_is_committed_or_refuses(stage: Stage) -> None:
+    _, deaf, _ = stage.cast()
+    stage.deafen(deaf)
+    await asyncio.sleep(15)
+    render, starts = Renderer(deaf.core), deaf.core.catalog.state.starts.values()
+    assert all(render.is_serving(start) and not render.start(start).reason for start in starts)
+    assert await stage.ask(deaf, deaf.core.await_fleet()) is Code.CATALOG_UNAVAILABLE
+    stage.network.severed.clear()
+    await asyncio.sleep(10)
+    assert await stage.ask(deaf, deaf.core.await_fleet()) is None
+    assert set(map(render.machine_state, stage.state.machines.values())) == {MachineState.READY}
+
+
+@scene
+async def a_machine_that_is_gone_stays_unrouted_and_dies_under_a_standby_that_was_deaf(stage: Stage) -> None:
+    leader, one, other = stage.cast()
+    stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
+    await asyncio.sleep(5)
+    stage.network.kill(stage.machines[0].process, with_goodbye=True)
+    await stage._until("it is unrouted", lambda: len(stage.healthy()) < MACHINES)
+    leader.process.paused = True
+    await stage._until("another leads", lambda: stage.consensus.fence.leader != leader.name)
+    leader.process.resume()
+    await stage.watch(3 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES - 1, "it was offered again")
+    assert stage.state.machines["m0"].dead
+
+
+@scene
+async def a_controller_that_wakes_revives_no_machine(stage: Stage) -> None:
+    leader, *standbys = stage.cast()
+    frozen = max(standbys, key=lambda each: each.core.agents())
+    name = leader.core.telemetry.claimed_by(frozen.name)[0]
+    machine = next(each for each in stage.machines if each.name == name)
+    frozen.process.paused = machine.process.paused = True
+    await stage._until("it is unrouted", lambda: len(stage.healthy()) < MACHINES)
+    frozen.process.resume()
+    await stage.watch(10, lambda: len(stage.healthy()) < MACHINES, "it was offered again")
+
+
+@scene
+async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> None:
+    leader, *standbys = stage.cast()
+    await stage._insist(commands.StopStarts(tuple(stage.state.starts_on["m0"])))
+    await stage._until("it stops", lambda: not stage.state.starts_on["m0"])
+    stage.network.kill(stage.machines[0].process, with_goodbye=True)
+    await asyncio.sleep(3)
+    catalog, commit = leader.core.catalog, leader.core.catalog.commit
+
+    async def cut_first(expected, new, changes, timeout_s=1.0):
+        if any(getattr(change, "name", "") == "m0" for change in changes):
+            stage.network.severed.add((leader.name, "catalog"))
+        return await commit(expected, new, changes, timeout_s)
+
+    catalog.commit = cut_first
+    await stage.ask(leader, leader.core.submit(commands.ForgetMachines(("m0",))))
+    catalog.commit = commit
+    stage.network.severed.clear()
+    await asyncio.sleep(3)
+    assert "m0" in stage.state.machines and stage.consensus.fence.leader != leader.name
+    assert leader.core._leadership.scheduler.liveness.settled
+    assert leader.core._leadership.scheduler.liveness.is_silent("m0")
+    assert await stage.ask(standbys[0], standbys[0].core.submit(commands.CreateStarts("k", SPEC, 1))) is None
+
+
+async def _play(stage: Stage, name: str) -> None:
+    await stage.set_up()
+    await SCENES[name](stage)
+
+
+def main() -> None:
+    stage = Stage(int(sys.argv[2]))
+    loop = NetworkLoop(stage.network)
+    try:
+        loop.run_until_complete(_play(stage, sys.argv[1]))
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    # Killed processes leave coroutines behind, whose finalisers complain.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
