@@ -100,12 +100,16 @@ def refuse_to_run(monkeypatch: pytest.MonkeyPatch, names: set[str], how: str) ->
 async def test_a_disk_that_cannot_be_used_is_not_taken_for_empty(
     replicas: Replicas, monkeypatch: pytest.MonkeyPatch, how: str
 ) -> None:
+    await replicas.kill("c1")
+    replicas.save_disk("c1")
+    replicas.start("c1")
+    await replicas.settled()
     await replicas.kill("c2")
     await replicas.write(note("w"))
     await replicas.write()
     await replicas.write()
     await replicas.kill("c0", "c1")
-    replicas.wipe("c1")
+    replicas.roll_back("c1")
     refuse_to_run(monkeypatch, unusable := {"c0"}, how)
     foundings: dict[str, str] = {}
     replicas.on_news = lambda name, news: (

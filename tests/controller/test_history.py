@@ -82,3 +82,15 @@ async def test_room_for_keys_runs_out_and_returns_as_they_expire(monkeypatch):
     assert not history.has_room_for_keys
     await store.commit(history, after_s=DAY_S - 50)
     assert history.has_room_for_keys
+
+
+async def test_a_flood_of_refused_starts_pushes_out_no_other():
+    store = Store()
+    store.tables[EndedStart] = {}
+    history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
+    await store.write(history, [EndedStart("ran", Start("ran", spec, State.STOPPED, 0.0))])
+    for batch in range(4):
+        await store.commit(history, after_s=2)
+        names = (f"{batch}-{i}" for i in range(1_000))
+        await store.write(history, [EndedStart(n, Start(n, spec, State.REFUSED, 0.0)) for n in names])
+    assert "ran" in store.tables[EndedStart] and "0-0" not in store.tables[EndedStart]

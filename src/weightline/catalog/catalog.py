@@ -17,6 +17,7 @@ from weightline.etcd.reads import read_records
 from weightline.etcd.supervisor.replica import Replica
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Change, Fence, Record
+from weightline.records.starts import Request
 
 R = TypeVar("R", bound=Record)
 
@@ -180,6 +181,24 @@ class Catalog(Mirror):
             reply = await etcd.read(etcd.kv.Range, request, self.revision)
             return [codec.decode(kind, pair.key, pair.value) for pair in reply.kvs]
 
+    async def created_since(self, kind: type[R], key: str) -> set[str]:
+        """The names of the records of this kind that were first written after a request with this key."""
+        etcd = self.connection()
+        since = 0
+        # A restore writes all records anew, in order of key, and then the header.
+        for earlier in codec.key_of(Request, key), codec.HEADER_KEY:
+            request = rpc.RangeRequest(key=earlier, keys_only=True, serializable=True)
+            for pair in (await etcd.read(etcd.kv.Range, request, self.revision)).kvs:
+                since = max(since, pair.create_revision)
+        start, end = codec.prefix_range(codec.PREFIXES[kind])
+        request = rpc.RangeRequest(
+            key=start, range_end=end, keys_only=True, serializable=True, min_create_revision=since + 1
+        )
+        return {
+            codec.parse_key(pair.key)[1]
+            for pair in (await etcd.call(etcd.kv.Range, request, SLOW_CALL_S)).kvs
+        }
+
     async def replay(self, after: int, upto: int) -> list[tuple[int, list[Record]]] | None:
         """The records put by each revision in (after, upto]. None if they are compacted or too many."""
         replayed: list[tuple[int, list[Record]]] = []
@@ -187,7 +206,9 @@ class Catalog(Mirror):
             return replayed
         events_left, bytes_left = _MAX_REPLAYED_EVENTS, _MAX_REPLAYED_BYTES
         try:
-            async with asyncio.timeout(5.0), aclosing(watch_revisions(self.connection(), after)) as revisions:
+            etcd = self.connection()
+            outside = await staging.revision_outside(etcd, after)
+            async with asyncio.timeout(5.0), aclosing(watch_revisions(etcd, outside)) as revisions:
                 async for revision, events in revisions:
                     events_left -= len(events)
                     bytes_left -= sum(event.ByteSize() for event in events)

@@ -122,6 +122,15 @@ async def finish(etcd: Etcd) -> int:
                 raise UnavailableError("a staged commit lacks its last part")
 
 
+async def revision_outside(etcd: Etcd, revision: int) -> int:
+    """The revision or, if that lies inside a staged commit, the last one before its marker."""
+    if revision <= 1:
+        return revision
+    request = rpc.RangeRequest(key=MARKER_KEY, revision=revision, keys_only=True, serializable=True)
+    markers = (await etcd.call(etcd.kv.Range, request)).kvs
+    return int(markers[0].mod_revision) - 1 if markers else revision
+
+
 async def _apply(etcd: Etcd, marker: _Marker, key: bytes, part: bytes, last: bool) -> None:
     """Does nothing if another controller has applied this part already."""
     waiting = rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER, version=0)

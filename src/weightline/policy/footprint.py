@@ -1,7 +1,7 @@
 """The room that a copy of a version takes on a disk. The agent and the planner both count with it."""
 
-from collections import Counter
 from collections.abc import Iterable
+from itertools import pairwise, takewhile
 from typing import NamedTuple
 
 from msgspec import json
@@ -82,15 +82,34 @@ def stored_list_bytes(file: FileEntry) -> int:
 
 
 def overhead(manifest: Manifest) -> Room:
-    """The copy's folders and its record of the manifest."""
-    folders = subfolders(manifest)
-    entries = Counter(dict.fromkeys(["", *folders], 2 * _FOLDER_ENTRY_BYTES))
-    for path in (*folders, *(file.path for file in manifest.files)):
-        parent, _, name = path.rpartition("/")
-        # The blocks of an indexed folder may be only half full.
-        entries[parent] += 2 * (_FOLDER_ENTRY_BYTES + len(name.encode()))
+    """The copy's folders and its record of the manifest.
+
+    Paths may imply a million folders. One with a single entry takes one block, so only the others are listed.
+    """
+    paths = sorted([*(f"{folder}/" for folder in manifest.folders), *(file.path for file in manifest.files)])
+    folders = 1 + sum(path.count("/") for path in paths[:1])
+    branching: dict[str, int] = {}
+    for last, path in pairwise(paths):
+        depth = _shared_folder_length(last, path)
+        parent = path[:depth]
+        folders += path.count("/", depth)
+        size = branching.get(parent) or 2 * _FOLDER_ENTRY_BYTES + _entry_bytes(last[depth:])
+        branching[parent] = size + _entry_bytes(path[depth:])
     record = _RECORD_HEADER_BYTES + len(json.encode(manifest))
-    return Room(in_blocks(record) + sum(map(in_blocks, entries.values())), 1 + len(entries))
+    listed = (folders - len(branching)) * BLOCK_BYTES + sum(map(in_blocks, branching.values()))
+    return Room(in_blocks(record) + listed, 1 + folders)
+
+
+def _shared_folder_length(one: str, other: str) -> int:
+    """How many characters name the deepest folder that holds both, with its slash."""
+    pairs = zip(one.split("/")[:-1], other.split("/")[:-1], strict=False)
+    return sum(len(name) + 1 for name, _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
+
+
+def _entry_bytes(path: str) -> int:
+    """What a path's first part takes in its folder. The blocks of an indexed folder may be only half full."""
+    name = path.partition("/")[0]
+    return 2 * (_FOLDER_ENTRY_BYTES + len(name.encode())) if name else 0
 
 
 def subfolders(manifest: Manifest) -> list[str]:

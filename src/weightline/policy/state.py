@@ -39,6 +39,7 @@ class CatalogState:
     def __init__(self) -> None:
         self.versions: dict[str, Version] = {}
         self.machines: dict[str, Machine] = {}
+        self._dead: set[str] = set()
         self.inventories: dict[str, Inventory] = {}
         self.unsynced_on: dict[str, None] = {}
         """The machines whose inventories have unsynced copies."""
@@ -70,6 +71,14 @@ class CatalogState:
     def pod_access(self) -> PodAccess:
         return next(iter(self._pod_access.values()), PodAccess())
 
+    def count_copies(self, version: str) -> int:
+        """Dead machines have none."""
+        holders = self.holders.get(version, {})
+        return len(holders) - len(holders.keys() & self._dead)
+
+    def live_holders(self, version: str) -> list[str]:
+        return [name for name in self.holders.get(version, ()) if name not in self._dead]
+
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
         if type(change) is Deletion:
@@ -86,6 +95,10 @@ class CatalogState:
             self._index_start(old, new)
         elif table is self.inventories:
             self._index_inventory(change.name, old, new)
+        elif table is self.machines and new and new.dead:
+            self._dead.add(change.name)
+        elif table is self.machines:
+            self._dead.discard(change.name)
         return old, new
 
     def _index_start(self, old: Start | None, new: Start | None) -> None:

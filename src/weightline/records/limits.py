@@ -4,6 +4,8 @@ MAX_REQUEST_BYTES = 8 * 1024 * 1024
 MAX_REPLICAS = 5_000
 MAX_FILES = 20_000
 MAX_QUEUED_STARTS = 100_000
+MAX_MACHINE_START_BYTES = 24 * 1024 * 1024
+"""Of one machine's live starts, which its orders and its reports each carry whole."""
 MAX_PAGE_ITEMS = 5_000
 MAX_GPUS = 1_024
 MAX_SPEC_BYTES = 2_048

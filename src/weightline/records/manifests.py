@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from itertools import pairwise
 
 from weightline.records.base import Data
 from weightline.records.limits import MAX_FILES
@@ -79,11 +80,10 @@ def check_paths(paths: Sequence[str]) -> None:
         seen.add(path)
     if sum(len(path.encode()) for path in paths) > MAX_ALL_PATHS_BYTES:
         raise WeightlineError(Code.TOO_LARGE, f"the paths together exceed {MAX_ALL_PATHS_BYTES} bytes")
-    for path in paths:
-        folder = path
-        while folder := folder.rpartition("/")[0]:
-            if folder in seen:
-                raise _refusal(folder, f"is both a file and the folder of {shown(path)}")
+    # In this order, whatever a path holds comes right after it.
+    for first, second in pairwise(sorted(f"{path}/" for path in paths)):
+        if second.startswith(first):
+            raise _refusal(first[:-1], f"is both a file and the folder of {shown(second[:-1])}")
 
 
 def check_folders(paths: Sequence[str], folders: Sequence[str]) -> None:

@@ -132,7 +132,7 @@ def test_one_commit_ends_a_stale_start_and_adopts_the_server_on_its_gpu():
 
 
 def test_a_full_queue_refuses_whole_requests_until_it_drains(monkeypatch):
-    monkeypatch.setattr("weightline.policy.scheduler.scheduler.MAX_QUEUED_STARTS", 3)
+    monkeypatch.setattr("weightline.policy.scheduler.load.MAX_QUEUED_STARTS", 3)
     fleet = published(5)
     waiting = fleet.start("a:1", 2)
     outcome = fleet.submit(commands.CreateStarts("key", StartSpec("a:1"), 2))

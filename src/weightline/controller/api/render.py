@@ -76,7 +76,7 @@ class Renderer:
             gpus=version.gpus,
             files=tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files),
             published_at=version.published_at,
-            copies=len(self._state.holders.get(version.name, ())),
+            copies=self._state.count_copies(version.name),
             keep=version.keep,
             retired=version.retired,
             purged=version.purged,

@@ -264,7 +264,7 @@ class _Survey:
             return None
         activity = self.activity.get(name)
         starts = len(activity.running) + len(activity.waiting) if activity else 0
-        return starts, len(self._state.holders.get(name, ())), version.published_at, name
+        return starts, self._state.count_copies(name), version.published_at, name
 
     def version(self, name: str) -> VersionRow | None:
         if (version := self._state.versions.get(name)) is None:
@@ -278,7 +278,7 @@ class _Survey:
         activity = self.activity[version]
         return VersionFocus(
             version=version,
-            holders=list(self._state.holders.get(version, ())),
+            holders=self._state.live_holders(version),
             serving=[start.machine for start in activity.running if start.machine],
             waiting=[start.machine for start in activity.waiting if start.machine],
         )

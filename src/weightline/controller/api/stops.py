@@ -66,7 +66,9 @@ async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[st
     await api.live_indexed.wait()
     terms = [("version", version)]
     older = api.starts.find(LIVE_STATES, terms, min(newest), len(api.state.starts), reverse=True)
-    return newest, older[::-1]
+    # Ids begin with the time of day, which may have been set back since the call was first made.
+    since = await api.core.catalog.created_since(Start, ONCE_KEY_PREFIX + key) if key and older else ()
+    return newest, [id for id in reversed(older) if id not in since]
 
 
 def _slice_key(key: str, number: int) -> str:

@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from weightline.catalog.catalog import Catalog
 from weightline.records.catalog import Change, Deletion, Expiry
-from weightline.records.starts import EndedStart, Request
+from weightline.records.starts import EndedStart, Request, State
 
 DAY_S = 86_400.0
 START_KEY_PREFIX = "start/"
@@ -33,7 +33,10 @@ class _Series:
     prefix: str
     keep_s: float
     keep_newest: int | None = None
+    """Applies to records over a day old, since a key may be repeated until then."""
     keep_bytes: float = math.inf
+    refused: bool = False
+    """Refused starts have a series of their own, so that a flood of them pushes out no others."""
     total: int = 0
     total_bytes: int = 0
     oldest: deque[Expiry] = field(default_factory=deque)
@@ -49,13 +52,18 @@ class _Series:
     def has_unread(self) -> bool:
         return self.total > 0 and self.read_up_to != self.name_at(self.total)
 
+    def takes(self, change: Change) -> bool:
+        if type(change) is not self.kind or not change.name.startswith(self.prefix):
+            return False
+        return self.refused == (type(change) is EndedStart and change.start.state is State.REFUSED)
+
     def name_at(self, total: int) -> str:
         return f"{self.name}{total:016x}"
 
     def is_expired(self, expiry: Expiry, now: float) -> bool:
         surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
         return (
-            surplus
+            (surplus and now - expiry.at > DAY_S)
             or self.total_bytes - expiry.total_bytes > self.keep_bytes
             or now - expiry.at > self.keep_s
         )
@@ -76,9 +84,8 @@ class History:
         self._series = [
             _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 8),
             self._start_keys,
-            _Series(
-                "once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 32
-            ),
+            _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_bytes=quota_bytes / 32),
+            _Series("refused/", EndedStart, "", 7 * DAY_S, 250_000, quota_bytes / 32, refused=True),
         ]
 
     @property
@@ -111,11 +118,7 @@ class History:
             self._saved_at = now
             upkeep.append(Expiry(CLOCK, now, (), 0))
         for series in self._series:
-            added = {
-                change.name: change
-                for change in batch
-                if type(change) is series.kind and change.name.startswith(series.prefix)
-            }
+            added = {change.name: change for change in batch if series.takes(change)}
             listed = list(added)
             for first in range(0, len(listed), NAMES_AN_EXPIRY):
                 names = tuple(listed[first : first + NAMES_AN_EXPIRY])

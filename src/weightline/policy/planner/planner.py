@@ -196,6 +196,11 @@ class Planner:
         need = self._need(spec)
         return need if isinstance(need, Reason) else filters.refusal(self._fleet, need, filters.LASTING)
 
+    def suits(self, spec: StartSpec, machine: str) -> bool:
+        """Whether the machine passes the rules that no waiting changes."""
+        need, host = self._need(spec), self._fleet.by_name.get(machine)
+        return isinstance(need, Need) and host is not None and bool(need.possible & host.bit)
+
     def too_large(self, version: str) -> Reason | None:
         """Says so if there are machines, and no copy would fit on any of their disks."""
         need = self._fleet.registered and self._need(StartSpec(version))

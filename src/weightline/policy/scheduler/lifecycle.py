@@ -108,6 +108,9 @@ class Lifecycle:
         elif _is_released(holding, start):
             self._cache.end(start, State.STOPPED, None)
         elif holding.phase is Phase.PINNED and (start.claimed or machine.duty is not Duty.DRAINING):
+            if not self._starts.still_suits(start, machine):
+                self._waiting.move_off(start)
+                return
             # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
             if not busy_gpus.isdisjoint(start.gpus):
                 return

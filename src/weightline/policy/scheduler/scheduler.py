@@ -27,9 +27,8 @@ from weightline.records import commands
 from weightline.records.catalog import CATALOG_FORMAT, Change, MirroredRecord
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
-from weightline.records.limits import MAX_QUEUED_STARTS
 from weightline.records.machines import Inventory, Machine
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import Start
 
@@ -201,7 +200,12 @@ class Scheduler:
 
     def _shunned_by(self, start: Start) -> list[str]:
         reserved = self._starts.reserved_against(start.deployment)
-        return [*self._waiting.rejected_by(start), *self._faulty.suspects(start.spec), *reserved]
+        return [
+            *self._waiting.rejected_by(start),
+            *self._faulty.suspects(start.spec),
+            *reserved,
+            *self._starts.load.crowded,
+        ]
 
     def _apply(self, command: Command) -> list[Start] | None:
         cache = self._cache
@@ -268,10 +272,8 @@ class Scheduler:
         return starts
 
     def _check_queue(self, more: int) -> None:
-        if self._waiting.queued + more > MAX_QUEUED_STARTS:
-            raise WeightlineError(
-                Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached"
-            )
+        if refusal := self._starts.load.refusal(more):
+            raise WeightlineError.of(refusal)
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
         live = self.state.starts

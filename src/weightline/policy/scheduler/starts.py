@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
 from weightline.records.levels import require_format
+from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner, Start, StartSpec, State, start_id
@@ -23,6 +25,7 @@ class Starts:
         self._cache = cache
         self._planner = planner
         self._faulty = faulty
+        self.load = Load(cache)
         self._created = 0
         self._reserved: dict[str, tuple[str, ...]] = {}
 
@@ -41,7 +44,7 @@ class Starts:
             return [], retired
         admitted: list[Start] = []
         while len(admitted) < count:
-            spot = self.find_spot(spec, avoid, deployment)
+            spot = self.load.refusal(1) or self.find_spot(spec, avoid, deployment)
             if isinstance(spot, Reason):
                 return admitted, spot
             admitted.append(self.attempt(self.new(spec, deployment), spot))
@@ -64,6 +67,18 @@ class Starts:
     def find_spot(
         self, spec: StartSpec, avoid: Collection[str] = (), deployment: str | None = None
     ) -> Assignment | Reason:
+        if not self.load.crowded:
+            return self._find_spot(spec, avoid, deployment)
+        spot = self._find_spot(spec, {*avoid, *self.load.crowded}, deployment)
+        if isinstance(spot, Reason) and isinstance(
+            any_spot := self._find_spot(spec, avoid, deployment), Assignment
+        ):
+            return self.load.crowding(any_spot.machine)
+        return spot
+
+    def _find_spot(
+        self, spec: StartSpec, avoid: Collection[str], deployment: str | None
+    ) -> Assignment | Reason:
         now = self._cache.now
         if self._reserved:
             avoid = {*avoid, *self.reserved_against(deployment)}
@@ -72,6 +87,15 @@ class Starts:
             if isinstance(spot, Assignment):
                 return spot
         return self._planner.place(spec, now, avoid, deployment)
+
+    def still_suits(self, start: Start, machine: Machine) -> bool:
+        """Whether the machine has what the start was sent there for. Its agent may have been set up anew."""
+        if start.owner:
+            # Kubernetes decides where a Pod runs.
+            return True
+        return max(start.gpus, default=-1) < machine.spec.gpus and self._planner.suits(
+            start.spec, machine.name
+        )
 
     def attempt(self, start: Start, spot: Assignment, cause: str | None = None) -> Start:
         """The new attempt number voids any pin that an earlier machine holds or is about to take."""

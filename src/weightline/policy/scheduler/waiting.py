@@ -43,10 +43,6 @@ class Waiting:
         self._queued: dict[str, _Wait] = {}
         cache.listen(Start, self._changed)
 
-    @property
-    def queued(self) -> int:
-        return len(self._queued)
-
     def lead(self) -> None:
         """Only a leader watches progress, so a new one cannot tell how long a start has made none."""
         for wait in self._queued.values():
@@ -85,6 +81,9 @@ class Waiting:
             )
         elif self._liveness.is_silent(machine.name):
             self._move(start, f"{machine.name} went silent", give_up_machine=False)
+
+    def move_off(self, start: Start) -> None:
+        self._move(start, f"{start.machine} no longer suits it", give_up_machine=True)
 
     def sweep(self) -> None:
         cache = self._cache
