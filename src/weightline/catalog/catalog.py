@@ -190,7 +190,7 @@ class Catalog(Mirror):
             request = rpc.RangeRequest(key=earlier, keys_only=True, serializable=True)
             for pair in (await etcd.read(etcd.kv.Range, request, self.revision)).kvs:
                 since = max(since, pair.create_revision)
-        start, end = codec.prefix_range(codec.PREFIXES[kind])
+        start, end = codec.prefix_range(codec.key_of(kind, ""))
         request = rpc.RangeRequest(
             key=start, range_end=end, keys_only=True, serializable=True, min_create_revision=since + 1
         )

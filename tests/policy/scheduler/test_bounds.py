@@ -62,3 +62,16 @@ def test_dead_machines_have_no_copies():
     fleet.silence("m0")
     fleet.submit(commands.DeclareDead(("m0",)))
     assert (fleet.catalog.count_copies("a:1"), fleet.catalog.live_holders("a:1")) == (1, ["m1"])
+
+
+def test_a_known_clone_stays_out_while_an_idle_original_restarts():
+    fleet = Fleet(0)
+    fleet.spec = replace(fleet.spec, host_id="original")
+    fleet.join("m0")
+    spec = replace(fleet.spec, host_id="clone", peer_address="127.0.0.2:1")
+    clone = commands.RegisterAgent("m0", "key-m0", "clone", 0, 0, spec)
+    assert fleet.submit(clone).refusal.cause == "key_shared"
+    fleet.silence("m0")
+    assert fleet.submit(clone).refusal.cause == "key_shared"
+    fleet.submit(commands.DeclareDead(("m0",)))
+    assert fleet.submit(clone).refusal is None

@@ -111,7 +111,11 @@ class Registrations:
                 not _could_be_a_reboot(known.spec, spec) or spec.peer_address == known.rival
             )
             starts = cache.state.starts_on[known.name].values()
-            if taken or (doubtful and any(start.state is not State.QUEUED for start in starts)):
+            # A host that was refused while the original was in touch is a clone, even if that is idle.
+            is_clone = spec.peer_address == known.rival and not (
+                known.dead or _could_be_a_reboot(known.spec, spec)
+            )
+            if taken or (doubtful and (is_clone or any(start.state is not State.QUEUED for start in starts))):
                 refused = self._refused.setdefault(known.name, _Refused(cache.working_s, cache.working_s))
                 refused.last_s = cache.working_s
                 if doubtful or refused.last_s - refused.first_s >= HANDOVER_S:
