@@ -106,3 +106,14 @@ def test_rot_beneath_a_small_copy_is_repaired_before_its_pin():
     start = scene.queue(small, runtime="engine")
     scene.settle()
     assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(small) and not scene.agent.rotten
+
+
+def test_a_peers_complaint_is_not_cleared_by_a_read_that_began_before_it():
+    scene = Scene()
+    scene.cache(MODEL)
+    start = scene.queue(MODEL)
+    scene.agent.read_chores()[0]()
+    scene.agent.corrupt("a", silently=True)
+    scene.agent.tell(events.DamageSuspected("a"))
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL)

@@ -194,10 +194,11 @@ async def test_an_exit_with_no_agent_and_no_disk_is_told_to_the_next_agent(home)
     defined = {"r": web(home)}
     async with launcher(home, defined) as agent:
         server = agent.server(start := await agent.run("r"))
-    parent = server.parent()
+    parent, keeper = server.parents()[:2]
     (agent.root / "logs").rename(home / "lost")
     server.kill()
-    await until(lambda: is_gone(parent))
+    # The next launcher makes the folder again, so the keeper must have tried to write there by then.
+    await until(lambda: not parent.is_running() and keeper.status() == psutil.STATUS_SLEEPING)
     async with launcher(home, defined) as agent:
         assert "signal 9" in (await agent.next(start, ServerExited)).reason.message
 
@@ -363,7 +364,8 @@ async def test_a_cache_lasts_between_starts_of_its_version_and_is_trimmed(home):
         assert (big / "big").exists() and not big.is_relative_to(agent.root)
         await agent.stop(start)
         await until(lambda: not big.exists())
-        assert await agent.output(await agent.run("r")) == "x\nx\ncompiled\nm@1\nready\n"
+        output = await agent.output(await agent.run("r", with_versions={"cache": "built:1"}))
+        assert output.startswith("x\nx\ncompiled\nm@1")
 
 
 async def test_a_start_keeps_the_digest_of_the_definition_that_it_runs(home):

@@ -19,6 +19,7 @@ __all__ = ["release"]
 SHARED = {"weights": 3_000_000, "sub/licence": 2000}
 
 
+@pytest.mark.parametrize("release", ["0.3.0"], indirect=True)
 def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) -> None:
     with real_cluster(controllers=1, release=release) as cluster:
         cluster.join("gpu1", gpus=8)
@@ -65,8 +66,25 @@ def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) ->
 
 @pytest.mark.parametrize("marker", ["format-1", "format-2"])
 def test_a_migration_that_was_cut_short_is_finished(tmp_path: Path, marker: str) -> None:
-    write_model(tmp_path, {marker: 0, "blobs/linked": 10, "blobs/partial": 10, "copies/m@1/notes": 0})
+    write_model(
+        tmp_path,
+        {
+            marker: 0,
+            "migrating-from-format-1": 0,
+            "blobs/linked": 10,
+            "blobs/partial": 10,
+            "copies/m@1/notes": 0,
+        },
+    )
     os.link(tmp_path / "blobs/linked", tmp_path / "copies/m@1/weights")
     Directory(str(tmp_path))
     left = {"format-2", "copies/m@1/notes", "copies/m@1/weights", "staging/format-1/partial"}
     assert sha256_of_files(tmp_path).keys() == left
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_another_programs_blobs_are_left_alone(tmp_path: Path, is_new: bool) -> None:
+    theirs = {"blobs/sha256/0123": 10, f"blobs/{'a' * 64}": 10}
+    write_model(tmp_path, theirs | ({} if is_new else {"format-2": 0}))
+    Directory(str(tmp_path)).claim()
+    assert sha256_of_files(tmp_path).keys() == {"format-2", *theirs}

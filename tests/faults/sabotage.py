@@ -61,8 +61,8 @@ SAFEGUARDS = {
         {"start_lost", "version_lost", "went_backwards"},
     ),
     "hidden-store": Sabotage(
-        "agent/launcher/confinement.py",
-        {"for path in hidden if _hide(path)": "for path in ()"},
+        "agent/launcher/hiding.py",
+        {"for target in targets if _cover(target)": "for target in ()"},
         ["cut"],
         {"saw_other_copy"},
     ),

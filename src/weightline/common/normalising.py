@@ -22,7 +22,13 @@ def normalise(value: Any, expected: inspect.Type, key: str, folder: Path) -> Any
             except WeightlineError as error:
                 raise ValueError(f"`{key}`: {error}") from None
         case inspect.Metadata(extra={"kind": "path"}), str() if value:
-            return str(folder / Path(value).expanduser())
+            if "\0" in value:
+                raise ValueError(f"`{key}` has a null character, which no path can")
+            try:
+                return str(folder / Path(value).expanduser())
+            except RuntimeError:
+                fix = 'for a path in the home folder, begin with "~/"'
+                raise ValueError(f"`{key}` is {value!r}, but there is no such user here; {fix}") from None
         case inspect.Metadata(extra={"kind": "address"}), _:
             host, _, port = str(value).rpartition(":")
             if not host or "/" in host or not port.isdecimal() or int(port) > 65535:

@@ -1,6 +1,7 @@
 """Sizes, rates and durations as people write them. Options and files are all read through this."""
 
 import re
+from math import isfinite
 
 from weightline.records.reasons import Code, WeightlineError
 
@@ -58,8 +59,9 @@ def parse_setting(key: str, text: Typed) -> int:
 
 def parse_seconds(text: Typed) -> float:
     """Reads a duration: `90s`, `15m`, `1h`, `7d` or a number of seconds."""
-    if match := _DURATION.fullmatch(str(text).strip()):
-        return float(match[1]) * _SECONDS_IN.get(match[2], 1)
+    match = _DURATION.fullmatch(str(text).strip())
+    if match and isfinite(seconds := float(match[1]) * _SECONDS_IN.get(match[2], 1)):
+        return seconds
     raise _refusal(text, 'is not a duration; give seconds, or write it like "90s", "15m" or "1h"')
 
 

@@ -1,18 +1,29 @@
-"""The folders that servers see as `{cache_dir}`: one for each runtime and version."""
+"""The folders that servers see as `{cache_dir}`: one for each runtime, version and version that fills it."""
 
 import asyncio
 import filecmp
+import logging
 import os
 import shutil
+import stat
 from collections import Counter
 from contextlib import suppress
+from hashlib import sha256
+from itertools import chain
+from math import inf
 from pathlib import Path
 from urllib.parse import quote, unquote
 
+from weightline.agent import trees
 from weightline.common.threads import in_thread
+from weightline.policy.agent.layout import version_in
 from weightline.records.machines import copy_folder
 
+log = logging.getLogger(__name__)
+
 _DELETED = "@deleted-"
+_FILLED_FROM = "~"
+"""No version's name has this character."""
 
 
 class Caches:
@@ -25,16 +36,23 @@ class Caches:
         self.root = root
         self._cap_bytes = cap_bytes
         self._users: Counter[str] = Counter()
+        self._doubted: set[str] = set()
         self._turn = asyncio.Lock()
 
-    def folder(self, runtime: str, version: str) -> str:
-        return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}"
+    def folder(self, runtime: str, version: str, filling: str | None = None) -> str:
+        """What one release's cache version holds must not reach the release that it is rolled back to."""
+        suffix = _FILLED_FROM + sha256(filling.encode()).hexdigest()[:12] if filling else ""
+        return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}{suffix}"
 
     def hold(self, folder: str) -> None:
         self._users[folder] += 1
 
     def release(self, folder: str) -> None:
         self._users -= Counter([folder])
+
+    def doubt(self, folder: str) -> None:
+        """A server ended before it was ready. It may have left a torn entry there, or have failed on one."""
+        self._doubted.add(folder)
 
     async def prepare(self, folder: str, contents: str | None) -> None:
         """Makes a folder that is held, and copies the files under `contents` into it. Raises OSError."""
@@ -43,60 +61,69 @@ class Caches:
 
     async def trim(self) -> None:
         async with self._turn:
+            doubted, self._doubted = self._doubted - self._users.keys(), self._doubted & self._users.keys()
             with suppress(OSError):
-                await in_thread("cache", self._trim, set(self._users))
+                await in_thread("cache", self._trim, set(self._users), doubted)
 
     def filled(self) -> tuple[tuple[str, str], ...]:
         """The runtime and version of each folder that has something in it. It blocks."""
-        found = []
+        found = set()
         with suppress(OSError):
-            for folder in sorted(self.root.glob("cache-of-*/*")):
-                if not folder.name.startswith(_DELETED) and any(folder.iterdir()):
-                    runtime = unquote(folder.parent.name.removeprefix("cache-of-"))
-                    found.append((runtime, folder.name.replace("+", "/").replace("@", ":")))
-        return tuple(found)
+            for folder in self.root.glob("cache-of-*/*"):
+                with suppress(OSError):
+                    if not folder.name.startswith(_DELETED) and any(folder.iterdir()):
+                        runtime = unquote(folder.parent.name.removeprefix("cache-of-"))
+                        found.add((runtime, version_in(folder.name.partition(_FILLED_FROM)[0])))
+        return tuple(sorted(found))
 
     def _prepare(self, folder: Path, contents: Path | None) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         folder.mkdir(parents=True, exist_ok=True)
+        trees.open_up(str(folder))
         os.utime(folder)
         if contents:
             _fill(folder, contents)
 
-    def _trim(self, in_use: set[str]) -> None:
+    def _trim(self, in_use: set[str], doubted: set[str]) -> None:
         sizes = {folder: _disk_bytes(folder) for folder in self.root.glob("cache-of-*/*")}
-        room = self._cap_bytes
+        room: float = self._cap_bytes
         # The newest that fit stay, so one that is over the cap by itself does not push the others out.
-        for folder in sorted(sizes, key=lambda path: (str(path) not in in_use, -path.stat().st_mtime)):
-            if sizes[folder] <= room and not folder.name.startswith(_DELETED):
+        for folder in sorted(sizes, key=lambda path: (str(path) not in in_use, -path.lstat().st_mtime)):
+            if sizes[folder] <= room and not folder.name.startswith(_DELETED) and str(folder) not in doubted:
                 room -= sizes[folder]
             elif str(folder) not in in_use:
-                # Moved aside first, so that a crash cannot leave half a cache to be used.
-                doomed = folder.rename(folder.with_name(f"{_DELETED}{os.urandom(8).hex()}"))
-                shutil.rmtree(doomed, ignore_errors=True)
+                try:
+                    # Moved aside first, so that a crash cannot leave half a cache to be used.
+                    doomed = folder.rename(folder.with_name(f"{_DELETED}{os.urandom(8).hex()}"))
+                    trees.remove(str(doomed))
+                except OSError as error:
+                    log.warning("cannot delete a cache, which stays on the disk: %s", error)
 
 
 def _fill(folder: Path, contents: Path) -> None:
     """Another server may be using the folder, so each file arrives whole."""
-    for source in sorted(contents.rglob("*")):
-        target = folder / source.relative_to(contents)
-        if target.is_symlink() or (target.exists() and target.is_dir() != source.is_dir()):
+    for path, status in trees.walk(str(contents)):
+        source, target, is_folder = contents / path, folder / path, stat.S_ISDIR(status.st_mode)
+        if target.is_symlink() or (target.exists() and target.is_dir() != is_folder):
             # A server's symbolic link must not lead the agent's writes elsewhere.
-            (shutil.rmtree if target.is_dir() and not target.is_symlink() else os.unlink)(target)
-        if source.is_dir():
+            trees.remove(str(target))
+        if is_folder:
             target.mkdir(exist_ok=True)
-        elif not (target.exists() and filecmp.cmp(source, target, shallow=False)):
+            trees.open_up(str(target))
+        elif not (os.access(target, os.R_OK) and filecmp.cmp(source, target, shallow=False)):
             partial = target.with_name(f".partial-{os.urandom(8).hex()}")
             shutil.copyfile(source, partial)
-            partial.chmod(source.stat().st_mode & 0o755 | 0o200)
+            partial.chmod(status.st_mode & 0o755 | 0o200)
             partial.replace(target)
 
 
-def _disk_bytes(folder: Path) -> int:
+def _disk_bytes(folder: Path) -> float:
+    """Infinite if a server has put a part of it out of sight, so that it goes as soon as it is idle."""
     total = 0
-    for parent, folders, files in os.walk(folder):
-        for name in (*folders, *files):
-            with suppress(OSError):
-                # An empty file still takes an inode and a place in its folder.
-                total += max(512, 512 * os.lstat(f"{parent}/{name}").st_blocks)
+    for path, status in chain([("", folder.lstat())], trees.walk(str(folder), excused=lambda _: True)):
+        is_own_folder = stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
+        if is_own_folder and (trees.is_too_deep(path) or not os.access(folder / path, os.R_OK | os.X_OK)):
+            return inf
+        # An empty file still takes an inode and a place in its folder.
+        total += max(512, 512 * status.st_blocks) if path else 0
     return total

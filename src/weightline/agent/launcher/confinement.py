@@ -9,6 +9,18 @@ import ctypes
 import os
 
 from weightline.agent.kernel import check, libc
+from weightline.agent.launcher import hiding, mounting
+from weightline.agent.launcher.mounting import (
+    BIND,
+    NODEV,
+    NOEXEC,
+    NOSUID,
+    REC,
+    SHARED,
+    SLAVE,
+    make_read_only,
+    mount,
+)
 
 SHARED_MEMORY = "/dev/shm"
 SERVER_HOME = f"{SHARED_MEMORY}/weightline"
@@ -22,9 +34,6 @@ The folder is at the first of the paths that exists, since a staged copy may be 
 """
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x20000, 0x8000000, 0x10000000, 0x20000000
-_MS_RDONLY, _MS_NOSUID, _MS_NODEV, _MS_NOEXEC, _MS_REMOUNT = 1, 2, 4, 8, 32
-_MS_BIND, _MS_REC, _MS_SLAVE, _MS_SHARED = 1 << 12, 1 << 14, 1 << 19, 1 << 20
-_MNT_DETACH = 2
 PR_SET_PDEATHSIG = 1
 _PR_CAPBSET_DROP, _PR_SET_NO_NEW_PRIVS = 24, 38
 _CAPABILITY_VERSION = 0x20080522
@@ -67,52 +76,69 @@ def begin_pid_namespace() -> None:
             file.write(text.encode())
 
 
-def confine(store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int) -> None:
-    """Applies to this process, which is in the new PID namespace, and all that it starts. Raises OSError."""
-    check("unshare", libc.unshare(_CLONE_NEWNS | _CLONE_NEWIPC))
-    _mount(None, "/", None, _MS_REC | _MS_SLAVE)
-    _mount("proc", "/proc", "proc", _MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
-    sources = [_open_folder(source) for source, _, _ in binds]
+def begin_mounts() -> None:
+    """Gives this thread, and the processes that it starts, mounts that do not reach the machine."""
+    check("unshare", libc.unshare(_CLONE_NEWNS))
+    mount(None, "/", None, REC | SLAVE)
+
+
+def confine(
+    store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int, begun: bool = False
+) -> None:
+    """Applies to this process, which is in the new PID namespace, and all that it starts. Raises OSError.
+
+    `begun` says that its parent has called `begin_mounts`, so that it can call `keep_hidden` afterwards.
+    """
+    if not begun:
+        begin_mounts()
+    check("unshare", libc.unshare(_CLONE_NEWIPC))
+    mount("proc", "/proc", "proc", NOSUID | NODEV | NOEXEC)
     # An operator may have moved a part of the store to another disk.
     moved = [entry.path for entry in os.scandir(store) if entry.is_symlink()]
-    hidden = sorted(set(map(os.path.realpath, (store, *moved, *hidden))))
+    hidden = list(map(os.path.realpath, (store, *moved, *hidden)))
+    sources = [_open_folder(source) for source, _, _ in binds]
+    mask = os.umask(0o022)  # A server that gives up root must still reach its folders.
     _layer_shared_memory()
-    covers = [path for path in hidden if _hide(path)]
+    hiding.hide(hiding.disk_devices(), SERVER_HOME)
+    covers = hiding.hide(hidden, SERVER_HOME, freeze=True)
     for source, (paths, target, writable) in zip(sources, binds, strict=True):
         os.makedirs(target, exist_ok=True)
         # The files of a staged copy are mounts themselves.
-        _mount(f"/proc/self/fd/{source}", target, None, _MS_BIND | _MS_REC * (len(paths) > 1))
+        mount(f"/proc/self/fd/{source}", target, None, BIND | REC * (len(paths) > 1))
         os.close(source)
         if not writable:
-            _make_read_only(target)
+            make_read_only(target)
     for path in covers:
-        _make_read_only(path)
+        make_read_only(path)
     os.makedirs(SCRATCH)
     _mount_memory(SCRATCH, scratch_bytes)
+    os.umask(mask)
     os.chdir(SCRATCH)
     _drop_capabilities()
+
+
+def keep_hidden(store: str, hidden: list[str]) -> None:
+    """Covers what takes the place of anything that `confine` hid. It ends only by raising OSError."""
+    changes = hiding.Changes(paths := [store, *hidden])
+    while True:
+        changes.watch()
+        for path in hiding.hide(paths, SERVER_HOME):
+            make_read_only(path)
+        _drop_deleted_shared_memory()
+        changes.wait()
 
 
 def begin_shared_mounts() -> None:
     """Gives this process mounts of its own. Its changes reach its server, but not the machine."""
     check("unshare", libc.unshare(_CLONE_NEWNS))
-    for propagation in (_MS_SLAVE, _MS_SHARED):
-        _mount(None, "/", None, _MS_REC | propagation)
+    for propagation in (SLAVE, SHARED):
+        mount(None, "/", None, REC | propagation)
 
 
 def mount_huge_memory(path: str) -> None:
     """A tmpfs with no limit. Huge pages fill several times as fast, where the kernel has them."""
     huge = ",huge=within_size" if os.path.isdir("/sys/kernel/mm/transparent_hugepage") else ""
-    _mount("private", path, "tmpfs", _MS_NOSUID | _MS_NODEV, f"size=0{huge}")
-
-
-def bind_read_only(source: str, target: str) -> None:
-    _mount(source, target, None, _MS_BIND)
-    _make_read_only(target)
-
-
-def detach(path: str) -> None:
-    check(f"unmount {path}", libc.umount2(os.fsencode(path), _MNT_DETACH))
+    mount("private", path, "tmpfs", NOSUID | NODEV, f"size=0{huge}")
 
 
 def _open_folder(paths: tuple[str, ...]) -> int:
@@ -128,39 +154,24 @@ def _layer_shared_memory() -> None:
     """What is in /dev/shm stays in view. What the server adds is private, and vanishes with it."""
     below, usage = os.open(SHARED_MEMORY, os.O_RDONLY | os.O_DIRECTORY), os.statvfs(SHARED_MEMORY)
     _mount_memory(SHARED_MEMORY, usage.f_blocks * usage.f_frsize)
-    for entry in os.scandir(below):
-        path = f"{SHARED_MEMORY}/{entry.name}"
-        if path == SERVER_HOME:
-            continue
-        try:
-            if entry.is_symlink():
-                os.symlink(os.readlink(entry.name, dir_fd=below), path)
-                continue
-            (os.mkdir if entry.is_dir() else os.mknod)(path)
-            _mount(f"/proc/self/fd/{below}/{entry.name}", path, None, _MS_BIND | _MS_REC)
-        except (FileNotFoundError, PermissionError):
-            continue  # Its owner has just deleted it, or the server could not have used it either.
+    mounting.bind_entries(below, SHARED_MEMORY, {SERVER_HOME})
     os.close(below)
 
 
-def _hide(path: str) -> bool:
-    """Makes a file or folder look empty, and says whether it is a folder."""
-    if os.path.isdir(path):
-        _mount("hidden", path, "tmpfs", _MS_NOSUID | _MS_NODEV, "size=4k,mode=755")
-        return True
-    if os.path.exists(path):
-        _mount(os.devnull, path, None, _MS_BIND)
-    return False
+def _drop_deleted_shared_memory() -> None:
+    """A mount would keep such a file's memory for as long as the server runs."""
+    for each in mounting.mounts():
+        if each.root.endswith("//deleted") and os.path.dirname(each.point) == SHARED_MEMORY:
+            try:
+                mounting.detach(each.point)
+                (os.rmdir if os.path.isdir(each.point) else os.unlink)(each.point)
+            except OSError:
+                continue
 
 
 def _mount_memory(path: str, size: int) -> None:
     files = max(_FEWEST_FILES, size // _BYTES_PER_FILE) if size else 0
-    _mount("private", path, "tmpfs", _MS_NOSUID | _MS_NODEV, f"size={size},nr_inodes={files}")
-
-
-def _make_read_only(path: str) -> None:
-    inherited = os.statvfs(path).f_flag & (_MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
-    _mount(None, path, None, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | inherited)
+    mount("private", path, "tmpfs", NOSUID | NODEV, f"size={size},nr_inodes={files}")
 
 
 def _drop_capabilities() -> None:
@@ -173,8 +184,3 @@ def _drop_capabilities() -> None:
     sets[2] = sets[5] = 0
     check("capset", libc.capset(header, sets))
     prctl(_PR_SET_NO_NEW_PRIVS, 1)
-
-
-def _mount(source: str | None, target: str, kind: str | None, flags: int, options: str | None = None) -> None:
-    texts = [text and os.fsencode(text) for text in (source, target, kind, options)]
-    check(f"mount {target}", libc.mount(*texts[:3], ctypes.c_ulong(flags), texts[3]))

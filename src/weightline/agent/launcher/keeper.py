@@ -9,6 +9,7 @@ Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte a
 the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
 """
 
+import _thread
 import errno
 import os
 import select
@@ -16,9 +17,10 @@ import sys
 import time
 
 from weightline.agent import kernel
-from weightline.agent.launcher import confinement
+from weightline.agent.launcher import confinement, launch_records
 from weightline.agent.launcher.keeper_record import (
     CANNOT_LAUNCH,
+    DIR_VARIABLE,
     EXIT,
     LOG,
     OLDER_LOG,
@@ -114,6 +116,7 @@ class _Parent:
         self._ready_by: float | None = None
         self._status: int | None = None
         self._kill_at: float | None = None
+        self._failure = b""
 
     def run(self) -> None:
         private = None
@@ -134,9 +137,11 @@ class _Parent:
         signal.set_wakeup_fd(wakeup, warn_on_full_buffer=False)
         for number in (signal.SIGTERM, signal.SIGCHLD):
             signal.signal(number, lambda *_: None)
-        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed)
         if private:
+            # Its thread must stay among the mounts that the server's are copied from.
             private.give_up_once_committed()
+        refusal = _begin_mounts() if self._launch_spec.confinement else None
+        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed, refusal)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
@@ -148,7 +153,7 @@ class _Parent:
         # A daemon may have been handed the server's output, so its end is not awaited.
         while self._log.busy or select.select(self._pipes, [], [], 0)[0]:
             self._wait()
-        _tell(self._record, output=self._log.tail)
+        _tell(self._record, output=self._log.tail + self._failure)
 
     def _wait(self) -> None:
         log = self._log
@@ -205,12 +210,35 @@ class _Parent:
         data = os.read(pipe, _PIECE_BYTES)
         if pipe == self._outcome or not data:
             self._pipes.remove(pipe)
-            is_ready = pipe == self._outcome and not data and not self._launch_spec.ready_text
+            has_begun = pipe == self._outcome and not data
+            is_ready = has_begun and not self._launch_spec.ready_text
+            if has_begun and self._launch_spec.confinement:
+                self._guard(*self._launch_spec.confinement[:2])
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
         if is_ready:
             self._ready_by = time.monotonic() + _LOG_WAIT_S
+
+    def _guard(self, store: str, hidden: list[str]) -> None:
+        """Keeps the server confined or kills it. That may wait for a disk, so it takes a thread."""
+
+        def give_up(error: Exception) -> None:
+            self._failure = f"cannot keep the server confined, so it was killed: {error}\n".encode(
+                errors="replace"
+            )
+            self._signal_all(signal.SIGKILL)
+
+        def keep() -> None:
+            try:
+                confinement.keep_hidden(store, hidden)
+            except Exception as error:
+                give_up(error)
+
+        try:
+            _thread.start_new_thread(keep, ())
+        except RuntimeError as error:
+            give_up(error)
 
     def _completes_ready_text(self, data: bytes) -> bool:
         if self._unmatched is None:
@@ -220,7 +248,17 @@ class _Parent:
         return self._unmatched is None
 
 
-def _become_server(launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int) -> int:
+def _begin_mounts() -> OSError | None:
+    try:
+        confinement.begin_mounts()
+    except OSError as error:
+        return error
+    return None
+
+
+def _become_server(
+    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, refusal: OSError | None
+) -> int:
     """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
     failure = _CANNOT_CONFINE
     try:
@@ -230,8 +268,10 @@ def _become_server(launch_spec: LaunchSpec, stdout: int, stderr: int, failed: in
         os.pwrite(stdin, launch_spec.stdin, 0)
         for number, descriptor in enumerate((stdin, stdout, stderr)):
             os.dup2(descriptor, number)
+        if refusal:
+            raise refusal
         if launch_spec.confinement:
-            confinement.confine(*launch_spec.confinement)
+            confinement.confine(*launch_spec.confinement, begun=True)
         failure = f"cannot run {launch_spec.command[0]}"
         confinement.prctl(confinement.PR_SET_PDEATHSIG, signal.SIGKILL)
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGPIPE, signal.SIGXFSZ):
@@ -248,8 +288,11 @@ def _become_server(launch_spec: LaunchSpec, stdout: int, stderr: int, failed: in
 def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
     """Starts the server's parent, and writes the log until that has ended. Returns the server's status."""
     (output, feed), (receipts, receipt) = os.pipe(), os.pipe()
-    log, failure = BoundedLog(launch_spec.files, launch_spec.log_bytes), _CANNOT_CONFINE
+    log, failure = BoundedLog(launch_spec.files, launch_spec.log_bytes), "cannot note how to stop its daemon"
     try:
+        if launch_spec.needs_clean_up:
+            launch_records.note_daemon(launch_spec.files, launch_spec.adoption)
+        failure = _CANNOT_CONFINE
         if launch_spec.confinement:
             confinement.begin_pid_namespace()
         failure = "cannot start a process"
@@ -269,6 +312,8 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
             os._exit(0)
     _tell(record, parent=parent)
     os.close(feed)
+    if launch_spec.needs_clean_up:
+        launch_records.sync_daemon(launch_spec.files)
     _delete(launch_spec.stale_files)
     while data := os.read(output, _PIECE_BYTES):
         log.write(data)
@@ -307,7 +352,9 @@ def main() -> None:
     record = int(sys.argv[1])
     os.set_inheritable(record, False)
     os.read(0, 1)
-    match read_record(record)[0]:
+    if isinstance(content := read_record(record)[0], LaunchSpec):
+        launch_records.announce(os.environ[DIR_VARIABLE])
+    match content:
         case bytes():
             # The agent died before the launch. The next one takes the pin, and ends this process.
             signal.pause()
@@ -320,8 +367,9 @@ def main() -> None:
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
             status = _run_server(launch_spec, record)
             # An exit that was asked for is no failure of the server, so it leaves no marker.
-            told = status is not None and (read_record(record)[1].stopped or _mark_exit(launch_spec, status))
-            if not told or launch_spec.needs_clean_up:
+            notes = read_record(record)[1]
+            told = status is not None and (notes.stopped or _mark_exit(launch_spec, status))
+            if not told or notes.stop_reason or launch_spec.needs_clean_up:
                 # The notes are all that an agent has to go by, so they stay until one has read them.
                 signal.sigwait([signal.SIGTERM])
     os._exit(0)

@@ -13,8 +13,8 @@ from pathlib import Path
 from typing import Any
 
 from weightline.agent import kernel
-from weightline.agent.launcher.keeper_record import LaunchSpec, Notes, add_notes, read_record
-from weightline.agent.launcher.processes import DIR_VARIABLE, RECORD_VARIABLE, session_of
+from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, Notes, add_notes, read_record
+from weightline.agent.launcher.processes import RECORD_VARIABLE, session_of
 from weightline.common.light_python import light_python
 
 _KEEPER = light_python("weightline.agent.launcher.keeper", "blake3")
@@ -58,7 +58,7 @@ class Keeper:
         ended.register(self._handles[0])
         return None if ended.poll(0) and session_of(self.session) is not None else self.session
 
-    def tell_next_agent(self, **notes: bool) -> None:
+    def tell_next_agent(self, **notes: bool | bytes) -> None:
         with suppress(OSError):
             add_notes(self._record, **notes)
 
@@ -150,11 +150,13 @@ class NewKeeper(Keeper):
         return self._child.poll() is None
 
     def record(self, content: bytes | dict[str, Any] | None) -> None:
-        """A pin, or a launch spec's fields. A crash halfway leaves neither."""
-        with open(self._record, "wb", closefd=False) as file:
-            file.seek(0)
-            file.truncate()
-            file.write(marshal.dumps(content) if content else b"")
+        """A pin, or a launch spec's fields. A spec is the longer, so one write puts it in the pin's place."""
+        if not content:
+            os.ftruncate(self._record, 0)
+            return
+        # Opened anew, since the descriptor that the keeper shares can only append.
+        with open(f"/proc/self/fd/{self._record}", "r+b") as file:
+            file.write(marshal.dumps(content))
 
     def release(self, launch_spec: LaunchSpec | None) -> None:
         """Launches the server, or with None lets the keeper exit. Raises OSError if it has done neither."""

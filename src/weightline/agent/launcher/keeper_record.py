@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 LOG, OLDER_LOG, EXIT = ".log", ".older", ".exit="
 """Suffixes of a start's files. The exit marker is empty and so takes no block: the status ends its name."""
 CANNOT_LAUNCH = 127
+DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 
 
 class LaunchSpec(SimpleNamespace):
@@ -52,9 +53,11 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next."""
+    """An agent has found the server ready. Agents write only this note and the next two."""
     unhealthy: bool = False
     """Its latest health check failed."""
+    stop_reason: bytes | None = None
+    """Why an agent stopped it, if that fails its start."""
     stopped: bool = False
     """The keeper was told to stop the server, by an agent or by the machine's shutdown."""
     status: int | None = None

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
-from weightline.agent.launcher.keeper_record import LaunchSpec
-from weightline.agent.launcher.processes import DIR_VARIABLE, START_VARIABLE
+from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec
+from weightline.agent.launcher.processes import START_VARIABLE
 from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
 from weightline.common.config import AgentConfig, OriginAccess
 from weightline.common.light_python import light_python

@@ -10,7 +10,7 @@ import mmap
 import os
 import time
 
-from weightline.agent.launcher import confinement
+from weightline.agent.launcher import confinement, mounting
 from weightline.common.chunks import digest_of, hash_chunks
 
 TYPE_CHECKING = False
@@ -44,8 +44,8 @@ class PrivateCopy:
         self._memory = os.open(point, os.O_RDONLY | os.O_DIRECTORY)
         _copy([_File(self._path(entry), f"{point}/{n}", entry) for n, entry in enumerate(self._files)])
         for n, entry in enumerate(self._files):
-            confinement.bind_read_only(f"{point}/{n}", self._path(entry))
-        confinement.detach(point)
+            mounting.bind_read_only(f"{point}/{n}", self._path(entry))
+        mounting.detach(point)
 
     def give_up_once_committed(self) -> None:
         """The server then finds the disk's files, and the memory is freed as it closes the private ones."""
@@ -59,7 +59,7 @@ class PrivateCopy:
         while not self._is_committed():
             time.sleep(_POLL_S)
         for n, entry in enumerate(self._files):
-            confinement.detach(self._path(entry))
+            mounting.detach(self._path(entry))
             os.unlink(str(n), dir_fd=self._memory)
 
     def _is_committed(self) -> bool:

@@ -3,18 +3,23 @@
 import asyncio
 import os
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from weightline.agent.launcher.keeper_record import LaunchSpec, read_record
+from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, read_record
+from weightline.agent.launcher.launch_records import DAEMON, announced
 from weightline.common.threads import in_thread
+from weightline.policy.agent import layout
+from weightline.records.reasons import Code, WeightlineError
 
-DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 START_VARIABLE = "WEIGHTLINE_START_ID"
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 """Tells a keeper the descriptor of its record."""
+_DYING_S = 2.0
+"""A keeper that is being killed loses its environment before its lock."""
 
 
 class Survivors(NamedTuple):
@@ -46,7 +51,22 @@ def has_servers(root: Path) -> bool:
         with suppress(OSError), open(f"/proc/{pid}/fd/{number}", "rb") as file:
             if isinstance(read_record(file.fileno())[0], LaunchSpec):
                 return True
-    return bool(found.starts)
+    daemons = (root / layout.LOGS).glob(f"*{DAEMON}")
+    return bool(found.starts or announced(str(root), set()) or any(daemons))
+
+
+def refuse_unseen(root: Path, adopted: set[int]) -> None:
+    """Raises WeightlineError if a server runs from this store under any keeper but these."""
+    give_up_at = time.monotonic() + _DYING_S
+    while keeper := announced(str(root), adopted):
+        if time.monotonic() >= give_up_at:
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"servers still run from {root}, as under process {keeper}, and this agent cannot see them, "
+                "so it would give their GPUs away; start it with the last agent's user, group and "
+                "privileges, and run `weightline drain` before changing those",
+            )
+        time.sleep(0.05)
 
 
 async def kill_strays(root: Path, start_id: str, session: int | None = None) -> None:

@@ -5,13 +5,13 @@ import logging
 import os
 import re
 from collections.abc import Iterator, Mapping
-from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, field, json
 from msgspec.structs import replace
 
+from weightline.agent.launcher.commands import code_in, container_client, mount_read_only
 from weightline.common.config import Config, FilePath, Size, load
 from weightline.common.threads import poll
 from weightline.policy.agent.events import Loading
@@ -41,9 +41,6 @@ _NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment"}
 """Runtimes written for release 0.3.0 may have params of these names, which then take their place."""
 _PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
-_CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")
-_INTERPRETER = re.compile(r"(ba|da|a|k|z)?sh|python[\d.]*")
-_COPY = r"\{(?:model_dir|with\.[^}]+)\}"
 _LOOK_EVERY_S = 0.5
 
 Text = Annotated[str, Meta(min_length=1)]
@@ -97,6 +94,8 @@ class Runtime(Config, kw_only=True):
             raise ValueError(f"`stop_grace` must be at least {MIN_GRACE_S:g} s")
         if taken := (self.params.keys() & PLACEHOLDERS) - _NEW_PLACEHOLDERS:
             raise ValueError(f"the agent itself sets {{{min(taken)}}}, so it cannot be a param")
+        if misplaced := self.env.keys() & {"ready_timeout", "unhealthy_timeout", "stop_grace", "direct_io"}:
+            raise ValueError(f"`{min(misplaced)}` is a key of the runtime; move it above the `env` table")
         for command in self._commands():
             if self.params.keys() & _PLACEHOLDER.findall(str(command[0])):
                 raise ValueError("the program cannot be a param, or any client could choose what runs")
@@ -130,15 +129,9 @@ class Runtime(Config, kw_only=True):
     @property
     def params_in_scripts(self) -> set[str]:
         """The params that stand in the script of a command like `sh -c`, where their text would be code."""
-        names = set()
-        for command in self._commands():
-            interpreted = False
-            for option, word in pairwise(map(str, command)):
-                interpreted |= bool(_INTERPRETER.fullmatch(os.path.basename(option)))
-                if interpreted and re.fullmatch(r"-[A-Za-z]*c", option):
-                    names.update(_PLACEHOLDER.findall(word))
-                    interpreted = False
-        return names & self.params.keys()
+        params = re.compile("|".join(re.escape(f"{{{name}}}") for name in self.params) or "(?!)")
+        code = (word for command in self._commands() for word in code_in([*map(str, command)], params))
+        return {name for word in code for name in _PLACEHOLDER.findall(word)} & self.params.keys()
 
     @property
     def loading(self) -> Loading:
@@ -232,31 +225,20 @@ def _guard_container(runtime: Runtime) -> Runtime:
 
     It also gets a `daemon`, since killing the client leaves the container on its GPUs.
     """
-    client, *words = map(str, runtime.command)
-    if os.path.basename(client) not in _CONTAINER_CLIENTS or words[:1] != ["run"]:
+    words = [*map(str, runtime.command)]
+    if not (found := container_client(words)):
         return runtime
-    if (guarded := [*map(_read_only, ["", *words], words)]) != words:
-        runtime, words = replace(runtime, command=(client, *guarded)), guarded
+    client, at = found
+    if (guarded := [*map(mount_read_only, ["", *words], words)]) != words:
+        runtime = replace(runtime, command=tuple(guarded))
     if runtime.daemon:
         return runtime
     label = "weightline.start={start_id}"
     daemon = Daemon(
-        stop=("sh", "-c", '"$0" ps --quiet --filter "$1" | xargs -r "$0" kill', client, f"label={label}"),
-        check=(client, "ps", "--quiet", "--filter", f"label={label}"),
+        stop=("sh", "-c", '"$@" ps --quiet --filter "$0" | xargs -r "$@" kill', f"label={label}", *client),
+        check=(*client, "ps", "--quiet", "--filter", f"label={label}"),
     )
-    return replace(runtime, command=(client, "run", "--label", label, *words[1:]), daemon=daemon)
-
-
-def _read_only(before: str, word: str) -> str:
-    """Changes a word only if it is a container's option that mounts a copy for writing."""
-    flag, _, value = word.partition("=") if word.startswith("-") else (before, "", word)
-    if flag in ("-v", "--volume") and (found := re.fullmatch(rf"({_COPY}[^:]*:[^:]+)(?::(.*))?", value)):
-        options = [option for option in (found[2] or "").split(",") if option not in ("", "rw")]
-        if "ro" not in options:
-            return f"{word.removesuffix(value)}{found[1]}:{','.join([*options, 'ro'])}"
-    elif flag == "--mount" and re.search(rf"\b(src|source)={_COPY}", value):
-        return word if re.search(r"(^|,)(ro|readonly)(=true|=1)?(,|$)", value) else f"{word},readonly"
-    return word
+    return replace(runtime, command=(*guarded[:at], "--label", label, *guarded[at:]), daemon=daemon)
 
 
 class RuntimesWatcher:
@@ -282,8 +264,12 @@ class RuntimesWatcher:
         if seen == self._seen:
             return
         try:
+            if self._seen and not self._seen[1]:
+                raise ValueError(
+                    f"{self._path} is empty, as while it is saved; to drop them, leave a comment"
+                )
             self.runtimes = load_runtimes(self._path)
-        except WeightlineError as error:
+        except Exception as error:  # Every agent follows the file, so nothing in it may stop one.
             log.error("keeping the earlier runtimes: %s", error)
         else:
             log.info("reloaded the runtimes: %s", ", ".join(self.runtimes))

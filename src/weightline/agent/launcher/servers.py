@@ -6,19 +6,22 @@ import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 
-from msgspec import json
+from msgspec import DecodeError, json
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
+from weightline.agent.launcher.exit_reasons import KEEPER_KILLED
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
 from weightline.agent.launcher.keeper_record import LaunchSpec
+from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
-from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
+from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
@@ -75,41 +78,46 @@ class Servers:
         self._pins_before: list[tuple[Start, Keeper]] = []
         self._found: list[tuple[Keeper, Launched]] = []
         self._survivors = processes.survivors(root)
-        for pid, record_number in self._survivors.keepers.values():
+        seen = set()
+        for session, (pid, record_number) in self._survivors.keepers.items():
             with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
                 self._inherit(Keeper.find(pid, record_number))
+                seen.add(session)
+        processes.refuse_unseen(root, seen)
+        kept = [launched for _, launched in self._found]
+        self._orphans = _noted_daemons(root / layout.LOGS, {launched.start.name for launched in kept})
+        """Starts whose keeper has gone, and for which a daemon may still run something."""
+        self._has_booted = False
         self.logs = ServerLogs(
             root / layout.LOGS,
             layout.DiskBudget.of_cap(config.disk_bytes).logs_bytes,
-            {launched.start.name: launched.log_bytes for _, launched in self._found},
+            {launched.start.name: launched.log_bytes for launched in (*kept, *self._orphans)},
         )
 
     async def boot(self) -> None:
         """Tells the state machine of the servers that earlier agents left."""
         self._tasks.create_task(self._host.track())
         self._tasks.create_task(self._watcher.watch())
-        self._tasks.create_task(self._review_caches(trim=True))
-        if strays := self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}:
-            killing = [self._tasks.create_task(self._kill_strays(start_id)) for start_id in strays]
-            await asyncio.wait(killing, timeout=_STRAYS_WAIT_S)
+        found = [(keeper, launched, self._hold_again(launched)) for keeper, launched in self._found]
+        ending = {each.start.name: self._end_orphan(each, self._hold_again(each)) for each in self._orphans}
+        strays = self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}
+        ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
+        if ending:
+            await asyncio.wait(map(self._tasks.create_task, ending.values()), timeout=_STRAYS_WAIT_S)
+        supervisors = [self._supervisor(keeper, launched) for keeper, launched, _ in found]
+        await asyncio.gather(*(supervisor.first_probe() for supervisor in supervisors))
         adopted = []
-        for keeper, launched in self._found:
+        for supervisor, (keeper, launched, held) in zip(supervisors, found, strict=True):
             log.info("adopted the server of %s", launched.start.name)
-            held = ExitStack()
-            if launched.port:
-                with suppress(OSError):
-                    held.callback(ports.Port(launched.port).release)
-            gpus = tuple(map(str, launched.start.gpus))
-            self._hold_devices(launched.start.name, launched.devices or gpus, held)
-            if launched.cache_dir:
-                self._hold_cache(launched.cache_dir, held)
-            self._supervise(keeper, launched, held)
-            trouble = self._supervisors[launched.start.name].trouble
-            adopted.append(
-                events.Adoption(launched.start, *self._facts(launched), trouble, keeper.notes.has_served)
-            )
+            self._supervise(supervisor, keeper, launched, held)
+            facts = *self._facts(launched), supervisor.trouble, keeper.notes.has_served
+            adopted.append(events.Adoption(launched.start, *facts))
+        trouble = daemon_not_stopped("its keeper has gone")
+        adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
         pins = tuple(start for start, _ in self._pins_before)
         self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
+        self._has_booted = True
+        self._tasks.create_task(self._review_caches(trim=True))
 
     def prepare(self, start_id: str, soon: bool) -> None:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
@@ -150,9 +158,9 @@ class Servers:
         else:
             self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
 
-    def stop(self, start_id: str) -> None:
+    def stop(self, start_id: str, reason: Reason | None = None) -> None:
         if supervisor := self._supervisors.get(start_id):
-            supervisor.stop()
+            supervisor.stop(reason)
 
     def _inherit(self, keeper: Keeper) -> None:
         match keeper.read():
@@ -162,6 +170,34 @@ class Servers:
                 self._pins_before.append((json.decode(pin, type=Start), keeper))
             case None:
                 self._tasks.create_task(keeper.close())
+
+    def _hold_again(self, launched: Launched) -> ExitStack:
+        held = ExitStack()
+        if launched.port:
+            with suppress(OSError):
+                held.callback(ports.Port(launched.port).release)
+        self._hold_devices(
+            launched.start.name, launched.devices or tuple(map(str, launched.start.gpus)), held
+        )
+        if launched.cache_dir:
+            self._hold_cache(launched.cache_dir, held)
+        return held
+
+    async def _end_orphan(self, launched: Launched, held: ExitStack) -> None:
+        start_id = launched.start.name
+
+        def report(reason: Reason) -> None:
+            if self._has_booted:
+                self._emit(events.ServerTrouble(start_id, reason))
+
+        with held:
+            await processes.kill_strays(self._root, start_id)
+            if launched.clean_up:
+                await clean_up(launched.clean_up, self.logs.files(start_id), report)
+        self._orphans.remove(launched)
+        if self._has_booted:
+            self._emit(events.ServerExited(start_id, KEEPER_KILLED))
+        await self.logs.retire(start_id)
 
     async def _kill_strays(self, start_id: str) -> None:
         with ExitStack() as held:
@@ -212,9 +248,10 @@ class Servers:
             if "host" in runtime.placeholders:
                 preparation.listen = (await self._host.addresses()).listen
             if "cache_dir" in runtime.placeholders:
-                cache = preparation.cache = self._caches.folder(name, start.spec.version)
+                filling = start.spec.with_versions.get(CACHE)
+                cache = preparation.cache = self._caches.folder(name, start.spec.version, filling)
                 self._hold_cache(cache, preparation.held)
-                contents = self._copies_of(start).get(start.spec.with_versions.get(CACHE, ""))
+                contents = self._copies_of(start).get(filling or "")
                 await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
         except (WeightlineError, OSError) as error:
             failure = _cannot_launch(error)
@@ -245,7 +282,7 @@ class Servers:
             self._void_earlier_pin(start.name)
             keeper.release(launch_spec)
             del self._spares[start.name]
-            self._supervise(keeper, launched, held.pop_all())
+            self._supervise(self._supervisor(keeper, launched), keeper, launched, held.pop_all())
         log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
         return launched
 
@@ -278,20 +315,23 @@ class Servers:
         self._caches.hold(folder)
         held.callback(self._caches.release, folder)
 
-    def _supervise(self, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
-        start_id = launched.start.name
-
+    def _supervisor(self, keeper: Keeper, launched: Launched) -> Supervisor:
         def emit(event: events.Event) -> None:
             self._emit(event)
             if launched.cache_dir and isinstance(event, events.ServerReady):
                 self._tasks.create_task(self._review_caches(trim=False))
 
-        supervisor = Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
+        return Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
+
+    def _supervise(self, supervisor: Supervisor, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
+        start_id = launched.start.name
         self._supervisors[start_id] = supervisor
 
         async def until_it_ends() -> None:
             with held:
                 reason = await supervisor.run()
+                if launched.cache_dir and not keeper.notes.has_served:
+                    self._caches.doubt(launched.cache_dir)
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)
             self._emit(events.ServerExited(start_id, reason))
@@ -306,6 +346,19 @@ class Servers:
         """The fields that `ServerLaunched` and `Adoption` share."""
         endpoint = ports.endpoint(self._config.host, launched.port) if launched.port else None
         return endpoint, launched.ready_timeout_s, launched.runtime_digest, launched.cache_dir
+
+
+def _noted_daemons(logs: Path, kept: set[str]) -> list[Launched]:
+    found = []
+    for path in sorted(logs.glob(f"*{DAEMON}")):
+        try:
+            found += [json.decode(path.read_bytes(), type=Launched)] if path.stem not in kept else []
+        except DecodeError:
+            continue  # Its keeper launches nothing before it has written the whole note.
+        except OSError as error:
+            message = f"cannot read {path}, which says how to stop a server's container: {error.strerror}"
+            raise WeightlineError(Code.BAD_CONFIG, message) from None
+    return found
 
 
 def _cannot_launch(error: WeightlineError | OSError) -> Reason:

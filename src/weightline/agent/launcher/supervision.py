@@ -2,11 +2,14 @@
 
 import asyncio
 import logging
+import os
 import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+
+from msgspec import json
 
 from weightline.agent.launcher import processes
 from weightline.agent.launcher.exit_reasons import (
@@ -16,6 +19,7 @@ from weightline.agent.launcher.exit_reasons import (
     write_back_failed,
 )
 from weightline.agent.launcher.keeper_handle import Keeper
+from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
@@ -30,6 +34,7 @@ READY_POLL_S = 0.025
 HEALTH_PERIOD_S = 2.0
 EXPLAIN_AFTER_S = 5.0
 """A wait that is normal at first, such as a server's loading, gets a reason after this long."""
+FIRST_PROBE_S = 0.5
 _FEWEST_FAILURES = 3
 _DISK_WAIT_S = 5.0
 _COMMAND_TIMEOUT_S = 60.0
@@ -59,6 +64,7 @@ class Supervisor:
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
+        self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
 
     @property
     def trouble(self) -> Reason | None:
@@ -66,15 +72,29 @@ class Supervisor:
 
         An adopted server that was unhealthy stays so until a probe succeeds.
         """
-        return self._trouble
+        return self._stop_reason or self._trouble
 
-    def stop(self) -> None:
+    async def first_probe(self) -> None:
+        """An adopted server may have hung while no agent ran, so it counts as healthy only if it answers."""
+        if self._keeper.notes.has_served and not self._trouble:
+            failure: Failure | None = Failure("it has not answered since its agent restarted")
+            with suppress(TimeoutError):
+                async with asyncio.timeout(FIRST_PROBE_S):
+                    failure = await self._check()
+            self._trouble = failure and _unhealthy(failure)
+
+    def stop(self, reason: Reason | None = None) -> None:
+        """A `reason` fails the start, even if this agent does not live to say so."""
+        if reason:
+            self._keeper.tell_next_agent(stop_reason=json.encode(reason))
         self._trouble = None
         self._ending.set()
         self._keeper.stop()
 
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
+        if self._stop_reason:
+            self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))
         async with asyncio.TaskGroup() as tasks:
             watching = tasks.create_task(self._watch())
             explaining = tasks.create_task(self._explain_ending(watching))
@@ -86,7 +106,7 @@ class Supervisor:
                 await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
         if self._launched.clean_up:
-            await self._clean_up(self._launched.clean_up)
+            await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report)
         return reason
 
     def _read_notes(self) -> None:
@@ -221,13 +241,23 @@ class Supervisor:
                 return await self._logs.marked_exit(self._id) or KEEPER_KILLED
         return KEEPER_KILLED
 
-    async def _clean_up(self, commands: CleanUp) -> None:
-        delay_s = 0.1
-        while problem := await in_thread("clean-up", _stop_and_check, commands):
-            message = f"what a daemon runs for it may still be running, so its GPUs stay booked: {problem}"
-            self._report(Reason(Code.STALLED, message, "daemon_not_stopped"))
-            await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
+
+async def clean_up(commands: CleanUp, files: str, report: Callable[[Reason], None]) -> None:
+    """Returns once a daemon runs nothing for the start that has these files."""
+    delay_s = 0.1
+    while problem := await in_thread("clean-up", _stop_and_check, commands):
+        report(daemon_not_stopped(problem))
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
+    # If the note stays, the next agent only asks the daemon once more.
+    with suppress(OSError):
+        async with asyncio.timeout(_DISK_WAIT_S):
+            await in_thread("logs", os.unlink, files + DAEMON)
+
+
+def daemon_not_stopped(problem: str) -> Reason:
+    message = f"what a daemon runs for it may still be running, so its GPUs stay booked: {problem}"
+    return Reason(Code.STALLED, message, "daemon_not_stopped")
 
 
 def _unhealthy(failure: Failure) -> Reason:

@@ -10,6 +10,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from weightline.agent import trees
 from weightline.agent.store import files
 from weightline.common.files import sync, write_secret
 from weightline.policy.agent import layout
@@ -23,6 +24,8 @@ FORMAT_FILE = f"format-{layout.DISK_FORMAT}"
 """This file's name states the disk's format. It is empty, since a name cannot be torn or rot."""
 _FORMAT_1_FILE = "format-1"
 _FORMAT_1_BLOBS = "blobs"
+_MIGRATING_FILE = "migrating-from-format-1"
+"""Without it, a folder with the name of format 1's blobs is somebody else's."""
 CONTROLLERS_FILE = "controllers"
 _FOLDERS = (*layout.STORE_FOLDERS, layout.LOGS)
 _LOCK_WAIT_S = 1.0
@@ -157,6 +160,7 @@ def _lock(root: Path) -> int:
 def _check_format(root: Path) -> None:
     """Raises OSError unless the directory is new or an agent's."""
     if (root / _FORMAT_1_FILE).exists():
+        write_secret(root / _MIGRATING_FILE, b"", durable=True)
         # This comes before all else, since an agent of format 1 would delete copies that have no blobs.
         (root / _FORMAT_1_FILE).replace(root / FORMAT_FILE)
         sync(root)
@@ -168,7 +172,7 @@ def _check_format(root: Path) -> None:
             errno.EEXIST, f"it has disk {marker.name} and this release reads {FORMAT_FILE}; {advice}"
         )
     # The agent deletes what it does not recognise in its folders, so it must be sure that they are its own.
-    for folder in (*_FOLDERS, _FORMAT_1_BLOBS):
+    for folder in _FOLDERS:
         if (root / folder).exists() and any((root / folder).iterdir()):
             raise OSError(
                 errno.EEXIST, f"{folder}/ holds files that no agent wrote; set `dir` to an empty folder"
@@ -178,12 +182,16 @@ def _check_format(root: Path) -> None:
 def _drop_blobs(root: Path) -> None:
     """Format 1 gave each file a second name here. The copies keep their files, so no server notices."""
     blobs, unfinished = root / _FORMAT_1_BLOBS, root / layout.STAGING / layout.UNFINISHED_BLOBS
-    if not blobs.is_dir():
+    if not (root / _MIGRATING_FILE).exists():
         return
-    for blob in list(blobs.iterdir()):
+    for blob in list(blobs.iterdir()) if blobs.is_dir() else ():
         with suppress(OSError):
             if blob.lstat().st_nlink == 1:
                 unfinished.mkdir(exist_ok=True)
                 blob.rename(unfinished / blob.name)
     # Whatever cannot be removed counts against the cap, like any foreign file.
-    shutil.rmtree(blobs, ignore_errors=True)
+    with suppress(OSError):
+        trees.remove(str(blobs))
+    with suppress(OSError):
+        (root / _MIGRATING_FILE).unlink()
+        sync(root)

@@ -4,11 +4,12 @@ import errno
 import os
 import stat
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from weightline.agent import trees
 from weightline.agent.store import files
 from weightline.agent.store.delays import Delays
 from weightline.agent.store.directory import Directory
@@ -69,8 +70,7 @@ class Disk:
         """Raises OSError."""
         self.directory.claim()
         stamps, folders, manifests = {}, [], []
-        # Logs and pin files come and go meanwhile, and a file that vanishes would fail the survey.
-        for path, status in files.walk(str(self.root), skip=(layout.LOGS, layout.POD_PINS, "lost+found")):
+        for path, status in self._walk_store():
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 continue
@@ -92,7 +92,7 @@ class Disk:
         root = self.path(folder)
         paths, folders = {file.path for file in manifest.files}, {"", *subfolders(manifest)}
         try:
-            for path, status in (("", os.lstat(root)), *files.walk(root)):
+            for path, status in (("", os.lstat(root)), *trees.walk(root)):
                 if stat.S_ISDIR(status.st_mode) and path in folders:
                     folders.remove(path)
                     if stat.S_IMODE(status.st_mode) != files.FOLDER_MODE:
@@ -129,10 +129,20 @@ class Disk:
         available = None
         with suppress(OSError):
             if reason.code is Code.NO_DISK_SPACE and (available := self.free()) and folder:
-                inside = (status for _, status in files.walk(self.path(folder)))
+                inside = (status for _, status in trees.walk(self.path(folder)))
                 own = (status for status in inside if status.st_nlink == 1 or stat.S_ISDIR(status.st_mode))
                 available = available.plus(total_of(Room(status.st_blocks * 512, 1) for status in own))
         return Failed(job, reason, available)
+
+    def _walk_store(self) -> Iterator[tuple[str, os.stat_result]]:
+        """What others keep here may be private, or vanish meanwhile. That fails no survey."""
+
+        def is_foreign(path: str) -> bool:
+            return bool(path) and path.partition("/")[0] not in layout.STORE_FOLDERS
+
+        for path, status in trees.walk(str(self.root), excused=is_foreign):
+            if path.partition("/")[0] not in (layout.LOGS, layout.POD_PINS, "lost+found"):
+                yield path, status
 
     def _take(self, step: Step) -> None:
         """Performs one step, which is safe to repeat. Steps that take longer for more bytes are not timed."""
@@ -145,7 +155,7 @@ class Disk:
             case Prune():
                 files.prune(self.path(step.path), step.files, step.folders)
             case Link():
-                files.remove(self.path(step.path))
+                trees.remove(self.path(step.path))
                 os.link(self.path(step.existing), self.path(step.path), follow_symlinks=False)
             case OwnFile():
                 files.own_file(self.path(step.path), step.bytes, before_copying=self.reclaimer.finish)
@@ -153,7 +163,7 @@ class Disk:
                 with suppress(*[OSError] * step.optional), self.delays.timing():
                     files.rename(self.path(step.existing), self.path(step.path))
             case Remove():
-                files.remove(self.path(step.path), self.reclaimer.unlink)
+                trees.remove(self.path(step.path), self.reclaimer.unlink)
             case Sync():
                 for path in step.paths:
                     with self.delays.timing():

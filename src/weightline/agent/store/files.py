@@ -2,11 +2,12 @@
 
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import BinaryIO
 
 from weightline.agent import kernel
+from weightline.agent.trees import remove, walk
 from weightline.common.files import sync
 from weightline.policy.agent.events import Stamp
 
@@ -42,27 +43,6 @@ def status_of(path: str) -> os.stat_result | None:
 
 def stamp_of(status: os.stat_result) -> Stamp:
     return Stamp(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_nlink)
-
-
-def walk(root: str, skip: tuple[str, ...] = (), below: str = "") -> Iterator[tuple[str, os.stat_result]]:
-    """Yields every path below the root. Parents come first. Unlike os.walk, it passes over no error."""
-    with os.scandir(f"{root}/{below}") as scan:
-        entries = [entry for entry in scan if entry.name not in skip]
-    for entry in entries:
-        yield below + entry.name, entry.stat(follow_symlinks=False)
-        if entry.is_dir(follow_symlinks=False):
-            yield from walk(root, below=f"{below}{entry.name}/")
-
-
-def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
-    """Removes a file or a whole folder, if it is there."""
-    status = status_of(path)
-    if status and stat.S_ISDIR(status.st_mode):
-        for name in os.listdir(path):
-            remove(f"{path}/{name}", unlink)
-        os.rmdir(path)
-    elif status:
-        unlink(path)
 
 
 def rename(existing: str, path: str) -> None:

@@ -131,7 +131,12 @@ class Verifier:
             if file.whole:
                 self._store.unmap([file])
                 file.mark_read(-inf, file.stamp)
-                self._suspects[file] = None
+                self._suspects[file], file.on_disk_at = None, -inf
+                # A pass that is under way may have read the file before it went wrong.
+                for versions in [v for v, running in self._running.items() if file in running.files]:
+                    self._cancel(versions)
+                for version in [v for v, running in self._confirming.items() if file in running.files]:
+                    self._actions_due.add(CancelInspection(self._confirming.pop(version).order.job))
 
     def verify(self, asked: VerifyAsked) -> None:
         if self._store.condition is not Condition.SOUND:

@@ -1,0 +1,158 @@
+"""Makes files and folders look empty in a server's mount namespace, by every path that leads to them.
+
+A mount covers one name of one file. So other mounts of the same file system need covers of their own, and so
+does a file that takes the name later: Linux drops a cover whose file is replaced from outside.
+"""
+
+import os
+import select
+import stat
+
+from weightline.agent.kernel import libc
+from weightline.agent.launcher import mounting
+from weightline.agent.launcher.mounting import Mount
+
+_COVER = "weightline-hidden"
+"""The source of each tmpfs that covers a folder."""
+_MOST_FROZEN_ENTRIES = 64
+"""Each takes a mount. A larger folder, such as /etc, is also one whose later entries servers need."""
+_LOOK_EVERY_MS = 1000
+_IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
+_DISK_DRIVERS = ("ng", "nvme", "sg")
+"""The character devices with these names take commands for a disk."""
+
+
+def hide(paths: list[str], spared: str, freeze: bool = False) -> list[str]:
+    """Covers whatever of these is in view, but nothing under `spared`. Returns the folders, still writable.
+
+    With `freeze`, a file's folder stops following the machine's, if the server could not add to it anyway.
+    Nothing that is put there later then shows, not even for an instant.
+    """
+    targets = _in_view(paths, spared)
+    for folder in sorted({os.path.dirname(t) for t in targets if not os.path.isdir(t)}) if freeze else ():
+        _freeze(folder, set(targets))
+    return [target for target in targets if _cover(target)]
+
+
+def disk_devices() -> list[str]:
+    """The device files through which this process could reach a disk's bytes."""
+    found = []
+    for entry in os.scandir("/dev"):
+        if os.access(entry.path, os.R_OK) and not entry.is_symlink():
+            mode = entry.stat().st_mode
+            is_driver = stat.S_ISCHR(mode) and entry.name.startswith(_DISK_DRIVERS)
+            found += [entry.path] if stat.S_ISBLK(mode) or is_driver else []
+    return found
+
+
+class Changes:
+    """Waits until one of some paths may lead to a new file. What no event tells is found within a second."""
+
+    def __init__(self, paths: list[str]) -> None:
+        self._paths = paths
+        self._names: set[bytes] = set()
+        self._events = libc.inotify_init1(os.O_CLOEXEC)
+        self._table = os.open("/proc/self/mountinfo", os.O_RDONLY)
+        self._poll = select.poll()
+        self._poll.register(self._table, select.POLLPRI)
+        if self._events >= 0:
+            self._poll.register(self._events, select.POLLIN)
+
+    def watch(self) -> None:
+        """Call it before each look, since a folder on the way may be a new one."""
+        for path in {*self._paths, *map(os.path.realpath, self._paths)}:
+            while path != "/":
+                path, name = os.path.split(path)
+                self._names.add(os.fsencode(name) + b"\0")
+                libc.inotify_add_watch(self._events, os.fsencode(path), _IN_MOVED_TO | _IN_CREATE)
+
+    def wait(self) -> None:
+        give_up_at = os.times().elapsed + _LOOK_EVERY_MS / 1000
+        while [ready for ready, _ in self._poll.poll(_LOOK_EVERY_MS)] == [self._events]:
+            events = os.read(self._events, 1 << 16)
+            if any(name in events for name in self._names) or os.times().elapsed >= give_up_at:
+                return
+
+
+def _in_view(paths: list[str], spared: str) -> list[str]:
+    """Every path to these or to a part of them, parents first, that no cover is on yet."""
+    table = mounting.mounts()
+    covered = [spared, *(mount.point for mount in table if mount.source == _COVER)]
+    ours = {mount.id for mount in table if mount.source == _COVER or _within(mount.point, spared)}
+    while inner := {mount.id for mount in table if mount.parent in ours} - ours:
+        ours |= inner
+    table = [mount for mount in table if mount.id not in ours and not _is_null(mount)]
+    targets = set(map(os.path.realpath, paths))
+    for path in list(targets):
+        parts = [(mount, mount.root) for mount in table if _within(mount.point, path)]
+        if top := _mount_of(path, table):
+            parts.append((top, _moved(path, top.point, top.root)))
+        for mount, inside in parts:
+            # A folder that holds a mount of its own parent is not that parent.
+            targets.update(other for other in _other_paths(mount, inside, table) if not _within(path, other))
+    return sorted(path for path in targets if not any(_within(path, folder) for folder in covered))
+
+
+def _other_paths(mount: Mount, inside: str, table: list[Mount]) -> list[str]:
+    """Where else `inside`, a path within this mount's file system, or a part of it can be reached."""
+    found = [_moved(inside, "/", mount.options["upperdir"])] if "upperdir" in mount.options else []
+    for other in table:
+        if other.device == mount.device and (_within(inside, other.root) or _within(other.root, inside)):
+            path = _moved(inside, other.root, other.point) if _within(inside, other.root) else other.point
+            found += [path] if _mount_of(path, table) is other else []
+    return found
+
+
+def _mount_of(path: str, table: list[Mount]) -> Mount | None:
+    """The mount that a look-up ends on. It goes down from the root, since a mount may lie under another."""
+    above = [mount for mount in table if _within(path, mount.point)]
+    known, found = {mount.id for mount in above}, None
+    choices = [mount for mount in above if mount.parent not in known or mount.parent == mount.id]
+    while choices:
+        found = min(reversed(choices), key=lambda mount: len(mount.point))
+        choices = [mount for mount in above if mount.parent == found.id and mount is not found]
+    return found
+
+
+def _is_null(mount: Mount) -> bool:
+    return mount.root == "/null" and mount.kind in ("devtmpfs", "tmpfs")
+
+
+def _within(path: str, folder: str) -> bool:
+    return path == folder or path.startswith(folder.rstrip("/") + "/")
+
+
+def _moved(path: str, folder: str, to: str) -> str:
+    return os.path.normpath(os.path.join(to, path[len(folder) :].lstrip("/")))
+
+
+def _freeze(folder: str, hidden: set[str]) -> None:
+    if folder == "/" or os.access(folder, os.W_OK) or not os.access(folder, os.R_OK | os.X_OK):
+        return
+    below = os.open(folder, os.O_RDONLY)
+    names = os.listdir(below)
+    if len(names) <= _MOST_FROZEN_ENTRIES:
+        files = {path for name in names if (path := f"{folder}/{name}") in hidden and not os.path.isdir(path)}
+        mounting.mount("frozen", folder, "tmpfs", mounting.NOSUID | mounting.NODEV, "size=1m,mode=755")
+        mounting.bind_entries(below, folder, files)
+        for path in files:
+            os.mknod(path)
+        mounting.make_read_only(folder)
+    os.close(below)
+
+
+def _cover(path: str) -> bool:
+    """Says whether it was a folder."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return False  # It is not there, or the server cannot reach it either.
+    try:
+        if stat.S_ISDIR(status.st_mode):
+            mounting.mount(_COVER, path, "tmpfs", mounting.NOSUID | mounting.NODEV, "size=4k,mode=755")
+            return True
+        if not os.path.samestat(status, os.stat(os.devnull)):
+            mounting.mount(os.devnull, path, None, mounting.BIND)
+    except FileNotFoundError:
+        return _cover(path)  # It was replaced or deleted just now.
+    return False

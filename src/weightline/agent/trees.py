@@ -1,0 +1,91 @@
+"""Listing and deleting folders that others have filled, however deep. Neither follows a symbolic link."""
+
+import errno
+import os
+import stat
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import TypeVar
+
+T = TypeVar("T")
+
+DEEPEST_BYTES = 2048
+"""Far below a root, paths get too long for the kernel. No path in a version comes near this."""
+
+
+def walk(root: str, excused: Callable[[str], bool] = lambda _: False) -> Iterator[tuple[str, os.stat_result]]:
+    """Yields every path below the root, parents first, but does not enter a folder that `is_too_deep`.
+
+    It passes over an error only at a path that is `excused`.
+    """
+    folders = [""]
+    while folders:
+        below = folders.pop()
+        for name in _attempt(os.listdir, root, below, excused) or ():
+            if status := _attempt(os.lstat, root, path := below + name, excused):
+                yield path, status
+                if stat.S_ISDIR(status.st_mode) and not is_too_deep(path):
+                    folders.append(f"{path}/")
+
+
+def is_too_deep(path: str) -> bool:
+    return len(os.fsencode(path)) > DEEPEST_BYTES
+
+
+def remove(path: str, unlink: Callable[[str], None] = os.unlink) -> None:
+    """Removes a file or a whole folder, if it is there. It stops at anything that is mounted inside."""
+    try:
+        top = os.lstat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    if not stat.S_ISDIR(top.st_mode):
+        return unlink(path)
+    open_up(path)
+    folders = [path]
+    while folders:
+        count = len(folders)
+        for entry in list(os.scandir(folders[-1])):
+            if not entry.is_dir(follow_symlinks=False):
+                unlink(entry.path)
+                continue
+            open_up(entry.path)
+            if is_too_deep(entry.path[len(path) :]):
+                # The last listing of the top finds it again.
+                os.rename(entry.path, f"{path}/{os.urandom(8).hex()}")
+            elif _is_mount_point(entry.path):
+                raise OSError(errno.EBUSY, "something is mounted there", entry.path)
+            else:
+                folders.append(entry.path)
+        if len(folders) == count:
+            os.rmdir(folders.pop())
+    return None
+
+
+def open_up(folder: str) -> None:
+    """Gives a folder's owner back the right to list and change it."""
+    mode = os.lstat(folder).st_mode
+    if mode & stat.S_IRWXU != stat.S_IRWXU:
+        with suppress(PermissionError):
+            os.chmod(folder, stat.S_IMODE(mode) | stat.S_IRWXU)
+
+
+def _is_mount_point(folder: str) -> bool:
+    return _mount_id(folder) != _mount_id(os.path.dirname(folder))
+
+
+def _mount_id(folder: str) -> str:
+    descriptor = os.open(folder, os.O_PATH)
+    try:
+        with open(f"/proc/self/fdinfo/{descriptor}") as info:
+            return next(line for line in info if line.startswith("mnt_id:"))
+    finally:
+        os.close(descriptor)
+
+
+def _attempt(call: Callable[[str], T], root: str, path: str, excused: Callable[[str], bool]) -> T | None:
+    try:
+        return call(f"{root}/{path}")
+    except OSError:
+        if not excused(path):
+            raise
+        return None
