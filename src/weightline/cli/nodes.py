@@ -1,5 +1,6 @@
 """Setting up a real cluster, and running its nodes."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -74,7 +75,9 @@ def controller(*, dir: Path) -> None:
 
     settings = config.load(_config_file(dir), config.ControllerConfig)
     logs.configure(settings.name)
-    renew_controller(settings)
+    # A full disk must not keep it from running on its present certificate. The next try logs the cause.
+    with suppress(OSError):
+        renew_controller(settings)
     keep_renewing(lambda: renew_controller(settings))
     run(settings)
 
@@ -139,8 +142,8 @@ def agent(
     from weightline.install.renewal import keep_renewing
 
     home = _config_file(dir).parent
+    machine.check_owner(home)
     if renew:
-        machine.check_owner(home)
         machine.renew(home)
         return
     if runtimes:

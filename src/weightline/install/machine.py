@@ -100,10 +100,14 @@ def renew(home: Path) -> None:
 
 def check_owner(home: Path) -> None:
     """Refuses to run as the wrong user, since an agent could not read a certificate that root wrote."""
-    owner = Credentials(config.load(home / CONFIG_NAME, AgentConfig).credentials).certificate.stat().st_uid
-    if owner != os.geteuid():
+    path = home / CONFIG_NAME
+    certificate = (
+        Credentials(config.load(path, AgentConfig).credentials).certificate if path.exists() else None
+    )
+    if certificate and certificate.exists() and (owner := certificate.stat().st_uid) != os.geteuid():
         raise WeightlineError(
-            Code.BAD_CONFIG, f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`"
+            Code.BAD_CONFIG,
+            f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`, or give the folder to this user",
         )
 
 
