@@ -107,7 +107,8 @@ def check_owner(home: Path) -> None:
     if certificate and certificate.exists() and (owner := certificate.stat().st_uid) != os.geteuid():
         raise WeightlineError(
             Code.BAD_CONFIG,
-            f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`, or give the folder to this user",
+            f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`, "
+            "or give the folder to this user",
         )
 
 
