@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.origin import listing, noise, read_all, save, write_folder
+from weightline.controller.recovery import Recovery
 from weightline.origin import layout
 from weightline.origin.http_server import Reply
 from weightline.origin.listing import leave_witness
@@ -138,3 +139,17 @@ async def test_fresh_bytes_that_a_purge_has_marked_are_not_counted_on(origin, tm
     await writer.bucket.put(layout.data_mark_key(copy.id), b"")
     with pytest.raises(WeightlineError, match="no file with"):
         await writer.complete_manifest("m:1", listing(entries))
+
+
+@pytest.mark.parametrize("fault", ["listing", 200, 404])
+async def test_a_recovery_does_not_miss_the_list_of_retirements(origin, gateway, fault):
+    writer = origin.writer()
+    await leave_witness(writer.bucket)
+    await writer.bucket.put("v1/catalogs/ours/c0/1.json", b'{"cluster": "ours", "retired": ["m:1"]}')
+    recovery = Recovery(None, None, writer, None)
+    assert (await recovery.known_facts("ours", need_origin=True)).retired == {"m:1"}
+    gateway.append(
+        listings_from(0, float("inf")) if fault == "listing" else lambda sent: ".json" in sent.path and fault
+    )
+    with pytest.raises(WeightlineError):
+        await recovery.known_facts("ours", need_origin=True)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import msgspec
 
@@ -15,6 +15,7 @@ from weightline.etcd import lasting
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
+from weightline.origin.listing import leave_witness, read_listed, whole_sizes
 from weightline.origin.store import Origin
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
@@ -75,9 +76,9 @@ class Recovery:
         own = self._lasting
         known = own if cluster in ("", own.cluster) else None
         if cluster := cluster or own.cluster:
-            with suppress(Gone) if need_origin else suppress(Gone, WeightlineError):
-                for key in await self._origin.bucket.sizes(f"{_FOLDER}/{cluster}"):
-                    known = (known or Lasting()).merged(await self._download(key))
+            with nullcontext() if need_origin else suppress(WeightlineError):
+                for listed in (await whole_sizes(self._origin.bucket, f"{_FOLDER}/{cluster}")).items():
+                    known = (known or Lasting()).merged(await self._download(*listed))
         return known
 
     async def take_over(self, facts: Lasting, generation: int) -> Lasting:
@@ -112,6 +113,7 @@ class Recovery:
         try:
             await catalog.barrier()
             generation = catalog.generation
+            await leave_witness(self._origin.bucket)
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
             anywhere = await self._facts_of_every_cluster()
             retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
@@ -133,8 +135,8 @@ class Recovery:
     async def _facts_of_every_cluster(self) -> Lasting:
         """A version at the origin may have been retired by a cluster that is lost, or under an earlier id."""
         facts = Lasting()
-        for key in await self._origin.bucket.sizes(_FOLDER):
-            facts = facts.merged(msgspec.structs.replace(await self._download(key), cluster=""))
+        for listed in (await whole_sizes(self._origin.bucket, _FOLDER)).items():
+            facts = facts.merged(msgspec.structs.replace(await self._download(*listed), cluster=""))
         return facts
 
     async def _repeat_own_facts(self) -> None:
@@ -171,17 +173,19 @@ class Recovery:
         bucket, folder = self._origin.bucket, f"{_FOLDER}/{cluster}/{self._config.name}"
         old = await bucket.sizes(folder)
         stored = Lasting()
-        for key in old:
-            stored = stored.merged(await self._download(key))
+        for listed in old.items():
+            stored = stored.merged(await self._download(*listed))
         if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
             await bucket.put(f"{folder}/{layout.new_id()}.json", msgspec.json.encode(merged))
             for key in old:
                 await bucket.delete(key)
 
-    async def _download(self, key: str) -> Lasting:
+    async def _download(self, key: str, size: int) -> Lasting:
+        if (content := await read_listed(self._origin.bucket, key, size)) is None:
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{key} was replaced while it was being read")
         try:
-            return msgspec.json.decode(await self._origin.bucket.get(key), type=Lasting)
-        except (Gone, msgspec.DecodeError):
+            return msgspec.json.decode(content, type=Lasting)
+        except (msgspec.DecodeError, UnicodeDecodeError):
             return Lasting()
 
     async def _recover_while_leading(self) -> None:

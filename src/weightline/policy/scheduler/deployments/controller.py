@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments import desired
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Context, Rollout
+from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
@@ -110,6 +111,7 @@ class Deployments:
         known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
+            refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         deployment = desired.updated(cache, name, spec, replicas, limits)
         cache.write(deployment)
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):

@@ -1,0 +1,34 @@
+"""A name under `with` that the runtime does not use is refused."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.scheduling import Fleet
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+from weightline.records.starts import StartSpec
+
+
+@pytest.fixture
+def fleet():
+    fleet = Fleet(0)
+    runtimes = {"checksum": (), "lora": (), "plain": ()}
+    fleet.spec = replace(fleet.spec, runtimes=runtimes, runtime_versions={"lora": ("adapter",)})
+    fleet.join("m0")
+    fleet.publish("base:1", "lora:7", "lora:8")
+    return fleet
+
+
+def change(fleet, **changes):
+    return fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(**changes))).refusal
+
+
+def test_a_mistyped_name_does_not_begin_a_roll(fleet):
+    fleet.scale(StartSpec("base:1", runtime="lora", with_versions={"adapter": "lora:7"}), 0)
+    assert "it takes adapter" in change(fleet, with_versions={"adaptor": "lora:8"}).message
+    assert change(fleet, with_versions={"adapter": "lora:8", "cache": "lora:7"}) is None
+
+
+def test_a_deployment_that_has_such_a_name_can_still_be_changed(fleet):
+    fleet.scale(StartSpec("base:1", with_versions={"spare": "lora:7"}), 0)
+    assert change(fleet, runtime="plain") is None
