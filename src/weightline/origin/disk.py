@@ -1,5 +1,6 @@
 """The stand-in's objects: one ordinary file each, written once, and durable before anyone is told."""
 
+import errno
 import filecmp
 import io
 import os
@@ -29,7 +30,9 @@ class Draft:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._writing = threading.Lock()
+        self.failure: OSError | None = None
+        """Once a sync has failed, any of its bytes may be missing from the disk."""
+        self._writing, self._syncing = threading.Lock(), threading.Lock()
         self.file = open(path, "xb", buffering=0)  # noqa: SIM115
 
     def __del__(self) -> None:
@@ -43,7 +46,15 @@ class Draft:
                 raise OSError("the disk is full")
 
     def sync(self) -> None:
-        os.fdatasync(self.file.fileno())
+        """Linux reports a failed write-back to one caller only, and then takes those pages for clean."""
+        with self._syncing:
+            if self.failure is None:
+                try:
+                    os.fdatasync(self.file.fileno())
+                except OSError as error:
+                    self.failure = OSError(*error.args)
+            if self.failure:
+                raise OSError(*self.failure.args)
 
     def discard(self) -> None:
         self.path.unlink(missing_ok=True)
@@ -65,6 +76,7 @@ class ObjectFiles:
         self._opened = lru_cache(_OPEN_FILES)(lambda path, inode: SharedFile(path))
         self._changes = 0
         self._synced_changes = 0
+        self._failed_syncs = 0
         self._indexing, self._syncing = threading.RLock(), threading.Lock()
 
     def path(self, key: str) -> str:
@@ -101,13 +113,24 @@ class ObjectFiles:
         """True if the object is new, None if it was there with the same bytes, False if with others."""
         outcome: bool | None = True
         draft.sync()
+        failed_syncs = self._failed_syncs
         try:
             os.link(draft.path, self.path(key))
         except FileExistsError:
             outcome = None if filecmp.cmp(draft.path, self.path(key), shallow=False) else False
-        self._sync()
+        try:
+            self._sync()
+            if failed_syncs != self._failed_syncs:
+                raise OSError(errno.EIO, "a write to the folder of objects has failed")
+        except OSError:
+            # A later sync would succeed without writing this link, so the next try must make it anew.
+            with self._indexing:
+                if not self.has(key):
+                    Path(self.path(key)).unlink(missing_ok=True)
+            raise
         with self._indexing:
             if not self.has(key):
+                os.stat(self.path(key))  # Another writer's failure may have taken it away.
                 self._keys.insert(bisect_left(self._keys, key), key)
         return outcome
 
@@ -126,5 +149,9 @@ class ObjectFiles:
         with self._syncing:
             if self._synced_changes < mine:
                 covered = self._changes
-                sync(self._objects)
+                try:
+                    sync(self._objects)
+                except OSError:
+                    self._failed_syncs += 1
+                    raise
                 self._synced_changes = covered

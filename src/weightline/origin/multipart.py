@@ -70,6 +70,11 @@ class MultipartUploads:
         upload = self._open.get(upload_id)
         if upload is None or upload.key != key:
             raise Refusal(HTTPStatus.NOT_FOUND, "no such upload; it does not outlive a restart of the origin")
+        if upload.draft.failure:
+            self.end(upload_id)
+            raise Refusal(
+                HTTPStatus.NOT_FOUND, f"the upload was lost to a disk error: {upload.draft.failure}"
+            )
         return upload
 
     def end(self, upload_id: str) -> None:
