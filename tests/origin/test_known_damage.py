@@ -178,3 +178,13 @@ async def test_a_refusal_neither_flags_nor_clears_a_file_nor_hides_another(on_s3
     bucket.objects = {key: data for key, data in bucket.objects.items() if data != WEIGHTS}
     await cluster.leader.examine("m:1")
     assert await examine_while_refused() == ["c", "w"]
+
+
+async def test_an_archived_file_is_damaged_and_no_new_version_counts_on_it(on_s3):
+    bucket, cluster = on_s3
+    (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
+    bucket.fault = refusing("InvalidObjectState", "/data/")
+    with pytest.raises(WeightlineError, match="no file with the SHA-256"):
+        await cluster.origin.complete_manifest("m:2", [("w", file.bytes, file.sha256)])
+    await cluster.leader.examine("m:1")
+    assert cluster.damaged("m:1") == ["w"]

@@ -14,7 +14,7 @@ from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.origin.errors import Gone as Gone
-from weightline.origin.errors import Passing, TooSlow, cause_of, is_panic, kind_of, timed_out
+from weightline.origin.errors import Passing, TooSlow, cause_of, is_archived, is_panic, kind_of, timed_out
 from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
 from weightline.records.reasons import Code, WeightlineError
@@ -161,6 +161,15 @@ class Bucket:
             raise WeightlineError(
                 self._trouble, f"{self.access.url} sent another range than the one asked for"
             )
+
+    async def check_size(self, key: str, size: int, version: str | None = None) -> None:
+        """Raises Gone unless it serves an object of that size. HEAD would pass an archived one."""
+
+        async def fetch_a_byte() -> None:
+            async for _ in self.stream(key, 0, 1, size, version, at_once=True):
+                pass
+
+        await self._call(fetch_a_byte)
 
     async def pages(self, folder: str, after: str | None = None) -> AsyncIterator[Sequence["ObjectMeta"]]:
         """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`.
@@ -340,6 +349,8 @@ class Bucket:
         except PreconditionError:
             raise Gone("has changed") from None
         except (BaseError, OSError, ValueError) as error:
+            if is_archived(error):
+                raise Gone("is in an archive tier") from None
             if self._network is not None and timed_out(error) and self._is_named():
                 self._patient_until = time.monotonic() + _PATIENT_S
             with suppress(OSError):

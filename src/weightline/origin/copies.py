@@ -96,7 +96,8 @@ class Copies:
             return False
         try:
             place = await self.place(copy)
-            return (await place.bucket.head(place.key, place.version))["size"] == copy.bytes
+            await place.bucket.check_size(place.key, copy.bytes, place.version)
+            return True
         except Gone:
             return False
 

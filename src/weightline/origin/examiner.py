@@ -133,19 +133,14 @@ class Examiner:
             return False
 
     async def _is_served(self, copy: StoredCopy, place: Place) -> bool:
-        """Fetches one byte, since an archived object answers HEAD as before."""
         try:
-            async with asyncio.timeout(_RANGE_S):
-                async for _ in place.bucket.stream(place.key, 0, 1, copy.bytes, place.version, True):
-                    pass
+            await place.bucket.check_size(place.key, copy.bytes, place.version)
         except Denied:
             if copy.kind is not Kind.LINKED:
                 raise
             # To those who may not list it, a bucket gives this answer for an object that has gone. The
             # origin has just listed the link, so it is not the nodes' credentials that have lapsed.
             return False
-        except TimeoutError:
-            raise _too_slow(place) from None
         return True
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:
@@ -172,7 +167,8 @@ class Examiner:
         except Gone:
             return False
         except TimeoutError:
-            raise _too_slow(place) from None
+            message = f"{place.bucket.access.url} sends too slowly to be checked"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
         return True
 
     async def _mark(self, copy: StoredCopy) -> bool:
@@ -185,8 +181,3 @@ class Examiner:
         except (Gone, WeightlineError):
             return False
         return True
-
-
-def _too_slow(place: Place) -> WeightlineError:
-    message = f"{place.bucket.access.url} sends too slowly to be checked"
-    return WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
