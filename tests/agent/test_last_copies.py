@@ -1,12 +1,14 @@
-"""A copy that may be the last is evicted only once the origin is confirmed to have its files."""
+"""Any copy may be the last, and is evicted only once its files are confirmed to be elsewhere."""
 
 import pytest
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent import events
-from weightline.records.reasons import Code
+from weightline.policy.agent import events, layout
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
+from weightline.records.versions import Archived
 
 OLD, NEWER, WANTED = (manifest_of(f"{name}:1", **{name: 400 * MB}) for name in ("old", "newer", "wanted"))
 
@@ -21,12 +23,12 @@ def scene(asked):
     """Its disk is full, and the origin answers only when a test says so."""
     scene = Scene()
     scene.cache(OLD, NEWER)
-    scene.agent.examine_origin = asked.append
+    scene.agent.look_elsewhere = asked.append
     return scene
 
 
 def answer(scene: Scene, version: str, **findings: object) -> None:
-    scene.agent.tell(events.OriginExamined(version, **findings))
+    scene.agent.tell(events.LookedElsewhere(version, **findings))
     scene.settle()
 
 
@@ -48,7 +50,8 @@ def test_what_the_origin_has_lost_is_kept_and_reported(scene):
     scene.want(last=("old:1",))
     scene.queue(WANTED)
     scene.settle()
-    answer(scene, "old:1", lost=True)
+    answer(scene, "old:1", lost=("old",))
+    answer(scene, "newer:1")
     assert (scene.inventory, scene.report.lost_at_origin) == (("old:1", "wanted:1"), ("old:1",))
 
 
@@ -56,6 +59,7 @@ def test_while_the_origin_is_silent_another_copy_goes(scene):
     scene.want(last=("old:1",))
     scene.queue(WANTED)
     pass_time(scene, 2)
+    answer(scene, "newer:1", holder="m1")
     assert scene.inventory == ("old:1", "wanted:1")
 
 
@@ -99,7 +103,116 @@ def test_a_lowered_cap_waits_for_the_origin_too(scene):
     scene.want(last=("old:1", "newer:1"))
     scene.agent.tell(events.CapChanged(600 * MB))
     scene.settle()
-    answer(scene, "old:1", lost=True)
+    answer(scene, "old:1", lost=("old",))
     assert scene.inventory == ("newer:1", "old:1")
     answer(scene, "newer:1")
     assert scene.inventory == ("old:1",)
+
+
+def test_a_copy_waits_for_an_answer_although_another_holder_was_named_as_the_last(scene, asked):
+    scene.queue(WANTED)
+    scene.settle()
+    assert (asked, scene.inventory) == (["old:1"], ("newer:1", "old:1"))
+    answer(scene, "old:1", holder="m1")
+    assert scene.inventory == ("newer:1", "wanted:1")
+
+
+def test_a_long_read_shows_as_progress_and_begins_no_read_of_another_last_copy(scene, asked):
+    scene.want(last=("old:1", "newer:1"))
+    scene.queue(WANTED)
+    scene.settle()
+    for read in (0, 5, 9):
+        scene.agent.tell(events.Confirming("old:1", read))
+        pass_time(scene, 2)
+    (work,) = scene.report.work
+    assert (work.reason.code, work.reason.cause, work.proof_bytes) == (Code.STALLED, "last_copy", 9)
+    assert asked == ["old:1"]
+
+
+@pytest.mark.parametrize("fault", ["repair", "failed repair", "rotten record"])
+def test_a_copy_that_is_no_longer_listed_is_guarded_too(asked, fault):
+    scene, rare = Scene(), manifest_of("rare:1", base=500 * MB, adapter=100 * MB)
+    scene.cache(rare)
+    scene.agent.look_elsewhere = asked.append
+    if fault == "rotten record":
+        scene.agent.disk.write(layout.manifest_path("rare:1"), b"rot")
+        scene.crash()
+        scene.settle()
+    else:
+        scene.agent.corrupt("base")
+        scene.agent.fetch_error = Reason(Code.ORIGIN_UNAVAILABLE, "away") if fault != "repair" else None
+        scene.agent.tell(events.VerifyAsked(1, None))
+        scene.settle(lambda: scene.agent.read_chores() + scene.agent.disk_chores())
+        if fault == "failed repair":
+            scene.settle()
+    assert (scene.inventory, scene.report.remains) == ((), ("rare:1",))
+    start = scene.queue(WANTED)
+    scene.settle(scene.agent.disk_chores)
+    assert asked == ["rare:1"]
+    scene.agent.tell(events.LookedElsewhere("rare:1", ("adapter",), saved=rare))
+    scene.agent.fetch_error = None
+    scene.settle()
+    assert scene.holding(start).reason.code is Code.NO_DISK_SPACE
+    assert scene.inventory == (() if fault == "failed repair" else ("rare:1",))
+    scene.run(rare)
+    assert scene.agent.fetched.count("adapter") == 1
+
+
+def test_copies_that_share_a_damaged_file_are_repaired_in_its_place(asked):
+    scene = Scene()
+    pair = [manifest_of(f"{name}:1", base=400 * MB, more=200 * MB, **{name: 150 * MB}) for name in "ab"]
+    scene.cache(*pair)
+    scene.agent.look_elsewhere, scene.agent.fetched = asked.append, []
+    scene.agent.corrupt("base")
+    scene.run(pair[0])
+    assert (asked, scene.inventory, scene.agent.fetched) == ([], ("a:1", "b:1"), ["base"])
+
+
+def test_a_leftover_keeps_its_file_rather_than_link_to_one_that_may_never_come():
+    scene = Scene(2000 * MB)
+    rare, other = (manifest_of(f"{name}:1", base=400 * MB, **{name: MB}) for name in ("rare", "other"))
+    scene.cache(rare)
+    scene.agent.disk.write(layout.manifest_path("rare:1"), b"rot")
+    scene.crash()
+    scene.agent.fetch_error = Reason(Code.ORIGIN_CHANGED, "'w/base' is gone at the origin")
+    scene.queue(other)
+    start = scene.queue(rare)
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED
+
+
+def test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported():
+    scene = Scene()
+    scene.agent.fetch_error = Reason(Code.ORIGIN_CHANGED, "'w/b' has changed at the origin")
+    scene.want(manifest_of("m:1", a=MB, b=MB))
+    scene.settle()
+    scene.want()
+    assert scene.report.lost_files == ("b",)
+
+
+def vouches(scene: Scene, manifest: Manifest, asker: str = "a") -> bool:
+    scene.agent.tell(events.VouchAsked(1, manifest.version, Archived.of(manifest).identity, asker))
+    scene.settle()
+    given = scene.agent.answers.pop()
+    return manifest.version in given.checked and not given.damaged
+
+
+def test_a_holder_reads_its_copy_before_it_vouches_unless_it_has_lately():
+    scene, model = Scene(), manifest_of("m:1", weights=400 * MB, config=100)
+    scene.cache(model)
+    scene.agent.hashed.clear()
+    assert vouches(scene, model) and scene.agent.hashed == ["config"]
+    assert not vouches(scene, manifest_of("m:1", others=MB))
+    scene.wait(7 * 3600)
+    assert vouches(scene, model) and "weights" in scene.agent.hashed
+    scene.agent.corrupt("weights")
+    assert not vouches(scene, model)
+
+
+def test_two_holders_do_not_rely_on_each_other(scene, asked):
+    scene.queue(WANTED)
+    scene.settle()
+    assert not vouches(scene, OLD, asker="m1")
+    assert vouches(scene, OLD, asker="a")
+    answer(scene, "old:1", holder="a")
+    assert (asked, scene.inventory) == (["old:1", "old:1"], ("newer:1", "old:1"))

@@ -129,7 +129,7 @@ class FakeAgent:
         self.restart()
 
     def tell(self, event: events.Event) -> None:
-        launched = []
+        launched, doubtful = [], []
         for action in self.state.handle(event, self.clock()):
             match action:
                 case actions.Inspect():
@@ -161,6 +161,8 @@ class FakeAgent:
                     self.pod_pins[action.uid] = action.pin
                 case actions.AnswerVolume():
                     self.volume_answers[action.target] = action.refusal
+                case actions.ConfirmElsewhere():
+                    doubtful.append(action.version)
                 case actions.ScanMounts():
                     self._scans.append(action.job)
                 case _ if isinstance(action, actions.StoreAction):
@@ -169,10 +171,12 @@ class FakeAgent:
             self.send(message)
         for follow_up in launched:
             self.tell(follow_up)
+        for version in doubtful:
+            self.look_elsewhere(version)
 
-    def examine_origin(self, version: str) -> None:
+    def look_elsewhere(self, version: str) -> None:
         """A test may replace it, to answer otherwise or later."""
-        self.tell(events.OriginExamined(version))
+        self.tell(events.LookedElsewhere(version))
 
     def chores(self) -> list[Chore]:
         scans = [self._scan_mounts] if self._scans else []
@@ -337,8 +341,6 @@ class FakeAgent:
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
                 self._proven -= {self.mapped.pop(number, None) for number in action.numbers}
-            case actions.ConfirmAtOrigin():
-                self.examine_origin(action.manifest.version)
             case _ if self._skipping:
                 pass
             case actions.Offer():

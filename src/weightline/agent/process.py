@@ -20,6 +20,7 @@ from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
+from weightline.agent.store.confirming import Confirmations
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.sharing import SharedCap
 from weightline.agent.store.storage import Storage
@@ -132,6 +133,9 @@ class Agent:
             controllers, context, network, self._spec(), self._hear, Random(), self._tick
         )
         self._link.barred.update(self._known.barred)
+        self._confirmations = Confirmations(
+            self._transfers.context.origin_reader, self._link.send, self._emit
+        )
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
@@ -175,6 +179,8 @@ class Agent:
 
     def _perform(self, action: actions.Action) -> None:
         match action:
+            case actions.ConfirmElsewhere():
+                self._tasks.create_task(self._confirmations.confirm(action))
             case actions.SteerFetch():
                 self._storage.steer(action)
             case actions.Inspect():
@@ -220,10 +226,15 @@ class Agent:
                 self._transfers.set_revoked(self._link.revoked)
             case messages.Welcome():
                 self._transfers.set_revoked(self._link.revoked)
+                self._confirmations.welcomed(message.finds_holders)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
+            case messages.Needed() | messages.Vouched():
+                self._confirmations.hear(message)
+            case messages.Question(ask=messages.VerifyCopies(str(version), str(identity), asker)):
+                self._emit(events.VouchAsked(message.id, version, identity, asker))
             case messages.Question(ask=messages.VerifyCopies(version=version)):
                 self._emit(events.VerifyAsked(message.id, version))
             case messages.Question(ask=messages.ReadMetrics()):

@@ -3,6 +3,7 @@
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
@@ -12,12 +13,14 @@ from weightline.client.calls import MachineAction
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.units import format_bytes
-from weightline.records.views import MachineState, MachineView, Page
+from weightline.records.views import MachinesBody, MachineState, MachineView, Page
 
 STATUS_TIMEOUT_S = 4.0
 """How long `status` waits, which allows for a failover. After that it says whom the controllers wait for."""
 DRAIN_POLL_S = 0.25
 DRAIN_REMINDER_S = 10.0
+CONFIRM_S = 6.0
+CONFIRM_POLL_S = 1.0
 
 
 def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
@@ -78,7 +81,7 @@ def drain(
 
     Args:
         machines: Their names.
-        wait: Return once they have no live starts.
+        wait: Return once they have no live starts, and all that they hold is confirmed to be elsewhere.
     """
     drained = _manage("drain", machines, cluster)
     client = Client.from_file(cluster)
@@ -88,8 +91,7 @@ def drain(
     if wait:
         for name in busy:
             _await_empty(client, name)
-        for machine in drained:
-            _await_last_copies(client, machine.name, set(machines))
+        _await_last_copies(client, machines)
         drained = [client.get_machine(machine.name) for machine in drained]
     _print(drained, json)
 
@@ -101,7 +103,9 @@ def declare_dead(*machines: str, cluster: ClusterOption = None, json: JsonOption
 
 def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Remove machines that have no live starts, and revoke their credentials."""
-    _manage("forget", machines, cluster)
+    _require_names("forget", machines)
+    client = Client.from_file(cluster)
+    _until_confirmed(lambda: _post(client, "forget", machines), ("last_copy_unchecked",))
     if json:
         print_json({"forgotten": machines})
     else:
@@ -109,9 +113,13 @@ def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = Fal
 
 
 def _manage(action: MachineAction, names: tuple[str, ...], cluster: str | None) -> list[MachineView]:
+    _require_names(action, names)
+    return Client.from_file(cluster).manage(action, names)
+
+
+def _require_names(action: MachineAction, names: tuple[str, ...]) -> None:
     if not names:
         raise WeightlineError(Code.BAD_REQUEST, f"name the machines: weightline {action} MACHINE...")
-    return Client.from_file(cluster).manage(action, names)
 
 
 def _name_pins(client: Client, machine: str) -> None:
@@ -127,10 +135,7 @@ def _name_pins(client: Client, machine: str) -> None:
 def _await_empty(client: Client, name: str) -> None:
     remind_at = time.monotonic() + DRAIN_REMINDER_S
     while (machine := client.get_machine(name)).starts:
-        if machine.state in (MachineState.READY, MachineState.CORDONED):
-            raise WeightlineError(
-                Code.CONFLICT, f"{name} is {machine.state} now, so its drain was called off"
-            )
+        _require_draining(machine)
         if time.monotonic() >= remind_at:
             remind_at = time.monotonic() + DRAIN_REMINDER_S
             left = list(client.starts(machine=name, state="live"))
@@ -142,18 +147,41 @@ def _await_empty(client: Client, name: str) -> None:
         time.sleep(DRAIN_POLL_S)
 
 
-def _await_last_copies(client: Client, name: str, leaving: set[str]) -> None:
-    """Waits until the versions that the origin has lost have been copied to machines that stay."""
-    for held in [copy.version for copy in client.copies(machine=name)]:
-        remind_at = 0.0
-        while (version := client.get_version(held)).origin_broken and not version.retired:
-            holders = {copy.machine for copy in client.copies(version=held)}
-            if name not in holders or holders - leaving:
-                break
+def _require_draining(machine: MachineView) -> None:
+    if machine.state in (MachineState.READY, MachineState.CORDONED):
+        raise WeightlineError(
+            Code.CONFLICT, f"{machine.name} is {machine.state} now, so its drain was called off"
+        )
+
+
+def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
+    """Waits until the origin, or a machine that stays, is confirmed to have every version that they hold."""
+
+    def confirm() -> None:
+        for name in names:
+            _require_draining(client.get_machine(name))
+        _post(client, "confirm-copies", names)
+
+    _until_confirmed(confirm, ("last_copy", "last_copy_unchecked"))
+
+
+def _post(client: Client, action: str, names: tuple[str, ...]) -> None:
+    """It stays with one controller, since each other one would read the origin too."""
+    client.call("POST", f"/v1/fleet/{action}", Page[MachineView], MachinesBody(names), hedge_s=CONFIRM_S)
+
+
+def _until_confirmed(call: Callable[[], None], passing_causes: tuple[str, ...]) -> None:
+    remind_at = 0.0
+    while True:
+        try:
+            return call()
+        except WeightlineError as error:
+            if error.reason.cause not in passing_causes:
+                raise
             if time.monotonic() >= remind_at:
                 remind_at = time.monotonic() + DRAIN_REMINDER_S
-                _say(f"{name} has the last copy of {held}, which the origin has lost; waiting for another")
-            time.sleep(DRAIN_POLL_S)
+                _say(f"waiting: {error}")
+        time.sleep(CONFIRM_POLL_S)
 
 
 def _say(text: str) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 
 from weightline.common.config import ControllerConfig
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
+from weightline.controller.departures import Departures
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
@@ -20,6 +21,7 @@ from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.recovery import Recovery
 from weightline.controller.sessions import agents
 from weightline.controller.sessions.balancer import Balancer
+from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
 from weightline.controller.submitter import RETRY_S, Submitter
@@ -86,6 +88,12 @@ class Core:
         )
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
+        holders = Holders(catalog, self.telemetry, self._questions.ask)
+        self._sessions.on_giving_up = holders.answer
+        examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
+        self.departures = Departures(
+            catalog, holders, self.audit, examiner, self.telemetry.reports, clock.monotonic
+        )
 
         self.now = clock.now
         self.monotonic = clock.monotonic

@@ -1,6 +1,7 @@
 """Proving that the origin has files, before what may be their last other copy is given up."""
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 
@@ -16,9 +17,9 @@ LOOK_AGAIN_AFTER_S = 1.0
 class Prover:
     """Reads every byte at the origin, since rot shows in no other way. One read runs at a time."""
 
-    def __init__(self, examiner: Examiner, reread_bytes_per_s: float = REREAD_BYTES_PER_S) -> None:
+    def __init__(self, examiner: Examiner, reads_age: bool = True) -> None:
         self._examiner = examiner
-        self._reread_bytes_per_s = reread_bytes_per_s
+        self._reads_age = reads_age
         self._turn = asyncio.Lock()
         self._counts_until: dict[str, float] = {}
         """By SHA-256."""
@@ -30,6 +31,8 @@ class Prover:
     async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
         asked_at = time.monotonic()
+        if all(asked_at < self._counts_until.get(file.sha256, 0.0) for file in files):
+            return await self.look(files)
         async with self._turn:
             began_at = time.monotonic()
             lasting = {sha256: at for sha256, at in self._counts_until.items() if began_at < at}
@@ -42,7 +45,7 @@ class Prover:
                 self._counts_until = {sha256: at + ended_at - began_at for sha256, at in lasting.items()}
             if damage:
                 return damage
-            counts_s = sum(file.bytes for file in files) / self._reread_bytes_per_s
+            counts_s = sum(file.bytes for file in files) / REREAD_BYTES_PER_S if self._reads_age else math.inf
             self._counts_until |= dict.fromkeys(unread, ended_at + counts_s)
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
 

@@ -3,7 +3,7 @@
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, MachineSpec
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
@@ -47,6 +47,8 @@ class Welcome(Data, tag="welcome"):
     """The names of controllers that have been replaced, and must not be obeyed."""
     api: tuple[str, ...] = ()
     """The controllers' URLs, where the agent renews its certificate."""
+    finds_holders: bool = False
+    """Whether it understands GivingUp."""
 
 
 class Revoked(Data, tag="revoked"):
@@ -84,6 +86,10 @@ class VerifyCopies(Data, tag=True):
     """Re-read every copy, or one version's, and repair what is damaged."""
 
     version: str | None = None
+    vouch_for: str | None = None
+    """The identity of the saved files, if another copy will be given up on the strength of the answer."""
+    asker: str = ""
+    """The machine that wants to evict that other copy."""
 
 
 Query = ReadLogs | ReadMetrics | VerifyCopies
@@ -119,5 +125,41 @@ class ClaimRefused(Data, tag="claim_refused"):
     reason: Reason
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim
-ToAgent = Welcome | Revoked | Rejection | Heartbeat | Manifests | Orders | Guidance | Question | ClaimRefused
+class GivingUp(Data, tag="giving_up"):
+    """The agent wants to delete its files of a version. Answered by Needed, and later by Vouched."""
+
+    id: int
+    version: str
+    hashes: tuple[str, ...] | None
+    """Their SHA-256s, if it knows them."""
+
+
+class Needed(Data, tag="needed"):
+    """Those of the files that a saved version has. A controller that cannot tell sends only Vouched."""
+
+    id: int
+    files: tuple[FileEntry, ...]
+    saved: Manifest | None = None
+    """For an agent that did not know it."""
+
+
+class Vouched(Data, tag="vouched"):
+    id: int
+    holder: str | None
+    """A machine that stays, and has found its own copy sound since it was asked."""
+
+
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp
+ToAgent = (
+    Welcome
+    | Revoked
+    | Rejection
+    | Heartbeat
+    | Manifests
+    | Orders
+    | Guidance
+    | Question
+    | ClaimRefused
+    | Needed
+    | Vouched
+)

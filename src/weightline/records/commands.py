@@ -96,6 +96,8 @@ class ForgetMachines(Data, tag=True):
     """Removes machines that have no live starts, and revokes their credentials."""
 
     machines: tuple[str, ...]
+    relying_on: tuple[str, ...] = ()
+    """Holders that have vouched for these machines' versions, and must still be staying."""
 
 
 class EnrolMachine(Data, tag=True):

@@ -54,6 +54,8 @@ class CopyWork(Data):
     reason: Reason | None = None
     """Why it is not advancing."""
     detail: FetchDetail | None = None
+    proof_bytes: int = 0
+    """It grows while the origin's files of a copy that has to make room are being read."""
 
 
 class Report(Data, tag="report"):

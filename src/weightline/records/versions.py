@@ -1,11 +1,15 @@
 """A saved model version."""
 
+from collections.abc import Iterable
 from hashlib import sha256
+from typing import TypeVar
 
 from msgspec import msgpack
 
 from weightline.records.base import Data
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.names import shown
+from weightline.records.reasons import Reason
 
 MAX_DAMAGE = 20
 """How many damaged files a version names. The origin itself knows of all."""
@@ -20,6 +24,14 @@ class Damage(Data):
     """Its bad copies are marked at the origin, so that no publisher counts on them."""
     newest: str = ""
     """A copy with a later id than this is a new upload. Any other counts as sound only once it is read."""
+
+
+_File = TypeVar("_File", FileEntry, Damage)
+
+
+def named_in(reason: Reason, files: Iterable[_File]) -> list[_File]:
+    """Those that a failed fetch's reason may mean. Its message names the file, in every release."""
+    return [file for file in files if f"{file.path} " in reason.message or shown(file.path) in reason.message]
 
 
 class Archived(Data):

@@ -6,7 +6,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -18,8 +18,9 @@ from weightline.common import threads
 from weightline.origin.bucket import IDLE_S
 from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
+from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.origin_rate import ArrivalRate
 
@@ -29,6 +30,8 @@ MEMORY_BYTES = 1200 * 1024**2
 """The most memory that all reads hold together. It covers 0.4 s at 25 Gbit/s."""
 MAX_READS = 320
 """The most reads in flight. Each has a connection, with buffers in the origin's client."""
+PROOF_READS = 16
+"""The most ranges in flight, of 8 MiB each, while a last copy is read at the origin."""
 BOOK_EVERY_S = 0.02
 RISE = 1.4
 """Waiting sources are woken each time the rate of arrivals has grown by this factor."""
@@ -76,7 +79,11 @@ class OriginReader:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
-        self._examiner = Examiner(origin.bucket, origin.copies, may_mark=False)
+        examiner = Examiner(origin.bucket, origin.copies, may_mark=False, ranges_at_once=PROOF_READS)
+        examiner.on_read = self._count_proof
+        self._prover = Prover(examiner)
+        self.proof_bytes = 0
+        """What has been read only to prove that the origin has it."""
         self.link_bytes_per_s = link_bytes_per_s or math.inf
         self._cores = cores
         self._booked_ns, self._book_at = 0, 0.0
@@ -100,16 +107,13 @@ class OriginReader:
     def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(read, self._loop)
 
-    async def has_lost(self, manifest: Manifest) -> bool:
-        """Whether a file of that version is missing at the origin or has changed. From any event loop."""
+    async def lost_among(self, files: Sequence[FileEntry], read: bool) -> tuple[str, ...]:
+        """The SHA-256s that are missing or wrong at the origin. Call it from any event loop."""
+        examination = self._prover.damage_in(files) if read else self._prover.look(files)
+        return tuple(each.sha256 for each in await asyncio.wrap_future(self.submit(examination)))
 
-        async def examine() -> bool:
-            if not await self._examiner.damage_in(manifest.files, closely=True):
-                return False
-            # A disk that came from another cluster may hold other files under a name of this one.
-            return not await self.origin.is_claimed_by_other(manifest)
-
-        return await asyncio.wrap_future(self.submit(examine()))
+    async def is_foreign(self, manifest: Manifest) -> bool:
+        return await asyncio.wrap_future(self.submit(self.origin.is_claimed_by_other(manifest)))
 
     def join(self, source: threading.Event) -> None:
         self._sources.add(source)
@@ -162,6 +166,9 @@ class OriginReader:
         with self._lock:
             self._reads -= booked > 0
             self._bytes -= booked
+
+    def _count_proof(self, count: int) -> None:
+        self.proof_bytes += count
 
     def _book_processor_time(self, cores: CoreBudget, now: float) -> None:
         """Books the processor time of this thread and the client's, except that from before a long pause."""

@@ -21,7 +21,7 @@ from weightline.common.rate_limiter import RateLimiter
 from weightline.common.threads import in_thread
 from weightline.policy.agent import actions, events, layout
 from weightline.policy.footprint import stored_list_bytes
-from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.manifests import FileEntry
 from weightline.records.reasons import WeightlineError
 from weightline.transfer.service import Transfers
 
@@ -72,9 +72,6 @@ class Storage:
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:
-        if isinstance(action, actions.ConfirmAtOrigin):
-            self._tasks.create_task(self._confirm(action.manifest))
-            return
         if isinstance(action, actions.BeginFetch):
             self._fillings[action.job] = Filling(
                 self._disk, self._transfers, self._residency, self._import_dirs, action
@@ -193,14 +190,6 @@ class Storage:
             failure = await in_thread("disk", self._disk.failure, job, error, folder)
         log.warning("work on %s failed: %s", folder or "the store", failure.reason.message)
         return failure
-
-    async def _confirm(self, manifest: Manifest) -> None:
-        try:
-            lost = await self._transfers.context.origin_reader.has_lost(manifest)
-        except Exception as error:  # Nothing that the origin answers may stop the agent.
-            self._emit(events.OriginExamined(manifest.version, problem=str(error) or repr(error)))
-        else:
-            self._emit(events.OriginExamined(manifest.version, lost))
 
     def _chunk_list(self, file: FileEntry, paths: list[str]) -> bytes:
         """It is called from the threads that serve peers."""

@@ -11,6 +11,7 @@ from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
+from weightline.policy.scheduler.machines import check_idle
 from weightline.records import views
 from weightline.records.commands import DeclareDead, ForgetMachines, SetDuty
 from weightline.records.machines import Duty, Machine
@@ -79,8 +80,18 @@ async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineV
     """Remove machines that have no live starts, and revoke their credentials."""
     await api.catch_up()
     async with final_under(api, key):
-        await api.core.audit.before_losing(body.machines)
-    return await _change(api, ForgetMachines(body.machines), key)
+        check_idle(api.state, body.machines)
+    relying_on = await api.core.departures.confirm(body.machines)
+    return await _change(api, ForgetMachines(body.machines, relying_on), key)
+
+
+@routes("POST /v1/fleet/confirm-copies", "admin", Lane.WRITE)
+async def confirm_copies(api: Api, body: MachinesBody) -> Page[MachineView]:
+    """Succeed only if the origin, or a machine that stays, has every version that these machines hold."""
+    await api.catch_up()
+    names = [api.machine(name).name for name in dict.fromkeys(body.machines)]
+    await api.core.departures.confirm(names)
+    return Page(await api.pacer.collect(_rendered(api, names)))
 
 
 @routes("GET /v1/cluster", "read", Lane.READ)

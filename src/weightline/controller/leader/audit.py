@@ -34,7 +34,6 @@ SCRUB_BYTES_PER_S = 1024 * 1024
 SCRUB_AFTER_S = 3600.0
 """Files that were uploaded more recently have only just been hashed."""
 SAVE_WAITS_S = 5.0
-FORGET_WAITS_S = 2.0
 VERIFY_BYTES = 20 * 1000**3
 VERIFY_UNCACHED = 200
 VERIFY_AT_ONCE = 8
@@ -218,14 +217,15 @@ class Audit:
         damage = await in_parallel(lambda name: self.examine(name, to_read[name]), to_read, VERIFY_AT_ONCE)
         return dict(zip(to_read, damage, strict=True)), unread
 
-    async def before_losing(self, machines: Collection[str]) -> None:
-        """Examines the versions that only these machines have, as far as a caller can wait."""
-        leaving, holders = set(machines), self._catalog.state.holders
-        with suppress(TimeoutError, WeightlineError):
-            async with asyncio.timeout(FORGET_WAITS_S):
-                for name in self._held_on(leaving):
-                    if leaving.issuperset(holders[name]):
-                        await self.examine(name, closely=True)
+    async def look_into(self, hashes: Collection[str]) -> set[str]:
+        """Reads files that somebody has found wanting, and returns those that could not be read."""
+        unread = set(hashes)
+        for name in await self._having(unread) if unread else ():
+            # One version's record is enough, since it is passed on to the others.
+            own = unread & {file.sha256 for file in self._files(name)}
+            if own and await self._try(name, own) is not None:
+                unread -= own
+        return unread
 
     async def _while_leading(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:
@@ -274,13 +274,7 @@ class Audit:
         reports = list(self._reports.values())
         findings = {(report.machine, sha256) for report in reports for sha256 in report.lost_files}
         self._heeded &= findings
-        unread = {sha256 for _, sha256 in findings - self._heeded}
-        for name in await self._having(unread) if unread else ():
-            # One version's record is enough, since it is passed on to the others.
-            if (own := unread & {file.sha256 for file in self._files(name)}) and (
-                await self._try(name, own) is not None
-            ):
-                unread -= own
+        unread = await self.look_into({sha256 for _, sha256 in findings - self._heeded})
         self._heeded |= {finding for finding in findings if finding[1] not in unread}
         # An agent of 0.5.0 names only the version.
         lost = {name for report in reports if not report.lost_files for name in report.lost_at_origin}

@@ -25,6 +25,7 @@ from weightline.records.commands import (
     ChangeDeployment,
     Command,
     CreateStarts,
+    ForgetMachines,
     Outcome,
     SaveVersion,
     SetDeployment,
@@ -172,7 +173,7 @@ class Term:
         return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
-        encoded = _canonical(submit.command)
+        encoded = _canonical(_as_requested(submit.command))
         digest = blake3(encoded).hexdigest(16)
         keys = _keys_of(submit)
         if earlier := next(filter(None, map(used.get, keys)), None):
@@ -265,6 +266,11 @@ def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcom
         replace(outcome, starts=tuple(final.get(start.name, start) for start in outcome.starts))
         for outcome in outcomes
     ]
+
+
+def _as_requested(command: Command) -> Command:
+    """Without what a controller has added, which may differ when the request is repeated."""
+    return replace(command, relying_on=()) if isinstance(command, ForgetMachines) else command
 
 
 def _keys_of(submit: Submit) -> list[str]:

@@ -23,11 +23,13 @@ from weightline.protocol.messages import (
     Claim,
     ClaimRefused,
     FromAgent,
+    GivingUp,
     Heartbeat,
     Hello,
     Manifests,
     Question,
     Rejection,
+    ToAgent,
     Welcome,
 )
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
@@ -85,6 +87,7 @@ class AgentSessions:
         submit: Callable[[Command], Awaitable[Outcome]],
     ) -> None:
         self.on_answer: Callable[[str, Answer], None] = lambda *_: None
+        self.on_giving_up: Callable[[str, GivingUp, Callable[[ToAgent], None]], Coroutine[None, None, None]]
         self._clock = clock
         self._catalog = catalog
         self._health = health
@@ -214,6 +217,8 @@ class AgentSessions:
             case Claim() if active and message.owner.uid not in session.claiming:
                 session.claiming.add(message.owner.uid)
                 self._spawn(self._claim(session, message))
+            case GivingUp() if active:
+                self._spawn(self.on_giving_up(session.name, message, session.channel.send))
             case Answer():
                 session.open_questions -= 1
                 self.on_answer(session.name, message)
@@ -295,7 +300,9 @@ class AgentSessions:
         addresses, barred, urls = self._directory
         revoked = () if session.takes_revoked else tuple(self._revocations.listed)
         generation = self._catalog.generation
-        session.channel.send(Welcome(generation, session.incarnation, addresses, revoked, barred, urls))
+        session.channel.send(
+            Welcome(generation, session.incarnation, addresses, revoked, barred, urls, finds_holders=True)
+        )
 
     def _send_orders(self, session: _Session) -> None:
         catalog = self._catalog

@@ -14,12 +14,12 @@ from weightline.policy.agent.actions import (
     ActionQueue,
     BeginFetch,
     BeginFlush,
-    ConfirmAtOrigin,
+    ConfirmElsewhere,
     DiskJob,
     EndJob,
 )
 from weightline.policy.agent.disk_usage import Copy, Stage
-from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, OriginExamined
+from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, LookedElsewhere
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.records.guidance import Wants
@@ -138,9 +138,9 @@ class SimulatedMachine:
                     self.store.flushed(Flushed(action.job), self._clock.now)
                 elif isinstance(action, DiskJob):
                     self.store.disk_done(DiskDone(action.job))
-                elif isinstance(action, ConfirmAtOrigin):
-                    self.store.last_copies.examined(OriginExamined(action.manifest.version), self._clock.now)
-                answered |= isinstance(action, BeginFlush | DiskJob | ConfirmAtOrigin)
+                elif isinstance(action, ConfirmElsewhere):
+                    self.store.looked_elsewhere(LookedElsewhere(action.version), self._clock.now)
+                answered |= isinstance(action, BeginFlush | DiskJob | ConfirmElsewhere)
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
             if version not in self.store.usage.copies:
                 self.memory.forget(version)

@@ -146,15 +146,17 @@ class Unmap(Data):
     """Also drop their pages from the page cache."""
 
 
-class ConfirmAtOrigin(Data):
-    """Checks that the origin has these files, unchanged. Answered by OriginExamined."""
+class ConfirmElsewhere(Data):
+    """Asks whether the origin or another holder has a version's files.
 
-    manifest: Manifest
+    Answered by any number of Confirming, and in the end always by LookedElsewhere.
+    """
+
+    version: str
+    manifest: Manifest | None
 
 
-StoreAction = (
-    DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap | ConfirmAtOrigin
-)
+StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap
 
 
 class SteerFetch(Data):
@@ -272,6 +274,7 @@ class Note(Data):
 
 Action = (
     StoreAction
+    | ConfirmElsewhere
     | SteerFetch
     | Inspect
     | CancelInspection

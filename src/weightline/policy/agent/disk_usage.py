@@ -124,6 +124,8 @@ class Copy:
     """It may be pinned while it is flushed."""
     exposed: bool = False
     """A server may have been started on its staged folder, which is therefore treated like a listed one."""
+    resumed: bool = False
+    """It has taken over a leftover that may have good files."""
 
     def __post_init__(self) -> None:
         self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
@@ -135,6 +137,12 @@ class Copy:
     @property
     def committed(self) -> bool:
         return self.stage is Stage.LISTED or self.stage is Stage.WITHDRAWN
+
+    @property
+    def precious(self) -> bool:
+        """Whether its folder may have a whole file that no other copy here has. A first fetch has none."""
+        alone = (file.whole and len(file.holders) == 1 for file in self.files.values())
+        return self.committed or self.exposed or self.resumed or any(alone)
 
     @property
     def staged(self) -> bool:
@@ -163,6 +171,20 @@ class Eviction(NamedTuple):
     leftovers: list[str]
     copies: list[Copy]
 
+    def sparing(self, versions: Collection[str]) -> "Eviction":
+        return Eviction(
+            [name for name in self.leftovers if layout.version_in(name) not in versions],
+            [copy for copy in self.copies if copy.version not in versions],
+        )
+
+
+class Remains(NamedTuple):
+    """What is known of a leftover whose copy this process has abandoned."""
+
+    manifest: Manifest
+    precious: bool
+    damaged: frozenset[HeldFile]
+
 
 class DiskUsage:
     """The account of the store. `used_bytes` is never less than its files take, or will once fetched."""
@@ -173,6 +195,8 @@ class DiskUsage:
         self.copies: dict[str, Copy] = {}
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
+        self.remains: dict[str, Remains] = {}
+        """By name. Any other leftover may hold anything of its version."""
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
         self.mapped: dict[int, HeldFile] = {}
         """By their numbers."""
@@ -186,6 +210,7 @@ class DiskUsage:
     def add(self, copy: Copy, needs: Footprint | None = None) -> None:
         """Books a new copy, which takes over its version's leftover. One that is listed already is whole."""
         needs = needs or footprint(copy.manifest)
+        copy.resumed = self.is_precious(copy_folder(copy.version))
         self.drop_leftover(copy_folder(copy.version))
         files, sharing = {}, set(needs.shared)
         for entry in copy.manifest.files:
@@ -209,6 +234,8 @@ class DiskUsage:
         That is counted in full, since its hard links keep shared files on the disk after the other copies
         have gone.
         """
+        damaged = frozenset(file for file in copy.shared if copy.committed and not file.whole)
+        self.remains[copy_folder(copy.version)] = Remains(copy.manifest, copy.precious, damaged)
         del self.copies[copy.version]
         for file in dict.fromkeys(copy.files.values()):
             del file.holders[copy]
@@ -225,6 +252,48 @@ class DiskUsage:
 
     def drop_leftover(self, name: str) -> None:
         self.used_bytes -= self.leftovers.pop(name, Room()).bytes
+        self.remains.pop(name, None)
+
+    def is_precious(self, name: str) -> bool:
+        """Whether there is a leftover of this name that may have a whole file of some version."""
+        if remains := self.remains.get(name):
+            return remains.precious
+        return name in self.leftovers and ":" in layout.version_in(name)
+
+    def at_stake(self, eviction: Eviction) -> dict[str, Manifest | None]:
+        """The versions of which it may delete good files, with their manifests where those are known."""
+        manifests = {copy.version: copy.manifest for copy in eviction.copies if copy.precious}
+        names = list(filter(self.is_precious, eviction.leftovers))
+        manifests |= {
+            self.remains[n].manifest.version: self.remains[n].manifest for n in names if n in self.remains
+        }
+        known = {version: manifest for version, manifest in manifests.items() if manifest.files}
+        return dict.fromkeys([*map(layout.version_in, names), *manifests]) | known
+
+    def damaged_alike(self, versions: Collection[str]) -> list[Manifest]:
+        """The other leftovers that link to a damaged file of these versions' leftovers."""
+        own = [self.remains[name] for name in map(copy_folder, versions) if name in self.remains]
+        damaged = {file for remains in own for file in remains.damaged}
+        others = (each for each in self.remains.values() if each.manifest.version not in versions)
+        return [each.manifest for each in others if each.manifest.files and each.damaged & damaged]
+
+    def resuming(self, newcomers: dict[str, Footprint]) -> dict[str, Footprint]:
+        """Amends and orders them so that no leftover's file is dropped for a link to one that is yet to come.
+
+        Leftovers that are damaged alike are links to the same files, and so go on sharing them.
+        """
+        amended: dict[str, Footprint] = {}
+        for version in sorted(newcomers, key=lambda version: not self.is_precious(copy_folder(version))):
+            own, shared = newcomers[version]
+            if self.is_precious(copy_folder(version)):
+                kin = {manifest.version for manifest in self.damaged_alike([version])}
+                coming = {d for other, needs in amended.items() if other not in kin for d in needs.shared}
+                held = {digest: file.whole for digest in shared if (file := self.shareable_file(digest))}
+                private = {digest for digest in shared if not held.get(digest, digest not in coming)}
+                own = own.plus(total_of(shared[digest] for digest in private))
+                shared = {digest: room for digest, room in shared.items() if digest not in private}
+            amended[version] = Footprint(own, shared)
+        return amended
 
     def growth(self, newcomers: dict[str, Footprint]) -> int:
         """The bytes that adding these versions would book."""

@@ -186,11 +186,38 @@ class DamageSuspected(Data):
     digest: str
 
 
-class OriginExamined(Data):
+class Confirming(Data):
+    """A ConfirmElsewhere is still under way."""
+
     version: str
-    lost: bool = False
+    read_bytes: int = 0
+    """It grows while the origin is being read."""
+    problem: str | None = None
+    """Why the origin cannot say, while a holder still may."""
+
+
+class LookedElsewhere(Data):
+    """With neither `lost` nor `problem`, the copy may be given up."""
+
+    version: str
+    lost: tuple[str, ...] = ()
+    """The SHA-256s that the origin lacks."""
     problem: str | None = None
     """Why it could not be found out."""
+    holder: str | None = None
+    """The machine that has vouched for its copy. Without one, the origin has all that is needed."""
+    saved: Manifest | None = None
+    """The catalog's, if the question had none."""
+
+
+class VouchAsked(Data):
+    """Another copy will be given up if this one is sound. Answered by AnswerVerify."""
+
+    question: int
+    version: str
+    identity: str
+    """Of the saved files."""
+    asker: str
 
 
 class LaunchPrepared(Data):
@@ -294,7 +321,9 @@ Event = (
     | CachesFound
     | CapChanged
     | DamageSuspected
-    | OriginExamined
+    | Confirming
+    | LookedElsewhere
+    | VouchAsked
     | LaunchPrepared
     | ServerLaunched
     | ServerReady

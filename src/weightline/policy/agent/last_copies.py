@@ -1,52 +1,97 @@
-"""Copies that may be a version's last, which are evicted only once the origin is confirmed to have them."""
+"""Any copy may be a version's last, so none is given up until its bytes are confirmed to be elsewhere."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, ConfirmAtOrigin, Note
+from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Note
 from weightline.policy.agent.disk_usage import Copy
-from weightline.policy.agent.events import OriginExamined
+from weightline.policy.agent.events import Confirming, LookedElsewhere
+from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Phase
 
 CONFIRMED_FOR_S = 10.0
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 RETRY_S = 1.0
 
+Doubtful = Mapping[str, Manifest | None]
+"""The versions whose files an eviction would delete. A leftover may have no manifest."""
+
 
 @dataclass(slots=True)
 class _Check:
-    """The question whether the origin has one version, and its latest answer."""
+    """The question whether one version's bytes are elsewhere, and the latest news of it."""
 
     asked_at: float
-    answer: OriginExamined | None = None
+    news: LookedElsewhere | Confirming | None = None
     answered_at: float = inf
     """Infinite while the question is out."""
+    relied_on: bool = False
+    """Another machine has been promised this copy since the question, so its promise would be circular."""
+
+    @property
+    def lost(self) -> bool:
+        return isinstance(self.news, LookedElsewhere) and bool(self.news.lost)
 
     @property
     def confirmed(self) -> bool:
-        return self.answer is not None and not (self.answer.lost or self.answer.problem)
+        return isinstance(self.news, LookedElsewhere) and not (self.news.lost or self.news.problem)
 
     def problem(self, now: float) -> str | None:
-        if self.answer:
-            return self.answer.problem
+        if self.news:
+            return self.news.problem
         return "it has not finished answering" if now >= self.asked_at + OVERDUE_S else None
+
+    def is_reading(self, now: float) -> bool:
+        """Whether it is overdue only because many bytes are being read."""
+        under_way = isinstance(self.news, Confirming) and not self.news.problem
+        return under_way and now >= self.asked_at + OVERDUE_S
+
+    def is_late(self, now: float) -> bool:
+        return bool(self.problem(now)) or self.is_reading(now)
 
 
 class LastCopies:
-    """Asks the origin about such copies when they are chosen for eviction, and remembers briefly."""
+    """Asks about each copy that is chosen for eviction, and remembers the answer briefly.
+
+    Either the origin is read, or another holder vouches for its own copy. A holder that vouches gives up
+    every promise that it has asked of others, so no circle of machines can rely on each other.
+    """
 
     def __init__(self, actions_due: ActionQueue) -> None:
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
+        self._lost_files: dict[str, float] = {}
+        """By SHA-256: when the origin was found to lack it."""
 
-    def examined(self, answer: OriginExamined, now: float) -> None:
-        check = self._checks[answer.version]
-        check.answer, check.answered_at = answer, now
-        if answer.lost:
-            text = f"keeping the copy of {answer.version}, since the origin has lost or damaged its files"
+    def hear(self, news: LookedElsewhere | Confirming, now: float) -> None:
+        check = self._checks[news.version]
+        check.news = news
+        if isinstance(news, Confirming):
+            return
+        check.answered_at = now
+        if news.holder and check.relied_on:
+            del self._checks[news.version]
+        elif news.lost:
+            self.found_lost(news.lost, now)
+            text = f"keeping the copy of {news.version}, since the origin has lost or damaged its files"
             self._actions_due.add(Note(text, alarming=True))
+
+    def found_lost(self, hashes: Iterable[str], now: float) -> None:
+        self._lost_files |= dict.fromkeys(hashes, now)
+
+    def is_leaving(self, version: str) -> bool:
+        check = self._checks.get(version)
+        return check is not None and (check.confirmed or check.answered_at == inf) and not check.relied_on
+
+    def promise(self, version: str) -> None:
+        """Another machine is about to rely on this one's copy."""
+        if check := self._checks.get(version):
+            check.relied_on = True
+            if isinstance(check.news, LookedElsewhere) and check.news.holder:
+                del self._checks[version]
 
     def expire(self, now: float) -> None:
         self._checks = {
@@ -54,50 +99,70 @@ class LastCopies:
             for version, check in self._checks.items()
             if now < check.answered_at + (CONFIRMED_FOR_S if check.confirmed else REMEMBER_TROUBLE_S)
         }
+        self._lost_files = {
+            file: at for file, at in self._lost_files.items() if now < at + REMEMBER_TROUBLE_S
+        }
 
     def lost(self) -> tuple[str, ...]:
-        return tuple(version for version, check in self._checks.items() if check.answer and check.answer.lost)
+        return tuple(version for version, check in self._checks.items() if check.lost)
+
+    def lost_files(self) -> tuple[str, ...]:
+        return tuple(self._lost_files)
+
+    def late(self, now: float) -> list[str]:
+        return [version for version, check in self._checks.items() if check.is_late(now)]
+
+    def asked_at(self, versions: Iterable[str]) -> float:
+        """When the latest question about any of them was put."""
+        return max((self._checks[v].asked_at for v in versions if v in self._checks), default=-inf)
 
     def order(self, victims: Iterable[Copy], last: Collection[str], now: float) -> Iterable[Copy]:
-        """Reorders victims for eviction, and leaves out last copies whose files the origin has lost.
+        """Reorders victims for eviction, and leaves out those whose files the origin has lost.
 
-        While the origin is silent, copies that need no answer from it go first.
+        While an answer is late, copies that may get a quicker one go first. `last` probably get none.
         """
         if not self._checks:
             return victims
 
-        def rank(copy: Copy) -> float:
+        def rank(copy: Copy) -> tuple[int, float]:
             check = self._checks.get(copy.version)
-            if copy.version not in last or (check and check.confirmed):
-                return -inf
-            # One version's bucket may refuse us for good, so the others get their turn.
-            return check.asked_at if check and check.problem(now) else -1.0
+            if not copy.precious or (check and check.confirmed):
+                return 0, 0.0
+            if check and check.is_late(now):
+                # One version's bucket may refuse us for good, so the others get their turn.
+                return 4 if check.problem(now) else 2, check.asked_at
+            return 3 if copy.version in last else 1, 0.0
 
-        lost = set(self.lost()).intersection(last)
-        victims = (copy for copy in victims if copy.version not in lost)
-        return sorted(victims, key=rank) if self._problem(now) else victims
+        lost = set(self.lost())
+        victims = (copy for copy in victims if not (copy.version in lost and copy.precious))
+        return sorted(victims, key=rank) if self.late(now) else victims
 
-    def allow(self, victims: Iterable[Copy], last: Collection[str], now: float) -> bool:
-        """Whether all of them may go now. If not, the origin is asked."""
-        allowed = True
-        for copy in victims:
-            check = self._checks.get(copy.version)
-            if copy.version in last and not (check and check.confirmed):
-                allowed = False
+    def unconfirmed(self, doubtful: Doubtful, now: float) -> list[str]:
+        """Those that may not go yet. It asks about each of them."""
+        waiting = []
+        for version, manifest in doubtful.items():
+            check = self._checks.get(version)
+            if not (check and check.confirmed):
+                waiting.append(version)
                 if check is None or now >= check.answered_at + RETRY_S:
-                    self._checks[copy.version] = _Check(now, check.answer if check else None)
-                    self._actions_due.add(ConfirmAtOrigin(copy.manifest))
-        return allowed
+                    self._checks[version] = _Check(now, check.news if check else None)
+                    self._actions_due.add(ConfirmElsewhere(version, manifest))
+        return waiting
 
-    def reason_to_wait(self, now: float) -> Reason | None:
-        """Why a fetch waits for room that `allow` has not granted. It is None until an answer is overdue."""
-        if (problem := self._problem(now)) is None:
-            return None
-        message = (
-            "making room would evict what may be the last copy of another version, "
-            f"and the origin has not confirmed that it still has that version: {problem}"
-        )
-        return Reason(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
-
-    def _problem(self, now: float) -> str | None:
-        return next(filter(None, (check.problem(now) for check in self._checks.values())), None)
+    def wait_for(self, unconfirmed: Iterable[str], wanted: Manifest, now: float) -> CopyWork | None:
+        """What to report of a fetch that needs their room. It is None until an answer is late."""
+        checks = {version: self._checks[version] for version in unconfirmed} | self._checks
+        preamble = "making room would evict what may be the last copy of"
+        for version, check in checks.items():
+            if isinstance(check.news, Confirming) and check.is_reading(now):
+                message = f"{preamble} {version}, which is first being read at the origin or another machine"
+                reason, read = Reason(Code.STALLED, message, "last_copy"), check.news.read_bytes
+                return CopyWork(
+                    wanted.version, Phase.WAITING, 0, wanted.bytes, reason=reason, proof_bytes=read
+                )
+        for version, check in checks.items():
+            if problem := check.problem(now):
+                message = f"{preamble} {version}, and the origin has not confirmed that it has it: {problem}"
+                reason = Reason(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
+                return CopyWork(wanted.version, Phase.WAITING, 0, wanted.bytes, reason=reason)
+        return None

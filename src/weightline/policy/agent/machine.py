@@ -15,6 +15,7 @@ from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import Condition, Needs, Store
 from weightline.policy.agent.verifier import Verifier
+from weightline.policy.agent.vouching import Vouching
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
@@ -52,6 +53,7 @@ class AgentState:
         self.store = Store(store_bytes, self._actions_due)
         self.memory = Memory(self.store, self._actions_due, settings.memory_bytes)
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
+        self._vouching = Vouching(settings.machine, self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
         self.generation = 0
         self.incarnation = 0
@@ -67,6 +69,7 @@ class AgentState:
         self._sequence = 0
         self._versions: tuple[str, ...] = ()
         self._unsynced: tuple[str, ...] = ()
+        self._remains: tuple[str, ...] = ()
         self._sent_versions: tuple[tuple[str, ...], ...] | None = None
         self._sent_report: Report | None = None
 
@@ -84,6 +87,7 @@ class AgentState:
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
+            self._remains = self.store.remains()
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
         elif self.store.condition is Condition.BROKEN:
@@ -111,6 +115,8 @@ class AgentState:
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
             lost_at_origin=self.store.last_copies.lost(),
+            lost_files=self.store.last_copies.lost_files(),
+            remains=self._remains,
         )
         if report != self._sent_report:
             self._sent_report = report
@@ -158,7 +164,13 @@ class AgentState:
                 if (event.epoch, event.sequence) >= (self._guidance.epoch, self._guidance.sequence):
                     self._guidance, self._guided_from = event, now
             case events.VerifyAsked():
+                # A controller of 0.5.0 passes a request to vouch on as a plain one.
+                self.store.last_copies.promise(event.version or "")
                 self.verifier.verify(event)
+            case events.VouchAsked():
+                self._vouching.asked(event, now)
+            case events.Inspected() | events.InspectionFailed() if self._vouching.owns(event.job):
+                self._vouching.looked(event)
             case events.DiskScanned():
                 self.store.surveyed(event, self.holdings.pinned() | self.holdings.recorded(), now)
             case events.DiskDone():
@@ -194,8 +206,8 @@ class AgentState:
                 self.store.usage.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest)
-            case events.OriginExamined():
-                self.store.last_copies.examined(event, now)
+            case events.LookedElsewhere() | events.Confirming():
+                self.store.looked_elsewhere(event, now)
             case events.LaunchPrepared():
                 self.holdings.prepared(event)
             case events.ServerLaunched():
@@ -211,8 +223,6 @@ class AgentState:
 
     def _advance(self, now: float) -> None:
         wants = self._guidance.wants
-        if self._guidance is _NO_GUIDANCE:
-            wants = Wants(last=tuple(copy.version for copy in self.store.listed_copies()))
         blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
         self._reject_hopeless()
         self.store.damage.advance(self.store.usage.copies, now)

@@ -9,7 +9,16 @@ from typing import NamedTuple
 from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
 from weightline.policy.agent.damage import KnownDamage
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
-from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Fetched, Flushed, Tick
+from weightline.policy.agent.events import (
+    Confirming,
+    DiskDone,
+    DiskScanned,
+    Failed,
+    Fetched,
+    Flushed,
+    LookedElsewhere,
+    Tick,
+)
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.pins import Pin
@@ -23,6 +32,7 @@ from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.units import format_bytes
+from weightline.records.versions import named_in
 
 RETRY_FETCH_S = 30.0
 RETRY_SURVEY_S = 5.0
@@ -199,6 +209,22 @@ class Store:
         elif (unlucky := self._stages.answered(event.job)) and not unlucky.committed:
             self._copy_failed(unlucky, event, now)
 
+    def looked_elsewhere(self, news: LookedElsewhere | Confirming, now: float) -> None:
+        self.last_copies.hear(news, now)
+        if isinstance(news, LookedElsewhere) and news.lost and news.saved:
+            name = copy_folder(news.version)
+            if name in self.usage.leftovers and name not in self.usage.remains:
+                # Its record was lost. If its files are right, it is listed again and can be rescued.
+                self._repairs[news.version] = news.saved
+
+    def remains(self) -> tuple[str, ...]:
+        """The versions that may have good files here, but no listed copy."""
+        unlisted = (c for c in self.usage.copies.values() if c.stage is Stage.WITHDRAWN or c.resumed)
+        leftovers = self.usage.at_stake(Eviction(list(self.usage.leftovers), []))
+        return tuple(
+            sorted({*(copy.version for copy in unlisted if copy.stage is not Stage.LISTED), *leftovers})
+        )
+
     def offer(self, files: Collection[HeldFile]) -> None:
         self._stages.offer(file.entry.digest for file in files)
 
@@ -299,6 +325,9 @@ class Store:
                 attempt.needs = Footprint(attempt.needs.total, {})
             self._count_disk_failure(copy.manifest, event.reason, now)
         else:
+            if event.reason.code is Code.ORIGIN_CHANGED:
+                named = named_in(event.reason, copy.manifest.files) or copy.manifest.files
+                self.last_copies.found_lost((file.sha256 for file in named), now)
             self._fail(copy.manifest, event.reason, now + RETRY_FETCH_S)
 
     def _count_disk_failure(self, manifest: Manifest, reason: Reason, now: float) -> None:
@@ -335,6 +364,10 @@ class Store:
         self._attempts = {version: a for version, a in self._attempts.items() if version in wanted}
         self._stuck = {name: until for name, until in self._stuck.items() if now < until}
         self._setbacks = {v: s for v, s in self._setbacks.items() if now < s.retry_at and v in background}
+        # All at once, since those that share a damaged file can be repaired in its place only together.
+        for version, manifest in wanted.items():
+            if version not in needs.pinned:
+                self._clear_way(manifest, needs, now)
         pins = needs.pins or [Pin(version, None, (version,)) for version in needs.awaited]
         for pin in (*pins, *(Pin(version, None, (version,)) for version in background)):
             manifests = [wanted[version] for version in pin.versions]
@@ -362,24 +395,30 @@ class Store:
 
     def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
         urgent = pin.versions[0] in needs.awaited
-        newcomers = {attempt.manifest.version: attempt.needs for attempt in attempts}
+        kin = self.usage.damaged_alike([attempt.manifest.version for attempt in attempts])
+        group = {attempt.manifest.version: attempt for attempt in (*attempts, *map(self._attempt, kin))}
+        newcomers = self.usage.resuming({version: attempt.needs for version, attempt in group.items()})
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
-        victims = (copy for copy in self._victims(needs, urgent, now) if copy.committed or not lack)
-        if eviction := self.usage.plan_eviction(newcomers, victims, self._kept_leftovers(needs), lack):
-            if not self.last_copies.allow(eviction.copies, needs.wants.last, now):
-                if reason := self.last_copies.reason_to_wait(now):
-                    for version, size in ((a.manifest.version, a.manifest.bytes) for a in attempts):
-                        self._held_up[version] = CopyWork(version, Phase.WAITING, 0, size, reason=reason)
-            elif needs.guided or not eviction.copies:
+        if eviction := self._plan_eviction(newcomers, needs, urgent, lack, now):
+            doubtful = self.usage.at_stake(eviction)
+            if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
+                for attempt in attempts:
+                    if work := self.last_copies.wait_for(unconfirmed, attempt.manifest, now):
+                        self._held_up[work.version] = work
+            elif needs.guided or not (eviction.copies or doubtful):
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
                 self._release(eviction, needs)
-                self._stages.reserve(
-                    {Copy(a.manifest, now, advanced_at=now): a.needs for a in attempts}, eviction
-                )
+                self._repairs |= {manifest.version: manifest for manifest in kin}
+                copies = {
+                    Copy(group[v].manifest, now, advanced_at=now): room for v, room in newcomers.items()
+                }
+                self._stages.reserve(copies, eviction)
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
+        if lost := self.last_copies.lost():
+            rest += f", or is the last of {lost[0]}, which the origin has lost"
         if lack:
             short = f"{lack.inodes} inodes" if lack.inodes > 0 else format_bytes(lack.bytes)
             problem = f"the file system is at least {short} short, though the agent is within its cap"
@@ -393,31 +432,54 @@ class Store:
             retry_at = now + RETRY_FETCH_S if lack else now
             self._fail(attempts[0].manifest, Reason(Code.NO_DISK_SPACE, message), retry_at)
 
+    def _plan_eviction(
+        self, newcomers: dict[str, Footprint], needs: Needs, urgent: bool, lack: Room | None, now: float
+    ) -> Eviction | None:
+        """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
+
+        def plan(kept: set[str]) -> Eviction | None:
+            victims = self._victims(needs, urgent, now) if needs.guided or newcomers else ()
+            candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
+            return self.usage.plan_eviction(newcomers, candidates, kept, lack)
+
+        kept, late = self._kept_leftovers(needs), {*map(copy_folder, self.last_copies.late(now))}
+        if late.isdisjoint(self.usage.leftovers):
+            return plan(kept)
+        other = plan(kept | late)
+        is_quick = other and late.isdisjoint(copy_folder(copy.version) for copy in other.copies)
+        return other if is_quick else self._in_turn(other, plan(kept))
+
+    def _in_turn(self, *evictions: Eviction | None) -> Eviction | None:
+        """The one whose questions were asked longest ago, since any of them may be refused for good."""
+        possible = filter(None, evictions)
+        return min(possible, key=lambda e: self.last_copies.asked_at(self.usage.at_stake(e)), default=None)
+
     def _shrink(self, needs: Needs, now: float) -> None:
         """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
         lack, self._launch_lack = self._launch_lack, None
         if not lack and self.usage.used_bytes <= self.usage.capacity_bytes:
             return
-        victims = list(self._victims(needs, True, now)) if needs.guided else []
-        eviction = self.usage.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
+        eviction = self._plan_eviction({}, needs, True, lack, now)
         if eviction is None and lack:
             self._cramped_until = now + RETRY_FETCH_S
         elif eviction or needs.guided:
             leftovers = sorted(self.usage.leftovers.keys() - self._kept_leftovers(needs))
-            eviction = eviction or Eviction(leftovers, victims)
-            if self.last_copies.allow(eviction.copies, needs.wants.last, now):
-                self._release(eviction, needs)
-                self._stages.evict(eviction)
+            chosen = eviction or Eviction(leftovers, list(self._victims(needs, True, now)))
+            doubtful = self.usage.at_stake(chosen)
+            unconfirmed = self.last_copies.unconfirmed(doubtful, now)
+            if not (eviction and unconfirmed) and (needs.guided or not doubtful):
+                self._release(chosen := chosen.sparing(unconfirmed), needs)
+                self._stages.evict(chosen)
                 self._launch_job = max(self._stages.removals) if lack else self._launch_job
-            elif lack and self.last_copies.reason_to_wait(now):
+            elif lack and (self.last_copies.late(now) or not needs.guided):
                 self._cramped_until = now + RETRY_FETCH_S
+            else:
+                self._launch_lack = lack
 
     def _kept_leftovers(self, needs: Needs) -> set[str]:
-        """The leftovers that must not be evicted: those that are stuck, and those of protected versions.
-
-        The latter may hold the last good bytes of a file that the origin has lost.
-        """
-        return {*self._stuck, *map(copy_folder, needs.wants.protect)}
+        """The leftovers that must stay: stuck, protected, or the last of what the origin has lost."""
+        lost = filter(self.usage.is_precious, map(copy_folder, self.last_copies.lost()))
+        return {*self._stuck, *map(copy_folder, needs.wants.protect), *lost}
 
     def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterable[Copy]:
         wants, copies = needs.wants, self.usage.copies

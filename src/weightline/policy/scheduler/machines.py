@@ -1,12 +1,16 @@
 """Commands on machines: which key may use a name, and what operators want of them."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import EnrolMachine, ForgetMachines, SetDuty
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
 
 
 def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
@@ -36,11 +40,8 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
     state = cache.state
     # A machine can be enrolled without ever having registered.
     cache.machines(tuple(name for name in command.machines if name not in state.enrolments))
-    if busy := [name for name in command.machines if state.starts_on[name]]:
-        raise WeightlineError(
-            Code.CONFLICT, f"{', '.join(busy[:10])} still has live starts; drain it or declare it dead first"
-        )
-    _check_no_last_copy(cache, command.machines)
+    check_idle(state, command.machines)
+    _check_no_last_copy(state, command)
     for name in command.machines:
         remove(cache, name)
         if (enrolment := state.enrolments.get(name)) and enrolment.credential:
@@ -56,26 +57,45 @@ def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
     return replace(enrolment, credential=None, revoked=tuple(kept), revoked_at=times, duty=Duty.ACTIVE)
 
 
-def _check_no_last_copy(cache: SchedulerCache, names: tuple[str, ...]) -> None:
-    state, leaving = cache.state, set(names)
+def check_idle(state: CatalogState, names: Iterable[str]) -> None:
+    if busy := [name for name in names if state.starts_on.get(name)]:
+        raise WeightlineError(
+            Code.CONFLICT, f"{', '.join(busy[:10])} still has live starts; drain it or declare it dead first"
+        )
 
-    def alive(name: str) -> bool:
-        return name in state.machines and not state.machines[name].dead
 
-    for name in filter(alive, names):
-        for held in state.inventories[name].versions if name in state.inventories else ():
+def stays(state: CatalogState, name: str) -> bool:
+    machine = state.machines.get(name)
+    return machine is not None and not machine.dead and machine.duty is not Duty.DRAINING
+
+
+def last_copy_refusal(machine: str, version: Version) -> WeightlineError:
+    remedy = f"`weightline purge {version.name}`" if version.retired else "wait until another machine has one"
+    return WeightlineError(
+        Code.CONFLICT,
+        f"{machine} has the last copy of {version.name}, which the origin has lost; "
+        + f"{remedy}, " * (not version.purged)
+        + f"repair the origin, or give the copy up with `weightline declare-dead {machine}`",
+        "last_copy",
+    )
+
+
+def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
+    """The caller has had the bytes confirmed elsewhere. This finds what has changed since then."""
+    leaving = set(command.machines)
+    if gone := [name for name in command.relying_on if not stays(state, name)]:
+        message = f"{gone[0]} was to keep copies that these machines have, but is leaving too; try again"
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy_unchecked")
+    for name in command.machines:
+        alive = name in state.machines and not state.machines[name].dead
+        for held in state.inventories[name].versions if alive and name in state.inventories else ():
             version = state.versions.get(held)
-            irreplaceable = version and version.origin_broken and not version.purged
-            if irreplaceable and not any(
-                alive(other) and other not in leaving for other in state.holders[held]
+            if (
+                version
+                and version.origin_broken
+                and not any(stays(state, other) for other in state.holders[held].keys() - leaving)
             ):
-                raise WeightlineError(
-                    Code.CONFLICT,
-                    f"{name} has the last copy of {held}, which the origin has lost; wait until another "
-                    "machine has one, repair the origin, or give the copy up with "
-                    f"`weightline declare-dead {name}`",
-                    "last_copy",
-                )
+                raise last_copy_refusal(name, version)
 
 
 def remove(cache: SchedulerCache, name: str) -> None:

@@ -5,9 +5,8 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
-from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedManifest, Version
+from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedManifest, Version, named_in
 
 MAX_FILES_ARCHIVED_AT_ONCE = 50_000
 
@@ -30,33 +29,18 @@ def suspect_among(cache: SchedulerCache, names: tuple[str, ...], reason: Reason)
 
     If none has it, the first is marked.
     """
-    having = [
-        name
-        for name in names
-        if any(_is_named(file.path, reason) for file in cache.version(name).manifest.files)
-    ]
+    having = [name for name in names if named_in(reason, cache.version(name).manifest.files)]
     for name in having or names[:1]:
         suspect(cache, name, reason)
 
 
-def _is_named(path: str, reason: Reason) -> bool:
-    return f"{path} " in reason.message or shown(path) in reason.message
-
-
 def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
-    """Notes that an agent could not get a file from the origin.
-
-    The reason's message names the file, in every release.
-    """
+    """Notes that an agent could not get a file from the origin."""
     version = cache.version(name)
     # With no file on record, all of them are under suspicion already.
-    if version.origin_broken and (
-        not version.damage or any(_is_named(each.path, reason) for each in version.damage)
-    ):
+    if version.origin_broken and (not version.damage or named_in(reason, version.damage)):
         return
-    named = sorted(
-        (file for file in version.manifest.files if _is_named(file.path, reason)), key=lambda f: -len(f.path)
-    )
+    named = sorted(named_in(reason, version.manifest.files), key=lambda file: -len(file.path))
     damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
     if named or not version.origin_broken:
         cache.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))

@@ -99,7 +99,7 @@ class Waiting:
         cache = self._cache
         report = cache.reports.get(start.machine or "")
         works = work_for(report, start)
-        mark = [(work.phase, work.done_bytes) for work in works if work.done_bytes]
+        mark = [(work.phase, done) for work in works if (done := work.done_bytes or work.proof_bytes)]
         if mark and mark != wait.mark:
             wait.mark, wait.advanced_s = mark, cache.working_s
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)

@@ -11,6 +11,7 @@ from weightline.policy.planner.index.masks import Mask, assign, members, sample,
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
+from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import Start, State
 from weightline.records.versions import Version
@@ -91,8 +92,8 @@ class CopyIndex:
     def review_last_holder(self, version: VersionState, changed: MachineEntry) -> None:
         """Call it when `changed` has gained or lost the version, or holds it and has a new record.
 
-        The last holder asks the origin before it evicts its copy. If each machine asked only when it saw no
-        other holder, two could evict the last two copies at once. The choice depends on names alone
+        An agent of 0.5.0 asks the origin before an eviction only if it is the last holder. Later ones always
+        ask, and only evict such a copy last while answers are slow. The choice depends on names alone
         (rendezvous hashing), so a new leader makes the same one.
         """
         fleet, before = self.fleet, version.last_holder
@@ -263,6 +264,9 @@ class CopyIndex:
             elif work.phase is Phase.VERIFYING and work.done_bytes != fetch.done_bytes:
                 # All its bytes have arrived, and are being written back.
                 fetch.done_bytes, fetch.advanced_at, fetch.ready_at = work.done_bytes, now, now
+            elif work.reason and (work.reason.code, work.reason.cause) == (Code.STALLED, "last_copy"):
+                # What it replaces is being read elsewhere.
+                fetch.advanced_at = now
             elif work.reason and not fetch.waiting:
                 # The agent has declined it, which counts as having stalled.
                 fetch.advanced_at, self.dirty_versions[version] = -math.inf, None

@@ -1,0 +1,134 @@
+"""Finding out whether a copy's bytes are elsewhere: with a holder that vouches for them, or at the origin."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from weightline.policy.agent.actions import ConfirmElsewhere
+from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
+from weightline.protocol.messages import GivingUp, Needed, Vouched
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.transfer.origin_reader import OriginReader
+
+CONTROLLER_S = 2.0
+HEAD_START_S = 0.5
+"""The origin is asked nothing if a holder answers this soon."""
+HOLDER_S = 2.0
+HOLDER_BYTES_PER_S = 1e9
+"""The origin is read once a holder has had `HOLDER_S`, and the time to read its copy at this rate."""
+REPORT_EVERY_S = 1.0
+
+
+@dataclass
+class _Asked:
+    """The two answers that a controller gives."""
+
+    needed: asyncio.Future[Needed] = field(default_factory=asyncio.Future)
+    holder: asyncio.Future[str | None] = field(default_factory=asyncio.Future)
+
+    def settle(self, holder: str | None) -> None:
+        if not self.holder.done():
+            self.holder.set_result(holder)
+
+
+class Confirmations:
+    """Answers each ConfirmElsewhere. Without a controller that helps, only the origin can confirm."""
+
+    def __init__(
+        self, origin: OriginReader, send: Callable[[GivingUp], None], emit: Callable[[Event], None]
+    ) -> None:
+        self._origin = origin
+        self._send = send
+        self._emit = emit
+        self._helped = False
+        self._ids = itertools.count()
+        self._asked: dict[int, _Asked] = {}
+
+    def welcomed(self, helped: bool) -> None:
+        """What an earlier controller was asked will not be answered."""
+        self._helped = helped
+        for asked in self._asked.values():
+            asked.settle(None)
+
+    def hear(self, answer: Needed | Vouched) -> None:
+        if asked := self._asked.get(answer.id):
+            if isinstance(answer, Vouched):
+                asked.settle(answer.holder)
+            elif not asked.needed.done():
+                asked.needed.set_result(answer)
+
+    async def confirm(self, order: ConfirmElsewhere) -> None:
+        number = next(self._ids)
+        asked = self._asked[number] = _Asked()
+        try:
+            if self._helped:
+                hashes = tuple(file.sha256 for file in order.manifest.files) if order.manifest else None
+                self._send(GivingUp(number, order.version, hashes))
+                await _first_of(asked.needed, asked.holder, within_s=CONTROLLER_S)
+            answer = await self._look_elsewhere(order, asked)
+        finally:
+            del self._asked[number]
+        self._emit(answer)
+
+    async def _look_elsewhere(self, order: ConfirmElsewhere, asked: _Asked) -> LookedElsewhere:
+        version = order.version
+        if asked.needed.done():
+            files, saved, unchecked = asked.needed.result().files, asked.needed.result().saved, None
+        elif order.manifest:
+            files, saved, unchecked = order.manifest.files, None, order.manifest
+            asked.settle(None)
+        else:
+            return LookedElsewhere(version, problem="no controller has said which files it has")
+        if not files:
+            return LookedElsewhere(version)
+        origin = asyncio.create_task(self._ask_origin(version, files, saved, unchecked, asked.holder))
+        try:
+            await _first_of(origin, asked.holder)
+            if asked.holder.done() and (holder := asked.holder.result()):
+                return LookedElsewhere(version, holder=holder)
+            return await origin
+        finally:
+            origin.cancel()
+
+    async def _ask_origin(
+        self,
+        version: str,
+        files: Sequence[FileEntry],
+        saved: Manifest | None,
+        unchecked: Manifest | None,
+        holder: asyncio.Future[str | None],
+    ) -> LookedElsewhere:
+        """`unchecked` is the copy's own manifest, if no controller has compared it with the catalog."""
+        await asyncio.wait([holder], timeout=HEAD_START_S)
+        while True:
+            try:
+                lost = await self._origin.lost_among(files, read=False)
+                self._emit(Confirming(version))
+                patience_s = HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S
+                await asyncio.wait([holder], timeout=patience_s)
+                lost = lost or await self._read(version, files)
+                # A disk that came from another cluster may hold other files under a name of this one.
+                if lost and unchecked and await self._origin.is_foreign(unchecked):
+                    lost = ()
+                return LookedElsewhere(version, lost, saved=saved)
+            except Exception as error:  # Nothing that the origin answers may stop the agent.
+                problem = str(error) or repr(error)
+            if holder.done():
+                return LookedElsewhere(version, problem=problem)
+            self._emit(Confirming(version, problem=problem))
+            await asyncio.wait([holder], timeout=REPORT_EVERY_S)
+
+    async def _read(self, version: str, files: Sequence[FileEntry]) -> tuple[str, ...]:
+        reading = asyncio.create_task(self._origin.lost_among(files, read=True))
+        try:
+            while not (await asyncio.wait([reading], timeout=REPORT_EVERY_S))[0]:
+                self._emit(Confirming(version, self._origin.proof_bytes))
+            return reading.result()
+        finally:
+            reading.cancel()
+
+
+async def _first_of(*futures: asyncio.Future[Any], within_s: float | None = None) -> None:
+    await asyncio.wait(futures, timeout=within_s, return_when=asyncio.FIRST_COMPLETED)

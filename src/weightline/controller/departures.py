@@ -1,0 +1,144 @@
+"""The check that `drain --wait` and `forget` share: would any bytes go with these machines?"""
+
+import asyncio
+import math
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+
+from weightline.catalog.catalog import Catalog
+from weightline.controller.leader.audit import Audit
+from weightline.controller.sessions.holders import Holders
+from weightline.origin.examiner import Examiner
+from weightline.origin.proof import Prover
+from weightline.origin.tasks import in_parallel
+from weightline.policy.scheduler.machines import last_copy_refusal
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Report
+from weightline.records.versions import Version
+
+WAIT_S = 3.0
+COUNTS_FOR_S = 10.0
+VERSIONS_AT_ONCE = 16
+
+_Verdict = str | WeightlineError | None
+"""The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
+
+
+@dataclass
+class _Departure:
+    """The check of some machines. It goes on between calls, since reading can take hours."""
+
+    prover: Prover
+    round: asyncio.Task[list[_Verdict]] | None = None
+    idle_since: float = math.inf
+    unsettled: dict[str, str] = field(default_factory=dict)
+    """The versions that are being checked, each with a machine that has it."""
+
+
+class Departures:
+    """Confirms that the origin, or a holder that stays, has all that some machines hold."""
+
+    def __init__(
+        self,
+        catalog: Catalog,
+        holders: Holders,
+        audit: Audit,
+        examiner: Examiner,
+        reports: Mapping[str, Report],
+        monotonic: Callable[[], float],
+    ) -> None:
+        self._catalog = catalog
+        self._holders = holders
+        self._audit = audit
+        self._examiner = examiner
+        self._reports = reports
+        self._monotonic = monotonic
+        self._departures: dict[frozenset[str], _Departure] = {}
+
+    async def confirm(self, machines: Collection[str]) -> tuple[str, ...]:
+        """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe."""
+        leaving, stale = frozenset(machines), self._monotonic() - COUNTS_FOR_S
+        self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
+        # What has been read counts for as long as somebody keeps asking.
+        departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, reads_age=False)))
+        if departure.round is None:
+            departure.round, departure.idle_since = (
+                asyncio.create_task(self._check(leaving, departure)),
+                math.inf,
+            )
+        await asyncio.wait([running := departure.round], timeout=WAIT_S)
+        if not running.done():
+            version, machine = next(iter(departure.unsettled.items()), ("a version", min(leaving)))
+            message = f"{machine} may have the last copy of {version}, which is still being checked"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy_unchecked")
+        if departure.round is running:
+            departure.round = None
+        risks = [verdict for verdict in running.result() if isinstance(verdict, WeightlineError)]
+        if risks:
+            raise min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
+        return tuple(sorted({verdict for verdict in running.result() if isinstance(verdict, str)}))
+
+    async def _check(self, leaving: frozenset[str], departure: _Departure) -> list[_Verdict]:
+        async def check(name: str) -> _Verdict:
+            try:
+                return await self._check_version(name, departure.unsettled[name], leaving, departure.prover)
+            finally:
+                del departure.unsettled[name]
+
+        try:
+            # After long reads the first answers are old. Getting them again is quick.
+            for _ in range(2):
+                began_at, held = self._monotonic(), self._held_on(leaving)
+                departure.unsettled = dict(held)
+                verdicts = await in_parallel(check, held, VERSIONS_AT_ONCE)
+                if (
+                    self._monotonic() < began_at + COUNTS_FOR_S
+                    and self._held_on(leaving).keys() <= held.keys()
+                ):
+                    break
+            return verdicts
+        finally:
+            departure.idle_since = self._monotonic()
+
+    async def _check_version(
+        self, name: str, machine: str, leaving: frozenset[str], prover: Prover
+    ) -> _Verdict:
+        version: Version | None = self._catalog.state.versions.get(name)
+        if self._catalog.recovering and (version is None or version.purged):
+            message = (
+                f"{machine} has {name}, and the restored catalog is still reading which versions are saved"
+            )
+            return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
+        if version is None:
+            return None
+        files = version.manifest.files
+        if version.purged:
+            files = await self._holders.needed_among({file.sha256 for file in files})
+        if not files:
+            return None
+        if holder := await self._holders.find(version, leaving):
+            return holder
+        if version.origin_broken:
+            return last_copy_refusal(machine, version)
+        try:
+            damage = await prover.look(files) or await prover.damage_in(files)
+        except WeightlineError as error:
+            message = (
+                f"{machine} may have the last copy of {name}, and the origin cannot confirm that it has it: "
+                f"{error}; `weightline warm {name} --copies 2` makes a copy elsewhere"
+            )
+            return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
+        if not damage:
+            return None
+        await self._audit.look_into({each.sha256 for each in damage})
+        return last_copy_refusal(machine, version)
+
+    def _held_on(self, leaving: Collection[str]) -> dict[str, str]:
+        """With a machine for each version. A dead machine's copies have been given up."""
+        state, held = self._catalog.state, dict[str, str]()
+        for name in sorted(leaving):
+            if name in state.machines and not state.machines[name].dead:
+                inventory, report = state.inventories.get(name), self._reports.get(name)
+                held |= dict.fromkeys(inventory.versions if inventory else (), name)
+                held |= dict.fromkeys((report and report.remains) or (), name)
+        return held
