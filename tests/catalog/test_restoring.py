@@ -3,7 +3,7 @@
 import asyncio
 import json
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import psutil
@@ -15,6 +15,7 @@ from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas
 from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.protocol.messages import Hello, Manifests
 from weightline.records.orders import Orders
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Holding, Phase, Report
 from weightline.records.starts import StartSpec
 
@@ -30,6 +31,32 @@ def test_an_old_drain_comes_back_as_a_cordon(up: Up, tmp_path: Path) -> None:
     with cluster.client() as client:
         eventually(lambda: client.get_machine("m0").state == "cordoned")
         eventually(lambda: [each.id for each in client.starts(state="running")] == [start.id])
+
+
+def test_a_deployment_that_was_made_since_the_backup_is_found_again(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=2, controllers=1, gpus=2), tmp_path / "backup"
+    generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+    publish(cluster, "m:1")
+    with cluster.client() as client:
+
+        def routed() -> set[str]:
+            with suppress(WeightlineError):
+                return {
+                    each["id"] for each in client.call("GET", "/v1/deployments/chat/endpoints", dict)["items"]
+                }
+            return set()
+
+        client.scale("chat", "m:1", 3, drain_s=0)
+        eventually(lambda: len(routed()) == 3)
+        before = routed()
+        # The replicas are then adopted before their version is saved again.
+        cluster.fault("kill", "origin")
+        weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+        eventually(lambda: routed() == before)
+        cluster.fault("restart", "origin")
+        eventually(lambda: client.get_deployment("chat").reason is None)
+        assert weightline_json("scale", "chat", cluster=cluster)["replicas"] == 3
+        assert {each.id for each in client.starts(deployment="chat")} == before
 
 
 async def test_an_agent_gets_the_manifest_of_a_version_that_is_saved_after_its_server_was_adopted(

@@ -59,6 +59,8 @@ class Deployment(Data, tag="deployment"):
     reason: Reason | None = None
     restored: bool = False
     """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
+    adopted: bool = False
+    """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
 
     @property
     def target(self) -> StartSpec:

@@ -5,6 +5,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments.desired import adopt_replica
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
@@ -99,6 +100,8 @@ class Lifecycle:
                     owner=held.owner,
                 )
             )
+            if held.deployment:
+                adopt_replica(cache, held.deployment, held.spec)
 
     def _follow_queued(self, machine: Machine, start: Start, holding: Holding, busy_gpus: set[int]) -> None:
         now = self._cache.now

@@ -188,5 +188,5 @@ class Deployments:
             self._due[new.name] = None
         elif isinstance(record, Machine):
             self.touch_machine(record.name)
-        elif isinstance(record, Version) and record.retired:
+        elif isinstance(record, Version) and (record.retired or old is None):
             self._due |= dict.fromkeys(self._rollouts)

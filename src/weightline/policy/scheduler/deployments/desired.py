@@ -37,7 +37,18 @@ def updated(
         _refuse_if_retired(cache, known.target)
     changed = (replicas, limits) != (known.replicas, known.limits)
     updated_at = cache.now if changed else known.updated_at
-    return replace(known, replicas=replicas, limits=limits, updated_at=updated_at, restored=False)
+    return replace(
+        known, replicas=replicas, limits=limits, updated_at=updated_at, restored=False, adopted=False
+    )
+
+
+def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
+    """Counts a replica that was just adopted towards a deployment that the catalog has lost."""
+    known = cache.state.deployments.get(name)
+    if known is None:
+        known = Deployment(name, spec, 0, RollLimits(), cache.now, restored=True, adopted=True)
+    if known.adopted:
+        cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
 
 
 def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
