@@ -9,7 +9,8 @@ CHOOSE = "from weightline.agent.launcher.ports import Port; print(*(Port.choose(
 
 
 @pytest.mark.parametrize(
-    ("ephemeral", "allowed"), [("16384 65535", range(15_000, 16_384)), ("1024 65535", range(15_000, 20_000))]
+    ("ephemeral", "allowed"),
+    [("16384 65535", range(15_000, 16_384)), ("1024 65535", range(15_001, 20_000, 2))],
 )
 def test_ports_lie_outside_the_ephemeral_range_if_any_do(ephemeral, allowed):
     script = 'echo "$0" > /proc/sys/net/ipv4/ip_local_port_range && exec "$@"'

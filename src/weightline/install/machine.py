@@ -80,6 +80,16 @@ def prepare(
                 )
             agent = msgspec.structs.replace(agent, **_addresses(address, port or AGENT_PORT, False))
         agent = _accept(agent, admission)
+    if (
+        token_file
+        and os.path.isfile(token_file)
+        and (secret := os.path.abspath(token_file)) != str(own_token)
+    ):
+        # It is the operator's file, so it stays. It is saved, since a later start need not name it again.
+        lasting = (
+            os.path.realpath(secret) if secret.startswith(("/dev/fd/", "/dev/stdin", "/proc/")) else secret
+        )
+        agent = msgspec.structs.replace(agent, hide=tuple(dict.fromkeys((*agent.hide, lasting))))
     if agent != saved:
         config.save(path, agent, durable=True)
     if _last_store(home) != store:

@@ -2,6 +2,8 @@
 
 import logging
 import os
+import re
+import subprocess
 from collections.abc import Collection
 
 from weightline.common.config import AgentConfig
@@ -9,6 +11,8 @@ from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)
+
+_LISTING_WAIT_S = 10.0
 
 
 class Gpus:
@@ -31,17 +35,45 @@ class Gpus:
         numbers = tuple(map(int, self.devices)) if numbered else ()
         self.numbers = () if numbers == tuple(range(len(names))) else numbers
         """For `MachineSpec.gpu_indexes`."""
+        self._uuids: dict[str, str] = {}
+
+    def learn_names(self, busy: Collection[str]) -> None:
+        """Finds out which UUID each number means, if earlier servers use the other kind. It blocks."""
+        if len({name.isdecimal() for name in (*self.devices, *busy) if name}) < 2:
+            return
+        try:
+            listing = subprocess.run(
+                ["nvidia-smi", "-L"], capture_output=True, text=True, timeout=_LISTING_WAIT_S
+            )
+        except (OSError, subprocess.TimeoutExpired) as error:
+            log.warning("cannot tell which GPUs the earlier servers use, so all count as busy: %s", error)
+            return
+        found = re.findall(r"(?m)^GPU (\d+): (.*) \(UUID: (GPU-[\w-]+)\)", listing.stdout)
+        # By default CUDA puts the fastest first, and then its numbers are not nvidia-smi's.
+        if len({model for _, model, _ in found}) == 1 or os.environ.get("CUDA_DEVICE_ORDER") == "PCI_BUS_ID":
+            self._uuids = {number: uuid for number, _, uuid in found}
 
     def assign(self, booked: tuple[int, ...], busy: Collection[str]) -> tuple[str, ...]:
         """A start's CUDA_VISIBLE_DEVICES.
 
         If the list has changed under running servers, a GPU that it booked may be busy. It gets another.
         """
-        free = {index: name for index, name in enumerate(self.devices) if name not in busy}
+        free = {
+            index: name
+            for index, name in enumerate(self.devices)
+            if not any(self._may_be_one(name, other) for other in busy if other)
+        }
         if len(free) < len(booked):
             raise WeightlineError(Code.NO_CAPACITY, f"only {len(free)} of this machine's GPUs are free")
         own = [free.pop(index, None) for index in booked]
         return tuple(name or free.popitem()[1] for name in own)
+
+    def _may_be_one(self, name: str, other: str) -> bool:
+        """Only names of one kind can be told apart. CUDA takes any unique beginning of a UUID."""
+        if name.isdecimal() and other.isdecimal():
+            return int(name) == int(other)
+        name, other = sorted((self._uuids.get(each, each).lower() for each in (name, other)), key=len)
+        return other.startswith(name) or name.partition("-")[0] != other.partition("-")[0]
 
 
 def parse_gpus(text: str) -> dict[str, object]:

@@ -1,6 +1,7 @@
 """Where servers listen: a port for each, and the address that makes its endpoint reach it."""
 
 import asyncio
+import errno
 import random
 import socket
 from contextlib import suppress
@@ -13,6 +14,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 PORTS = range(15_000, 20_000)
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
+_RESERVED = _EPHEMERAL_RANGE.with_name("ip_local_reserved_ports")
 _LOOK_UP_EVERY_S = 10.0
 
 
@@ -30,9 +32,15 @@ class Port:
 
     @classmethod
     def choose(cls) -> "Port":
-        """Ports in the kernel's ephemeral range come last, since a connection may take one at any time."""
+        """Ports that the kernel gives to connections come last, since one may take it at any time.
+
+        Of its range, the kernel uses every other port for that, and the rest only once those have run out.
+        """
         low, high = map(int, _EPHEMERAL_RANGE.read_text().split())
-        safe = [number for number in PORTS if not low <= number <= high] or PORTS
+        spans = (span.split("-") for span in _RESERVED.read_text().replace(",", " ").split())
+        reserved = {number for span in spans for number in range(int(span[0]), int(span[-1]) + 1)}
+        safe = [number for number in PORTS if number in reserved or not low <= number <= high]
+        safe = safe or [number for number in PORTS if (number - low) % 2]
         first = random.randrange(len(safe))
         for number in (*safe[first:], *safe[:first], *PORTS):
             with suppress(OSError), socket.socket() as trial:
@@ -65,7 +73,11 @@ class ServerNetwork:
         return self._addresses
 
     async def track(self) -> None:
-        """Follows a name's address. A launch or a probe thus never waits for a name server but once."""
+        """Follows a name's address. A launch or a probe thus never waits for a name server but once.
+
+        Raises WeightlineError if the machine has lost its address, since it would then fail every server.
+        """
+        was_own = was_missing = False
         while not is_loopback(self.name):
             try:
                 self._addresses = await in_thread("look-up", self._look_up)
@@ -73,6 +85,14 @@ class ServerNetwork:
                 if not self._known.is_set():
                     self._addresses = Addresses("0.0.0.0", "127.0.0.1")
             self._known.set()
+            if self._addresses.probe == self.name and not self._may_be_translated:
+                is_own = _is_local(self.name)
+                if was_own and was_missing and not is_own:
+                    message = (
+                        f"this machine no longer has the address {self.name}; give its new one as --host"
+                    )
+                    raise WeightlineError(Code.BAD_CONFIG, message)
+                was_own, was_missing = was_own or is_own, not is_own
             await asyncio.sleep(_LOOK_UP_EVERY_S)
         self._known.set()
 
@@ -91,10 +111,12 @@ class ServerNetwork:
 
 
 def _is_local(address: str) -> bool:
-    with suppress(OSError), socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as trial:
-        trial.bind((address, 0))
-        return True
-    return False
+    try:
+        with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as trial:
+            trial.bind((address, 0))
+    except OSError as error:
+        return error.errno in (errno.EMFILE, errno.ENFILE, errno.EADDRINUSE)  # A shortage shows nothing.
+    return True
 
 
 def endpoint(host: str, port: int) -> str:

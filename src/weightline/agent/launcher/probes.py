@@ -10,7 +10,7 @@ from ipaddress import ip_address
 from typing import NamedTuple
 
 from weightline.agent.launcher.ports import ServerNetwork, endpoint
-from weightline.agent.launcher.processes import descendants
+from weightline.agent.launcher.processes import descendants, pids, user_of
 from weightline.common.config import is_loopback
 from weightline.common.threads import in_thread
 
@@ -26,6 +26,11 @@ class Failure(NamedTuple):
     message: str
     absent: bool = False
     """Nothing listens on the port, as is normal while a server loads."""
+
+
+class _Listener(NamedTuple):
+    address: str
+    user: int
 
 
 class Probe:
@@ -81,7 +86,7 @@ class Probe:
             writer.close()
 
     def _explain_refusal(self, where: str) -> Failure:
-        if listening := sorted(set(_listeners(self._port).values())):
+        if listening := sorted({each.address for each in _listeners(self._port).values()}):
             return Failure(f"nothing listens on {where}; that port is open only on {', '.join(listening)}")
         return Failure(f"nothing listens on {where}", absent=True)
 
@@ -96,27 +101,42 @@ class Probe:
 
     def _check_owner(self, parent: int) -> Failure | None:
         listeners = _listeners(self._port)
-        if listeners and not is_loopback(self._host.name) and all(map(is_loopback, listeners.values())):
+        addresses = [listener.address for listener in listeners.values()]
+        if listeners and not is_loopback(self._host.name) and all(map(is_loopback, addresses)):
             return Failure(f"port {self._port} is open only on loopback, so other machines cannot reach it")
-        strangers = set(listeners)
+        strangers, unreadable_users = set(listeners), set()
         for pid in descendants(parent):
-            try:
-                numbers = os.listdir(f"/proc/{pid}/fd")
-            except PermissionError:
-                return None  # The server has made itself unreadable, so its answer has to do.
-            except (FileNotFoundError, ProcessLookupError):
-                continue
-            for path in (f"/proc/{pid}/fd/{number}" for number in numbers):
-                with suppress(OSError):
-                    strangers.discard(held := os.readlink(path))
-                    if listeners and not strangers:
-                        self._own_socket = path, held
-                        return None
+            if (sockets := _descriptors(pid)) is None:
+                unreadable_users.add(user_of(pid))
+            for path, held in sockets or ():
+                strangers.discard(held)
+                if listeners and not strangers:
+                    self._own_socket = path, held
+                    return None
+        # An unreadable process may hold what its user opened, if nobody else is seen with that.
+        if strangers and all(listeners[name].user in unreadable_users for name in strangers):
+            everyones = (held for pid in pids() for _, held in _descriptors(pid) or ())
+            if strangers.isdisjoint(everyones):
+                return None
         return Failure(f"a program that is no part of the server has taken port {self._port}")
 
 
-def _listeners(port: int) -> dict[str, str]:
-    """The sockets that listen on the port, named as under /proc/PID/fd, with their addresses."""
+def _descriptors(pid: int) -> list[tuple[str, str]] | None:
+    """The path of each under /proc, and what it holds. None if the agent may not look."""
+    found = []
+    try:
+        for path in (f"/proc/{pid}/fd/{number}" for number in os.listdir(f"/proc/{pid}/fd")):
+            with suppress(FileNotFoundError):
+                found.append((path, os.readlink(path)))
+    except PermissionError:
+        return None
+    except (FileNotFoundError, ProcessLookupError):
+        pass
+    return found
+
+
+def _listeners(port: int) -> dict[str, _Listener]:
+    """The sockets that listen on the port, named as under /proc/PID/fd."""
     found = {}
     for table in ("/proc/self/net/tcp", "/proc/self/net/tcp6"):
         with suppress(FileNotFoundError), open(table) as rows:
@@ -129,5 +149,7 @@ def _listeners(port: int) -> dict[str, str]:
                     words = (int(address[i : i + 8], 16) for i in range(0, len(address), 8))
                     packed = b"".join(word.to_bytes(4, sys.byteorder) for word in words)
                     parsed = ip_address(packed)
-                    found[f"socket:[{fields[9]}]"] = str(getattr(parsed, "ipv4_mapped", None) or parsed)
+                    found[f"socket:[{fields[9]}]"] = _Listener(
+                        str(getattr(parsed, "ipv4_mapped", None) or parsed), int(fields[7])
+                    )
     return found

@@ -33,7 +33,7 @@ class Survivors(NamedTuple):
 
 def survivors(root: Path) -> Survivors:
     found = Survivors({}, {})
-    for pid in _pids():
+    for pid in pids():
         environment = _environment(pid, root)
         if START_VARIABLE in environment:
             found.starts[environment[START_VARIABLE]] = environment.get("CUDA_VISIBLE_DEVICES", "")
@@ -79,7 +79,7 @@ async def kill_strays(root: Path, start_id: str, session: int | None = None) -> 
         return its_session == session or _environment(pid, root).get(START_VARIABLE) == start_id
 
     def kill() -> bool:
-        strays = list(filter(is_stray, _pids()))
+        strays = list(filter(is_stray, pids()))
         for pid in strays:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
@@ -102,8 +102,14 @@ def descendants(pid: int) -> Iterator[int]:
                 yield from children
 
 
-def _pids() -> Iterator[int]:
+def pids() -> Iterator[int]:
     return map(int, filter(str.isdigit, os.listdir("/proc")))
+
+
+def user_of(pid: int) -> int | None:
+    """The user in whose name a process opens files and sockets."""
+    ids = _read_proc(pid, "status").partition(b"\nUid:")[2].split()
+    return int(ids[3]) if ids else None
 
 
 def _read_proc(pid: int, name: str) -> bytes:

@@ -104,6 +104,8 @@ class Servers:
         ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
         if ending:
             await asyncio.wait(map(self._tasks.create_task, ending.values()), timeout=_STRAYS_WAIT_S)
+        if busy := self._busy_devices():
+            await in_thread("look-up", self.gpus.learn_names, busy)
         supervisors = [self._supervisor(keeper, launched) for keeper, launched, _ in found]
         await asyncio.gather(*(supervisor.first_probe() for supervisor in supervisors))
         adopted = []
@@ -266,8 +268,9 @@ class Servers:
             }
             if lacking & runtime.placeholders or (staged and runtime.loading is not events.Loading.EARLY):
                 raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
-            busy = {device for devices in self._devices.values() for device in devices}
-            self._hold_devices(start.name, devices := self.gpus.assign(start.gpus, busy), held)
+            self._hold_devices(
+                start.name, devices := self.gpus.assign(start.gpus, self._busy_devices()), held
+            )
             if port := runtime.uses_port and ports.Port.choose():
                 held.callback(port.release)
             log_bytes = self.logs.admit(start.name)
@@ -306,6 +309,9 @@ class Servers:
         if trim:
             await self._caches.trim()
         self._emit(events.CachesFound(await in_thread("cache", self._caches.filled)))
+
+    def _busy_devices(self) -> set[str]:
+        return {device for devices in self._devices.values() for device in devices}
 
     def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
         self._devices[start_id] = devices

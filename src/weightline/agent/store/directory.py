@@ -86,7 +86,7 @@ class Cap:
     def __init__(self, root: Path, wanted_bytes: int) -> None:
         self._root = root
         self._wanted_bytes = wanted_bytes
-        self.bytes = self._measure()
+        self._device, self.bytes = os.stat(root).st_dev, self._measure()
         if self.bytes < wanted_bytes:
             log.warning(
                 "--disk is %s, but the file system under %s holds only %s, so that is the cap; "
@@ -96,22 +96,18 @@ class Cap:
                 format_bytes(self.bytes),
             )
 
-    @property
-    def may_move(self) -> bool:
-        return self.bytes < self._wanted_bytes
-
     def moved(self) -> bool:
         """Measures the cap again, and says whether it changed.
 
-        It only rises, and only by steps that are worth a commit.
+        On one file system it only rises, and only by steps that are worth a commit.
         """
-        if not self.may_move:
-            return False
         try:
-            found = self._measure()
+            device, found = os.stat(self._root).st_dev, self._measure()
         except OSError:
             return False
-        if found < min(self._wanted_bytes, self.bytes * _WORTHWHILE_GROWTH):
+        is_another, self._device = device != self._device, device
+        worthwhile = min(self._wanted_bytes, self.bytes * _WORTHWHILE_GROWTH)
+        if found == self.bytes or (found < worthwhile and not is_another):
             return False
         self.bytes = found
         return True

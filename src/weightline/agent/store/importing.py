@@ -25,6 +25,8 @@ SEARCH_S = 3.0
 PATIENCE_S = 4.0
 LEAST_BYTES = 16 * 1024 * 1024
 """A folder is left if it yields less than this in PATIENCE_S."""
+FEWEST_MISSES = 4
+"""So many wrong files of the right size are always read, however long that takes."""
 _LOOK_S = 0.1
 
 _left_behind: dict[str, "_Import"] = {}
@@ -57,7 +59,7 @@ class _Import:
         self.imported: set[str] = set()
         self._folder = folder
         self._targets = targets
-        self._read_bytes = 0
+        self._read_bytes = self._wasted_bytes = 0
         self._writing = threading.Lock()
         self._left = False
 
@@ -66,7 +68,8 @@ class _Import:
         told, mark, deadline = 0, 0, time.monotonic() + PATIENCE_S
         while not self.ended.wait(_LOOK_S):
             # Each file is read twice: to find that it is the right one, and to copy it.
-            fresh, told = self._read_bytes // 2 - told, self._read_bytes // 2
+            fresh = max(0, (self._read_bytes - self._wasted_bytes) // 2 - told)
+            told += fresh
             if self._read_bytes >= mark + LEAST_BYTES:
                 mark, deadline = self._read_bytes, time.monotonic() + PATIENCE_S
             if time.monotonic() > deadline:
@@ -79,54 +82,65 @@ class _Import:
             self._left = True
 
     def run(self) -> None:
+        """Reads each candidate once, and gives up once the wrong ones have taken longer than the right."""
+        wanted: defaultdict[tuple[int, int], dict[str, FileEntry]] = defaultdict(dict)
+        for target, file in self._targets.items():
+            wanted[file.bytes, file.chunk_bytes][target] = file
+        misses, slack_s = 0, PATIENCE_S
         try:
-            by_size = self._search()
-            for target, file in self._targets.items():
-                # Shards often have one size, so the name is the best hint as to which to try first.
-                name = os.path.basename(file.path)
-                candidates = sorted(by_size[file.bytes], key=lambda path: os.path.basename(path) != name)
-                if any(self._take(source, target, file) for source in candidates):
-                    self.imported.add(target)
+            for size, source in self._search():
+                for files in (files for (its_size, _), files in wanted.items() if its_size == size and files):
+                    began, before = time.monotonic(), self._read_bytes
+                    if self._take(source, files):
+                        slack_s += time.monotonic() - began
+                    else:
+                        misses, slack_s = misses + 1, slack_s - (time.monotonic() - began)
+                        self._wasted_bytes += self._read_bytes - before
+                if misses >= FEWEST_MISSES and slack_s < 0:
+                    log.info("%s has other files of the same sizes, so the rest is fetched", self._folder)
+                    return
         finally:
             self.ended.set()
 
-    def _search(self) -> defaultdict[int, list[str]]:
+    def _search(self) -> list[tuple[int, str]]:
+        """The size and path of each candidate. Shards often have one size, so the right names come first."""
         sizes, deadline = {file.bytes for file in self._targets.values()}, time.monotonic() + SEARCH_S
         found: dict[tuple[int, int], tuple[int, str]] = {}
         for path in (f"{parent}/{name}" for parent, _, names in os.walk(self._folder) for name in names):
             if self._left or time.monotonic() > deadline:
                 break
             with suppress(OSError):
-                status = os.stat(path)
+                status, is_link = os.stat(path), os.path.islink(path)
                 # A cache has a file under its hash, and a link to it under its name. The name says more.
                 key = (status.st_dev, status.st_ino)
-                if (
-                    stat.S_ISREG(status.st_mode)
-                    and status.st_size in sizes
-                    and (key not in found or os.path.islink(path))
-                ):
+                if stat.S_ISREG(status.st_mode) and status.st_size in sizes and (key not in found or is_link):
                     found[key] = (status.st_size, path)
-        by_size = defaultdict(list)
-        for size, path in found.values():
-            by_size[size].append(path)
-        return by_size
+        names = {os.path.basename(file.path) for file in self._targets.values()}
+        return sorted(
+            found.values(), key=lambda each: ((name := os.path.basename(each[1])) not in names, name)
+        )
 
-    def _take(self, source: str, target: str, file: FileEntry) -> bool:
+    def _take(self, source: str, files: dict[str, FileEntry]) -> bool:
+        """Copies the source to those of these files, all of its size, that it matches, and takes them out."""
+        like = next(iter(files.values()))
         try:
-            hashes = b"".join(hash_chunks(piece, file.chunk_bytes) for _, piece in self._pieces(source, file))
-            if digest_of(hashes) != file.digest:
-                return False
-            for offset, piece in self._pieces(source, file):
-                with self._writing:
-                    if self._left:
-                        return False
-                    with open_file(target, os.O_RDWR) as copy:
-                        os.pwrite(copy.fileno(), piece, offset)
+            digest = digest_of(
+                b"".join(hash_chunks(piece, like.chunk_bytes) for _, piece in self._pieces(source, like))
+            )
+            targets = [target for target, file in files.items() if file.digest == digest]
+            for target in targets:
+                for offset, piece in self._pieces(source, like):
+                    with self._writing:
+                        if self._left:
+                            return False
+                        with open_file(target, os.O_RDWR) as copy:
+                            os.pwrite(copy.fileno(), piece, offset)
+                self.imported.add(target)
+                log.info("imported %s from %s", files.pop(target).path, source)
         except OSError as error:
             log.warning("cannot import %s: %s", source, error)
             return False
-        log.info("imported %s from %s", file.path, source)
-        return True
+        return bool(targets)
 
     def _pieces(self, source: str, file: FileEntry) -> Iterator[tuple[int, bytes]]:
         if self._left:

@@ -1,13 +1,14 @@
 """A cap that follows what other programs keep on the store's file system."""
 
 import logging
-import os
 import shutil
+import stat
 import time
 from collections import deque
 from contextlib import suppress
 from pathlib import Path
 
+from weightline.agent import trees
 from weightline.records.units import format_bytes
 
 log = logging.getLogger(__name__)
@@ -61,10 +62,7 @@ class SharedCap:
 
 
 def _bytes_under(folder: Path) -> int:
-    sizes = {}
-    for parent, _, names in os.walk(folder):
-        for name in names:
-            with suppress(FileNotFoundError):
-                status = os.lstat(os.path.join(parent, name))
-                sizes[status.st_ino] = 512 * status.st_blocks
-    return sum(sizes.values())
+    found = (status for _, status in trees.walk(str(folder), excused=lambda _: True))
+    return sum(
+        {each.st_ino: 512 * each.st_blocks for each in found if not stat.S_ISDIR(each.st_mode)}.values()
+    )

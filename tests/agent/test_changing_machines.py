@@ -1,0 +1,107 @@
+"""A machine's GPUs, address, disk and neighbours need not stay as they were."""
+
+import asyncio
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from weightline.agent.launcher import ports, probes
+from weightline.agent.launcher.gpus import Gpus
+from weightline.agent.store import importing
+from weightline.agent.store.directory import Cap
+from weightline.common.chunks import digest_of, hash_chunks
+from weightline.records.manifests import FileEntry
+from weightline.records.reasons import WeightlineError
+
+LISTING = "".join(f"GPU {n}: H100 (UUID: GPU-{n}abc-def)\n" for n in range(3))
+
+
+@pytest.mark.parametrize(
+    ("visible", "busy", "listing", "given"),
+    [
+        ("GPU-1abc-def,GPU-2abc-def", "1", LISTING, ("GPU-2abc-def",)),
+        ("1,2", "GPU-1abc-def", LISTING, ("2",)),
+        ("GPU-1a,GPU-2a", "GPU-1abc-def", "", ("GPU-2a",)),
+        ("GPU-1abc-def,GPU-2abc-def", "1", "", None),
+        ("GPU-1abc-def,GPU-2abc-def", "1", LISTING.replace("H100", "T4", 1), None),
+    ],
+)
+def test_a_busy_gpu_is_not_given_under_another_name(tmp_path, monkeypatch, visible, busy, listing, given):
+    (tool := tmp_path / "nvidia-smi").write_text(f"#!/bin/sh\necho '{listing}'")
+    tool.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", visible)
+    monkeypatch.delenv("CUDA_DEVICE_ORDER", raising=False)
+    gpus = Gpus(SimpleNamespace(gpus=2, gpu_indexes=()))
+    gpus.learn_names({busy})
+    if given:
+        assert gpus.assign((0,), {busy}) == given
+    else:
+        with pytest.raises(WeightlineError, match="only 0"):
+            gpus.assign((0,), {busy})
+
+
+async def test_an_agent_does_not_go_on_without_its_address(monkeypatch):
+    monkeypatch.setattr(ports, "_LOOK_UP_EVERY_S", 0.01)
+    monkeypatch.setattr(ports, "_is_local", lambda _: True)
+    network = ports.ServerNetwork("192.0.2.7", may_be_translated=False)
+    tracking = asyncio.create_task(network.track())
+    await network.addresses()
+    monkeypatch.setattr(ports, "_is_local", lambda _: False)
+    with pytest.raises(WeightlineError, match="no longer has the address"):
+        await asyncio.wait_for(tracking, 30)
+
+
+@pytest.mark.parametrize("holder", ["the unreadable process", "a stranger"])
+def test_an_unreadable_process_vouches_for_no_stranger_on_the_port(monkeypatch, holder):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        server = subprocess.Popen(
+            [sys.executable, "-c", "input()"], stdin=subprocess.PIPE, pass_fds=[listener.fileno()]
+        )
+        probe = probes.Probe(ports.ServerNetwork("127.0.0.1", False), listener.getsockname()[1], None)
+        if holder != "a stranger":
+            listener.close()
+        listdir = os.listdir
+
+        def refusing(path: str) -> list[str]:
+            if path == f"/proc/{server.pid}/fd":
+                raise PermissionError(path)
+            return listdir(path)
+
+        monkeypatch.setattr(os, "listdir", refusing)
+        monkeypatch.setattr(probes, "descendants", lambda _: [server.pid])
+        failure = probe._check_owner(0)
+    server.communicate(b"\n")
+    assert (failure is not None) == (holder == "a stranger")
+
+
+def test_an_import_reads_each_file_of_the_right_size_once_and_shows_no_progress_for_it(tmp_path, monkeypatch):
+    (hub := tmp_path / "hub").mkdir()
+    targets, hashed = {}, []
+    for n in range(20):
+        (hub / f"shard{n}").write_bytes(theirs := os.urandom(1000))
+        content = theirs if n == 7 else os.urandom(1000)
+        (tmp_path / f"shard{n}").touch()
+        targets[f"{tmp_path}/shard{n}"] = FileEntry(
+            f"shard{n}", 1000, "", 1024, digest_of(hash_chunks(content, 1024))
+        )
+    monkeypatch.setattr(importing, "hash_chunks", lambda *piece: hashed.append(piece) or hash_chunks(*piece))
+    monkeypatch.setattr(importing, "PATIENCE_S", 600)
+    told = []
+    importing.import_files([str(hub)], targets, lambda count: not told.append(count))
+    assert len(hashed) == 20 and sum(told) <= 1500
+    assert (tmp_path / "shard7").read_bytes() == (hub / "shard7").read_bytes()
+
+
+def test_the_cap_follows_a_smaller_disk_that_is_mounted_later(tmp_path, monkeypatch):
+    (root := tmp_path / "store").symlink_to(tmp_path)
+    cap = Cap(root, 10**6)
+    root.unlink()
+    root.symlink_to("/proc")
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(used=1000, free=4000))
+    assert cap.moved() and cap.bytes == 5000 and not cap.moved()
