@@ -1,5 +1,6 @@
 """A start ends only for a cause, and the reason that it gives is true."""
 
+import re
 from collections.abc import Iterator
 
 from tests.faults.checks.history import (
@@ -68,7 +69,10 @@ def _may_fail(history: History, end: Sighting) -> bool:
     if name in history.doubtful and (asked or end.start["deployment"]):
         return True  # Its stop may have been carried out, and then forgotten.
     ended_by = end.at + history.fault_clock_error_s
-    if any(one.state == "running" for one in history.sightings[name]) and name in history.launches:
+    has_run = any(one.state == "running" for one in history.sightings[name])
+    if (end.start["deployment"] or not has_run) and _had_wrong_bytes(history, end):
+        return True
+    if has_run and name in history.launches:
         return history.suffered(machine, history.launches[name][0]["at"], ended_by, RESTARTED)
     causes = RESTARTED | SPARE_SERVERS
     if _code(end) == "disk_error":
@@ -77,6 +81,20 @@ def _may_fail(history: History, end: Sighting) -> bool:
         if history.suffered(machine, known_from - TRUSTED_FOR_S, end.at, {"lie"}):
             return True
     return history.suffered(machine, known_from - SETTLING_S, ended_by, causes)
+
+
+def _had_wrong_bytes(history: History, end: Sighting) -> bool:
+    """Its reason names a damaged copy, and the suite did damage that copy on that machine in its lifetime."""
+    reason = end.start["reason"] or {}
+    named = reason.get("cause") == "copy_damaged" and re.search(r"its copy of (\S+)", reason["message"])
+    begin = history.known_from(end.start["id"]) - SETTLING_S
+    # A copy that was still staged is not named in the suite's note.
+    return bool(named) and any(
+        one["machine"] == end.start["machine"]
+        and begin <= one["at"] <= end.at + SETTLING_S
+        and (not one.get("copies") or named[1] in one["copies"])
+        for one in history.of["damage"]
+    )
 
 
 def false_reason(history: History) -> Iterator[Violation]:
