@@ -38,6 +38,7 @@ def run(
     hosts: bool = False,
     disasters: bool = False,
     overlaps: bool = False,
+    stubborn: bool = False,
     upgrade_from: Path | None = None,
     busy: int = 0,
     nice: int = 0,
@@ -54,6 +55,7 @@ def run(
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
         disasters: Also restore backups and accept losses.
         overlaps: Also give a node a second fault during the first, or while it recovers.
+        stubborn: Also draw faults that outlast a restart or a failover. Needs /dev/fuse.
         upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
@@ -88,7 +90,7 @@ def run(
 
     async def faults(load: Load) -> None:
         start_busy_loops(busy)
-        await disturb(local, load, seed, seconds, only, disasters, overlaps)
+        await disturb(local, load, seed, seconds, only, disasters, overlaps, stubborn)
 
     async def live() -> None:
         try:

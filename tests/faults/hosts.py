@@ -47,7 +47,7 @@ ip address add $0/24 dev wire scope link; ip link set wire up
 
 
 class Hosts(Local):
-    CANNOT = ("full_disk", "lie")
+    CANNOT = ("full_disk", "reopen_full", "lie")
 
     def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:
         super().__init__(folder, machines, controllers, link)

@@ -27,7 +27,16 @@ SLOW_KINDS = ("delay", "loss", "slow_link", "slow_disk", "trickle", "firewall")
 
 
 class Local:
-    CANNOT: tuple[str, ...] = ("sever", "long_cut", "stall_disk", "bad_link", "replace", "clone", *SLOW_KINDS)
+    CANNOT: tuple[str, ...] = (
+        "sever",
+        "sever_and_depose",
+        "long_cut",
+        "stall_disk",
+        "bad_link",
+        "replace",
+        "clone",
+        *SLOW_KINDS,
+    )
     """Kinds of fault that this sort of cluster does not have."""
 
     def __init__(self, folder: Path, machines: int, controllers: int, link: str) -> None:

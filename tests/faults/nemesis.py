@@ -13,7 +13,7 @@ from random import Random
 
 import psutil
 
-from tests.faults import clones, floods, origin_damage, procedures
+from tests.faults import clones, floods, origin_damage, procedures, stubborn
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
@@ -38,6 +38,9 @@ CONTROLLER = (
 )
 # These give up some writes, so they are drawn only on request.
 DISASTERS = {"restore": 8, "accept_loss": 8}
+# Each lasts half a minute, so these too are drawn only on request.
+STUBBORN_CONTROLLER = {"rot_catalog": 8, "reopen_full": 8, "sever_and_depose": 8}
+STUBBORN_AGENT = {"restart_on_hung_disk": 4}
 # `overlap` does one of the second kind to a node that is suffering one of the first.
 LASTING = ["cut", "cut_in", "cut_out", "full_disk", "bad_link"]
 MEANWHILE = ["kill", "crash", "wipe", "kill_child", "pause"]
@@ -156,6 +159,22 @@ class Lane:
 
     async def lose_at_origin(self, _: str) -> None:
         await origin_damage.lose_at_origin(self.local, self.load, self.rng)
+
+    async def rot_catalog(self, _: str) -> None:
+        await stubborn.rot_catalog(self.local, self.load, self.rng)
+
+    async def reopen_full(self, forgetful: str) -> None:
+        await self._photograph(forgetful)
+        await all_controllers_vote(self.load.caller)
+        await stubborn.reopen_full(self.local, self.load, self._majority_with(forgetful))
+
+    async def sever_and_depose(self, node: str) -> None:
+        leader = await self._leader()
+        pair = self.rng.sample([other for other in self.nodes if other != leader], 2)
+        await stubborn.sever_and_depose(self.local, self.load, pair, lambda: self.depose(node))
+
+    async def restart_on_hung_disk(self, node: str) -> None:
+        await stubborn.restart_on_hung_disk(self.local, self.load, node)
 
     async def clone(self, node: str) -> None:
         await clones.clone(self.local, self.load, self.rng, node)
@@ -419,13 +438,21 @@ def set_clock(file: Path, offset_s: int) -> None:
 
 
 async def disturb(
-    local: Local, load: Load, seed: int, seconds: float, only: list[str], disasters: bool, overlaps: bool
+    local: Local,
+    load: Load,
+    seed: int,
+    seconds: float,
+    only: list[str],
+    disasters: bool,
+    overlaps: bool,
+    lasting: bool,
 ) -> None:
     deadline = time.monotonic() + seconds
     extra = OVERLAPS if overlaps else {}
+    controller, agent = (STUBBORN_CONTROLLER, STUBBORN_AGENT) if lasting else ({}, {})
     lanes = [
-        (local.controllers, CONTROLLER | extra | (DISASTERS if disasters else {}), 3.0),
-        (local.machines[0::2], AGENT | extra, 1.5),
+        (local.controllers, CONTROLLER | extra | controller | (DISASTERS if disasters else {}), 3.0),
+        (local.machines[0::2], AGENT | extra | agent, 1.5),
         (local.machines[1::2], AGENT | extra, 1.5),
         (["origin"], ORIGIN, 8.0),
     ]

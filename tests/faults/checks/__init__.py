@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from tests.faults.checks import (
     answers,
+    bystanders,
     delays,
     endings,
     notices,
@@ -20,7 +21,19 @@ from tests.faults.checks import (
 from tests.faults.checks.history import History, Violation
 from tests.faults.record import Entry
 
-PARTS = (pins, versions, placements, endings, answers, delays, slowness, serving, notices, operations)
+PARTS = (
+    pins,
+    versions,
+    placements,
+    endings,
+    answers,
+    delays,
+    slowness,
+    serving,
+    notices,
+    operations,
+    bystanders,
+)
 CHECKS = [check for part in PARTS for check in part.CHECKS]
 EXAMPLES = 3
 
