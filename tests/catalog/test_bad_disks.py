@@ -9,13 +9,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import codec
 from weightline.etcd.gossip import ReplicaPhase
 from weightline.etcd.supervisor import disk_watch, progress, wal
 from weightline.etcd.supervisor.disk import ReplicaDisk
-from weightline.etcd.supervisor.process import EtcdProcess
+from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
 from weightline.records.catalog import Deletion
 from weightline.records.demand import Demand
 from weightline.records.starts import Request
@@ -203,3 +204,16 @@ async def test_a_learner_that_is_stuck_does_not_keep_others_out(
         await until(lambda: replicas.catalogs["c3"].loaded, 50)
         assert "c4 cannot run" in notices(replicas, "c0")
         mended.set()
+
+
+async def test_a_disk_that_does_not_say_which_etcd_wrote_it_is_not_given_up(replicas: Replicas) -> None:
+    replica = replicas.catalogs["c0"].replica
+    binary = replica._programs.running
+    await replicas.kill(*replicas.names)
+    replica.disk.open()
+    try:
+        assert await replica._can_run_afresh(binary, listen_urls(replica.config))
+        replica.disk.label = replace(replica.disk.label, series=())
+        assert not await replica._can_run_afresh(binary, listen_urls(replica.config))
+    finally:
+        replica.disk.close()

@@ -21,6 +21,8 @@ QUIET_S = 0.7
 REDIAL_UNHEARD_S = 3.0
 DIAL_TIMEOUT_S = 2.0
 DIAL_AGAIN_S = 0.1
+MAX_BACKLOG_BYTES = 1024**3
+"""A new connection begins with the reports of all this controller's agents at once."""
 STARVED_PULSE_S = 0.05
 """Times the clock's stretch, the least time between pulses. At most that is 0.5 s, within QUIET_S."""
 
@@ -158,6 +160,7 @@ class Mesh:
                 channel = await self._network.dial(address, context, DECODER, Role.CONTROLLER, timeout_s)
                 if channel.peer.name == name:
                     log.info("connected to controller %s", name)
+                    channel.max_backlog_bytes = MAX_BACKLOG_BYTES
                     self._outbound[name] = channel
                     self._heard_by_s[name] = self._clock.awake_s
                     channel.on_close = lambda: self._drop(self._outbound, name)

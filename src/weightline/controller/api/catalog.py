@@ -24,6 +24,9 @@ from weightline.records.reasons import Code, WeightlineError
 _RECOVERY_S = 300.0
 _ORIGIN_PATIENCE_S = 10.0
 
+STALLED_BACKUP_S = 60.0
+"""Compaction waits for a backup, so one that is not being read would let the catalog fill up."""
+
 routes = Routes()
 
 
@@ -60,8 +63,9 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
     await response.prepare(request)
     try:
         async for block in blocks:
-            await response.write(block)
-    except WeightlineError as error:
+            async with asyncio.timeout(STALLED_BACKUP_S):
+                await response.write(block)
+    except (WeightlineError, TimeoutError) as error:
         raise ConnectionAbortedError(str(error)) from None
     return response
 

@@ -44,6 +44,7 @@ CAMPAIGN_TIMEOUT_S = 2.0
 RECENT_S = 8.0
 STAGGER_S = 0.15
 WATCH_S = 0.025
+REBUILD_AGAIN_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -104,8 +105,12 @@ class Leadership:
         while True:
             await asyncio.sleep(WATCH_S * self._clock.stretch)
             if self._broken:
-                self._rebuild()
-            if self._catalog.loaded and self._is_time_to_campaign():
+                self._broken = False
+                with self._guard():
+                    self._rebuild()
+            if self._broken:
+                await asyncio.sleep(REBUILD_AGAIN_S)
+            elif self._catalog.loaded and self._is_time_to_campaign():
                 with suppress(WeightlineError):
                     if fence := await self._campaign():
                         await self._lead(fence)
@@ -262,7 +267,6 @@ class Leadership:
         self.scheduler.follow(catalog.state, now)
         self.scheduler.continue_drains_of(earlier)
         self._repeat_news({*catalog.state.machines, *self._telemetry.inventories, *self._telemetry.reports})
-        self._broken = False
 
     def _repeat_news(self, machines: Iterable[str]) -> None:
         telemetry, now = self._telemetry, self._clock.now()

@@ -1,8 +1,9 @@
 """Passing news of this controller's agents to all controllers, in batches, and taking in theirs."""
 
 import asyncio
-from collections.abc import Callable
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from weightline.controller.clock import Clock
 from weightline.controller.mesh import Mesh
@@ -12,7 +13,8 @@ from weightline.records.machines import Inventory
 from weightline.records.reports import Presence, Report
 
 BATCH_S = 0.005
-MACHINES_A_MESSAGE = 500
+ENTRIES_A_MESSAGE = 10_000
+"""Starts and copies, after which no further machine's news is added."""
 
 
 class Relay:
@@ -66,12 +68,26 @@ class Relay:
         telemetry = self._telemetry
         machines = telemetry.claimed_by(self._mesh.name)
         self._mesh.send(controller, AgentNews(whole=True, arrived=tuple(machines)))
-        remaining = iter(machines)
-        while some := list(islice(remaining, MACHINES_A_MESSAGE)):
-            inventories = tuple(filter(None, map(telemetry.inventories.get, some)))
-            reports = tuple(filter(None, map(telemetry.reports.get, some)))
-            news = AgentNews(inventories=inventories, reports=reports, generation=self._generation)
+        items: list[Inventory | Report] = [*filter(None, map(telemetry.inventories.get, machines))]
+        items += [telemetry.reports[name] for name in machines if name in telemetry.reports]
+        for news in self._in_parts(AgentNews(), items):
             self._mesh.send(controller, news)
+
+    def _in_parts(self, first: AgentNews, items: Iterable[Inventory | Report]) -> Iterator[AgentNews]:
+        """Messages that each fit in a frame. The first also says what `first` does."""
+        parts: list[list[Inventory | Report]] = [[]]
+        entries = 0
+        for item in items:
+            if entries >= ENTRIES_A_MESSAGE:
+                parts.append([])
+                entries = 0
+            parts[-1].append(item)
+            entries += 1 + len(item.holdings if isinstance(item, Report) else item.versions)
+        for part in parts:
+            inventories = tuple(item for item in part if isinstance(item, Inventory))
+            reports = tuple(item for item in part if isinstance(item, Report))
+            yield replace(first, inventories=inventories, reports=reports, generation=self._generation)
+            first = AgentNews()
 
     def receive(self, controller: str, news: AgentNews) -> None:
         telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.monotonic()
@@ -108,8 +124,8 @@ class Relay:
             tuple(machine for machine, presence in self._presence.items() if presence is wanted)
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)
         )
-        inventories, reports = tuple(self._inventories.values()), tuple(self._reports.values())
-        news = AgentNews(False, arrived, left, silent, inventories, reports, self._generation)
+        items: list[Inventory | Report] = [*self._inventories.values(), *self._reports.values()]
         self._presence, self._inventories, self._reports = {}, {}, {}
-        self._mesh.send_to_others(news)
-        self.receive(self._mesh.name, news)
+        for news in self._in_parts(AgentNews(False, arrived, left, silent), items):
+            self._mesh.send_to_others(news)
+            self.receive(self._mesh.name, news)

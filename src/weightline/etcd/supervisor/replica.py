@@ -361,7 +361,8 @@ class Replica:
 
     async def _can_run_afresh(self, binary: Path, listen: tuple[str, str]) -> bool:
         """Whether etcd works here with an empty copy. If so, it was the replica's own that made it fail."""
-        if await self._watch.obstacle():
+        # A disk that does not say which etcd wrote it may only need another.
+        if not self.disk.written_by or await self._watch.obstacle():
             return False
         try:
             async with asyncio.timeout(_SILENCE_S * self.rejoin.stretch):

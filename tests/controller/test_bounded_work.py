@@ -1,0 +1,54 @@
+"""No message, reader or defect holds a controller up without limit."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from weightline.controller.api import catalog
+from weightline.controller.leader import leadership
+from weightline.controller.sessions.relay import Relay
+from weightline.net.channel import MAX_MESSAGE_BYTES, frame
+from weightline.policy.telemetry import Telemetry
+from weightline.records.reports import Holding, Phase, Report
+from weightline.records.starts import StartSpec
+
+
+def test_the_reports_of_crowded_machines_are_introduced_in_messages_that_fit():
+    telemetry, sent = Telemetry(), []
+    mesh = SimpleNamespace(name="c0", send=lambda _, news: sent.append(news))
+    relay = Relay(SimpleNamespace(awake_s=0.0), mesh, telemetry)
+    held = Holding("s", 1, StartSpec("a:1", params={"prompt": "x" * 2_000}), (), Phase.WAITING)
+    for name in ("m0", "m1", "m2", "m3"):
+        telemetry.claim("c0", [name])
+        telemetry.hear(Report(name, 1, 1, 1, 1, (held,) * 9_000), 0.0)
+    relay.introduce("c1")
+    assert [report.machine for news in sent for report in news.reports] == ["m0", "m1", "m2", "m3"]
+    assert max(len(frame(news)) for news in sent) < MAX_MESSAGE_BYTES
+
+
+async def test_a_backup_that_is_not_read_is_given_up(monkeypatch):
+    async def blocks():
+        yield b"block"
+
+    response = AsyncMock(write=lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(catalog, "STALLED_BACKUP_S", 0.01, raising=False)
+    monkeypatch.setattr(catalog.operations, "back_up", AsyncMock(return_value=blocks()))
+    monkeypatch.setattr(catalog.web, "StreamResponse", lambda **_: response)
+    with pytest.raises(ConnectionAbortedError):
+        await asyncio.wait_for(catalog.back_up_catalog(AsyncMock(), Mock()), 10)
+
+
+async def test_a_scheduler_that_cannot_be_rebuilt_neither_ends_the_controller_nor_leads(monkeypatch):
+    monkeypatch.setattr(leadership, "Scheduler", Mock())
+    monkeypatch.setattr(leadership, "REBUILD_AGAIN_S", 0.0, raising=False)
+    standby = leadership.Leadership(Mock(), Mock(stretch=1.0), Mock(), Mock(), Mock(), Mock(), Random(0))
+    standby._rebuild, standby._is_time_to_campaign = Mock(side_effect=KeyError), Mock()
+    standby.start_over()
+    running = asyncio.create_task(standby.run())
+    while standby._rebuild.call_count < 3 and not running.done():
+        await asyncio.sleep(0.01)
+    assert not running.done() and not standby._is_time_to_campaign.called
+    running.cancel()
