@@ -6,7 +6,7 @@
 
 **Cause.** The leader held starts, with no limit, while over 2% of machines were neither silent nor had reported. An uncommitted removal also dropped what had been heard of the machine.
 
-**Fix.** A machine that is heard is awaited for 4 s, and named by `status` after 15 s. While any machine is usable, no start is held for over 4 s. When a term ends, the news of machines whose removal was not committed is given to the scheduler again.
+**Fix.** A machine that is heard is awaited for 4 s, and named by `status` after 15 s. While any machine is usable, no start is held for over 4 s. Its placed and stopping starts show `stalled` meanwhile; the fault suite's new `restart_on_hung_disk` found that they had no reason. When a term ends, the news of machines whose removal was not committed is given to the scheduler again.
 
 **Test.** `test_an_agent_that_never_reports_is_awaited_briefly_and_then_named` in `tests/policy/scheduler/test_awaited.py`, and `a_forget_that_was_never_committed_holds_up_no_start` in `tests/simulation/scenes.py`.
 

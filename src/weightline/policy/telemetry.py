@@ -180,6 +180,14 @@ class Telemetry:
         silent = self.presence(start.machine or "") is Presence.SILENT
         return trouble_of(start, silent, self.holding(start)) or start.reason
 
+    def unreported(self, machine: Machine | None) -> Reason | None:
+        """Why the starts stand still on a machine whose agent has restarted, and has said nothing of them."""
+        if machine is None or self.presence(machine.name) is not Presence.HEARD:
+            return None
+        if (report := self.reports.get(machine.name)) and report.incarnation >= machine.incarnation:
+            return None
+        return Reason(Code.STALLED, f"the agent of {machine.name} has yet to say what its disk holds")
+
     def progress(self, start: Start, total_bytes: int, now: float) -> tuple[Progress | None, Reason | None]:
         """How far a start that is not yet running has come, and why it stands still if it does."""
         if start.state not in (State.QUEUED, State.PLACED):

@@ -42,6 +42,8 @@ class Renderer:
                 )
         elif start.state in (State.RUNNING, State.STOPPING):
             reason = self._trouble(start)
+        if reason is None and start.state in (State.PLACED, State.STOPPING):
+            reason = self._core.telemetry.unreported(self._state.machines.get(start.machine or ""))
         # By position, which is twice as fast for a long list.
         return views.StartView(
             start.name,

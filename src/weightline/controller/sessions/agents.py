@@ -46,6 +46,8 @@ from weightline.records.versions import Version
 SILENT_AFTER_S = 2.0
 ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
+MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
+"""More than this is sent in parts, one for each of the agent's heartbeats, so that no link chokes on it."""
 CROWD = 50
 """From this many Hellos a second on, agents are told to put off their standby connections."""
 INVITATION_S = 3.0
@@ -66,6 +68,12 @@ class _Session:
     versions_in_guidance: set[str] = field(default_factory=set)
     unsaved_versions: set[str] = field(default_factory=set)
     """Those in its orders that the catalog lacks, as it may for a while after a restore."""
+    manifest_bytes: int = 0
+    """Sent since its last heartbeat."""
+    versions_sent_ahead: set[str] = field(default_factory=set)
+    orders_due: bool = False
+    guidance_due: Guidance | None = None
+    """These two wait for the rest of their manifests."""
     adopting: bool = False
     claiming: set[str] = field(default_factory=set)
     """The UIDs of Pods whose claims are on their way to the leader."""
@@ -138,8 +146,9 @@ class AgentSessions:
             return
         versions = {*guidance.wants.fetch, *guidance.plans}
         if versions <= self._catalog.state.versions.keys():
-            session.channel.send(*self._manifests(session, versions), guidance)
-            session.versions_in_guidance = versions
+            session.guidance_due = guidance
+            if self._send_with_manifests(session, guidance, versions):
+                session.guidance_due, session.versions_in_guidance = None, versions
         else:
             self._early_guidance[machine] = guidance
 
@@ -201,6 +210,8 @@ class AgentSessions:
         active = self._sessions.get(session.name) is session
         if active:
             self._mark_heard(session.name)
+        if active and isinstance(message, Heartbeat) and session.manifest_bytes:
+            self._send_more(session)
         match message:
             case Heartbeat() if self._health.fit or self._health.starting:
                 session.channel.send_framed(self._echo_for(session, active))
@@ -315,17 +326,43 @@ class AgentSessions:
                 session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
             )
         else:
-            session.orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
-            versions = {version for start in session.orders.starts for version in start.spec.versions}
+            orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
+            versions = {version for start in orders.starts for version in start.spec.versions}
             session.unsaved_versions = {name for name in versions if name not in catalog.state.versions}
             versions -= session.unsaved_versions
-            session.channel.send(*self._manifests(session, versions), session.orders)
-            session.versions_in_orders = versions
+            session.orders_due = True
+            if self._send_with_manifests(session, orders, versions):
+                session.orders_due, session.orders, session.versions_in_orders = False, orders, versions
 
-    def _manifests(self, session: _Session, versions: set[str]) -> list[Manifests]:
+    def _send_with_manifests(self, session: _Session, message: Orders | Guidance, versions: set[str]) -> bool:
+        """Sends the manifests that the agent lacks and then the message, or else a part of the manifests."""
         saved = self._catalog.state.versions
-        new = versions - session.versions_in_orders - session.versions_in_guidance
-        return [Manifests(tuple(saved[name].manifest for name in new))] if new else []
+        new = (
+            versions - session.versions_in_orders - session.versions_in_guidance - session.versions_sent_ahead
+        )
+        lacking, part = [saved[name].manifest for name in sorted(new)], []
+        while lacking and session.manifest_bytes < MANIFEST_BYTES_A_BEAT:
+            part.append(lacking.pop())
+            session.manifest_bytes += len(msgpack.encode(part[-1]))
+        manifests = [Manifests(tuple(part))] if part else []
+        if lacking:
+            session.versions_sent_ahead.update(manifest.version for manifest in part)
+            if manifests:
+                session.channel.send(*manifests)
+        else:
+            session.versions_sent_ahead -= versions
+            session.channel.send(*manifests, message)
+        return not lacking
+
+    def _send_more(self, session: _Session) -> None:
+        session.manifest_bytes = 0
+        if session.orders_due:
+            self._send_orders(session)
+        if session.guidance_due and session.name not in self._early_guidance:
+            self.guide(session.name, session.guidance_due)
+        if not (session.orders_due or session.guidance_due):
+            # The agent soon forgets a manifest that nothing has named.
+            session.versions_sent_ahead.clear()
 
     async def _claim(self, session: _Session, claim: Claim) -> None:
         try:
