@@ -91,7 +91,7 @@ SAFEGUARDS = {
         ["lose_at_origin"],
         {"last_copy_lost"},
         seconds=120,
-        elsewhere={"policy/planner/advice.py": {"v.last_holder is host": "False"}},
+        elsewhere={"policy/agent/last_copies.py": {"if not (check and check.confirmed):": "if False:"}},
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -31,7 +32,9 @@ async def leader(origin, tmp_path, monkeypatch):
         versions.record_damage(cache, command)
 
     catalog = SimpleNamespace(state=cache.state, loaded=True, format=2)
-    audit = Audit(catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {})
+    audit = Audit(
+        catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {}, writer
+    )
     for kind in cache.state.tables:
         cache.listen(kind, lambda old, new: audit.catalog_changed([(old, new)]))
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
@@ -52,7 +55,9 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
         return await answer
 
     catalog = SimpleNamespace(state=state.state, format=1)
-    audit = Audit(catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time, {})
+    audit = Audit(
+        catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time, {}, AsyncMock()
+    )
     first = asyncio.create_task(audit.verify("m:1", ()))
     await until(lambda: len(passes) == 1)
     later = [asyncio.create_task(audit.verify("m:1", ())) for _ in range(10)]

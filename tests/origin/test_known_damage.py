@@ -39,7 +39,7 @@ class Controllers:
 
         catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2)
         examiner = Examiner(self.origin.bucket, self.origin.copies)
-        audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports)
+        audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports, self.origin)
         self.cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
         return audit
 
@@ -188,3 +188,15 @@ async def test_an_archived_file_is_damaged_and_no_new_version_counts_on_it(on_s3
         await cluster.origin.complete_manifest("m:2", [("w", file.bytes, file.sha256)])
     await cluster.leader.examine("m:1")
     assert cluster.damaged("m:1") == ["w"]
+
+
+@pytest.mark.parametrize(
+    ("right", "wrong"), [(b'"config"', b'"confif"'), (b'{"manifest"', b""), (b'"gpus":1', b'"gpus":3')]
+)
+async def test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again(origin, cluster, right, wrong):
+    version = await cluster.publish("m:1", config=b"settings")
+    (path,) = origin.objects("versions")
+    path.write_bytes(path.read_bytes().replace(right, wrong))
+    assert await cluster.origin.claims_beyond(()) == [] and cluster.origin.damaged_claims
+    await cluster.standby.verify("m:1", ())
+    assert await cluster.origin.claims_beyond(()) == [(version.manifest, 1)]

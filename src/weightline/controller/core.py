@@ -82,6 +82,7 @@ class Core:
             lambda: self.leader() == config.name,
             clock.now,
             self.telemetry.reports,
+            self.origin,
         )
         self._sessions = agents.AgentSessions(
             clock, catalog, self._health, self._relay, self._submitter.submit

@@ -64,7 +64,13 @@ class Recovery:
 
     def notices(self) -> list[str]:
         if not self._catalog.recovering:
-            return []
+            damaged = sorted(self._origin.damaged_claims)
+            notice = (
+                f"{len(damaged)} versions could not be saved again, because their records at the origin are "
+                f"damaged ({', '.join(damaged[:3])}); put those objects back and run "
+                "`weightline catalog recover-versions`, or publish the models under new tags"
+            )
+            return [notice] * bool(damaged)
         cause = f" ({self._problem})" if self._problem else ""
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
@@ -113,6 +119,7 @@ class Recovery:
         try:
             await catalog.barrier()
             generation = catalog.generation
+            self._origin.damaged_claims.clear()
             await leave_witness(self._origin.bucket)
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
             anywhere = await self._facts_of_every_cluster()

@@ -3,11 +3,13 @@
 import errno
 import filecmp
 import io
+import math
 import os
 import re
 import shutil
 import threading
-from bisect import bisect_left, bisect_right
+import time
+from bisect import bisect_left, bisect_right, insort
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
@@ -16,6 +18,8 @@ from weightline.common.files import sync
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _OPEN_FILES = 32
+_SCAN_SHARE = 0.02
+"""The most time that is spent on looking for files that were put back."""
 
 
 class SharedFile(io.FileIO):
@@ -69,7 +73,8 @@ class ObjectFiles:
         shutil.rmtree(self._drafts, ignore_errors=True)
         for made in (self._objects, self._drafts):
             made.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._keys = sorted(name.replace(",", "/") for name in os.listdir(self._objects))
+        self._scanned_as = self._objects.stat().st_mtime_ns
+        self._keys = sorted(self._keys_on_disk())
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.
         for synced in (self._objects, folder, folder.parent):
             sync(synced)
@@ -77,6 +82,7 @@ class ObjectFiles:
         self._changes = 0
         self._synced_changes = 0
         self._failed_syncs = 0
+        self._scan_at = 0.0
         self._indexing, self._syncing = threading.RLock(), threading.Lock()
 
     def path(self, key: str) -> str:
@@ -96,6 +102,7 @@ class ObjectFiles:
         return self._opened(self.path(key), status.st_ino), status
 
     def list(self, prefix: str, after: str, count: int) -> list[tuple[str, os.stat_result]]:
+        self._take_in_strangers()
         page: list[tuple[str, os.stat_result]] = []
         while len(page) < count:
             with self._indexing:
@@ -135,12 +142,39 @@ class ObjectFiles:
         return outcome
 
     def delete(self, key: str) -> None:
+        self._unindex(key)
+        Path(self.path(key)).unlink(missing_ok=True)
+        # A scan may have found it meanwhile.
+        with self._indexing:
+            if not os.path.exists(self.path(key)):
+                self._unindex(key)
+        self._opened.cache_clear()
+        self._sync()
+
+    def _unindex(self, key: str) -> None:
         with self._indexing:
             if self.has(key):
                 del self._keys[bisect_left(self._keys, key)]
-        Path(self.path(key)).unlink(missing_ok=True)
-        self._opened.cache_clear()
-        self._sync()
+
+    def _keys_on_disk(self) -> set[str]:
+        return {name.replace(",", "/") for name in os.listdir(self._objects)}
+
+    def _take_in_strangers(self) -> None:
+        """Indexes the files that somebody has put back, if the folder has changed."""
+        changed_ns, began_at = self._objects.stat().st_mtime_ns, time.monotonic()
+        if changed_ns == self._scanned_as or began_at < self._scan_at:
+            return
+        self._scan_at = math.inf
+        try:
+            if strangers := self._keys_on_disk().difference(self._keys.copy()):
+                self._sync()
+            for key in strangers:
+                with self._indexing:
+                    if not self.has(key) and os.path.exists(self.path(key)):
+                        insort(self._keys, key)
+            self._scanned_as = changed_ns
+        finally:
+            self._scan_at = began_at + (time.monotonic() - began_at) / _SCAN_SHARE
 
     def _sync(self) -> None:
         """Syncs the folder, unless a sync that began after this change has done so."""

@@ -169,6 +169,11 @@ class Examiner:
         except TimeoutError:
             message = f"{place.bucket.access.url} sends too slowly to be checked"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        except WeightlineError:
+            # A reply that breaks off says nothing of why. The next one may.
+            if await self._is_served(copy, place):
+                raise
+            return False
         return True
 
     async def _mark(self, copy: StoredCopy) -> bool:

@@ -20,6 +20,7 @@ from collections.abc import Mapping
 from enum import StrEnum
 
 from blake3 import blake3
+from msgspec import DecodeError, json
 
 from weightline.common.chunks import digest_of
 from weightline.records.base import Data
@@ -36,6 +37,7 @@ WITNESS = f"{FORMAT}/witness"
 ABANDONED_S = 7 * 24 * 3600
 """An interrupted publish can be resumed for this long."""
 
+_CHECKSUM = b',"checksum":"'
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
 
@@ -69,6 +71,23 @@ class Claim(Data):
     warm: int | None = None
     cluster: str = ""
     """The cluster that was about to commit it. 0.5.0 does not say."""
+
+    def encoded(self) -> bytes:
+        """JSON whose last field is a checksum of all before it. Releases up to 0.5.0 ignore that."""
+        fields = json.encode(self).removesuffix(b"}")
+        return b'%s%s%s"}' % (fields, _CHECKSUM, blake3(fields).hexdigest(16).encode())
+
+    @classmethod
+    def read(cls, key: str, content: bytes) -> "Claim | None":
+        """None if the record is damaged. One of an earlier release has no checksum."""
+        fields, found, checksum = content.rpartition(_CHECKSUM)
+        if found and checksum != b'%s"}' % blake3(fields).hexdigest(16).encode():
+            return None
+        try:
+            claim = json.decode(content, type=cls)
+        except (DecodeError, UnicodeDecodeError):
+            return None
+        return claim if version_key(claim.manifest.version) == key else None
 
 
 class StoredCopy(Data):

@@ -17,9 +17,11 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, g
 from weightline.common.config import OriginConfig
 from weightline.common.rate_limiter import RateLimiter
 from weightline.net.pki.tokens import TokenFile, stamp_of, tokens_in
+from weightline.origin.bad_spots import BadSpots
 from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
-from weightline.origin.disk import KEY, ObjectFiles
+from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
+from weightline.origin.known_stores import open_store
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.records.reasons import WeightlineError
@@ -40,7 +42,8 @@ class StandIn:
     """The own origin's S3 calls. It answers requests from many threads at once."""
 
     def __init__(self, config: OriginConfig) -> None:
-        self._disk = ObjectFiles(Path(config.dir))
+        self._disk = open_store(Path(config.dir), Path(config.tokens_file).parent)
+        self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
@@ -146,6 +149,8 @@ class StandIn:
             file, status = self._disk.open(key)
         except FileNotFoundError:
             raise _no_such_object() from None
+        if self._bad_spots.is_unreadable(key, file.fileno()):
+            raise Refusal(HTTPStatus.NOT_FOUND, "the origin's disk cannot read this object")
         headers = {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
         at, end = 0, status.st_size
         if asked := request.headers.get("range"):
@@ -154,19 +159,21 @@ class StandIn:
         try:
             request.send_head(206 if asked else 200, headers, end - at)
             if request.command == "GET":
-                self._send(request, file.fileno(), at, end)
+                self._send(request, key, file.fileno(), at, end)
         except (OSError, EOFError):
             # The head has gone out, so anything more on this connection would be taken for data.
             raise ConnectionAbortedError from None
         return None
 
-    def _send(self, request: Request, descriptor: int, at: int, end: int) -> None:
+    def _send(self, request: Request, key: str, descriptor: int, at: int, end: int) -> None:
         connection_due = time.monotonic()
         while at < end:
             count = min(self._turn_bytes, end - at)
             connection_due += count / FAR_BYTES_PER_S if self._far else 0.0
             self._wait_for_turn(request, count, connection_due)
-            if not (count := request.send_file(descriptor, at, count)):
+            with self._bad_spots.watching(key, at, count):
+                count = request.send_file(descriptor, at, count)
+            if not count:
                 raise EOFError
             at += count
             self._sent.inc(count)

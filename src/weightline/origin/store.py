@@ -36,6 +36,8 @@ class Origin:
         """Nodes give their network. Clients give none, and may give the token itself."""
         self.bucket = Bucket(access, network, token)
         self.copies = Copies(self.bucket)
+        self.damaged_claims: set[str] = set()
+        """The keys of the records that `claims_beyond` had to pass over."""
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0
         self._failed_at: dict[str, float] = {}
@@ -161,9 +163,7 @@ class Origin:
         key = layout.version_key(manifest.version)
         # Looking first keeps a name safe on a server that ignores the condition of a write.
         owner = await self._read_claim(key)
-        if owner is None and await self.bucket.create(
-            key, msgspec.json.encode(Claim(manifest, gpus, warm, cluster))
-        ):
+        if owner is None and await self.bucket.create(key, Claim(manifest, gpus, warm, cluster).encoded()):
             return manifest
         owner = owner or await self._read_claim(key)
         if owner is None:
@@ -174,13 +174,21 @@ class Origin:
             raise name_taken(manifest.version)
         return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
 
+    async def mend_claim(self, saved: Manifest, gpus: int) -> None:
+        """Writes the record of a saved version again if it is missing or wrong. A restore has no other."""
+        key = layout.version_key(saved.version)
+        owner = await self._read_claim(key)
+        if owner is None or owner.manifest.files != saved.files:
+            log.warning("writing the origin's record of %s again, since it is lost or damaged", saved.version)
+            await self.bucket.delete(key)
+            try:
+                await self.bucket.create(key, Claim(saved, gpus).encoded())
+            except Gone:
+                message = f"{self.bucket.access.url} answers 404 to a write"
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))
-
-    async def is_claimed_by_other(self, manifest: Manifest) -> bool:
-        """Whether that version's name is tied to other bytes."""
-        owner = await self.claim_of(manifest.version)
-        return owner is not None and not owner.manifest.same_bytes(manifest)
 
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
@@ -200,7 +208,8 @@ class Origin:
 
         async def read(key: str) -> Claim | None:
             content = await read_listed(self.bucket, key, listed[key])
-            if (claim := _claim_in(content or b"")) is None:
+            if (claim := Claim.read(key, content or b"")) is None:
+                self.damaged_claims.add(key)
                 log.warning("the origin's record %s is damaged, so its version cannot be saved again", key)
             return claim if claim and await is_purged(claim.manifest) == purged else None
 
@@ -208,7 +217,7 @@ class Origin:
 
     async def _read_claim(self, key: str) -> Claim | None:
         try:
-            return _claim_in(await self.bucket.get(key))
+            return Claim.read(key, await self.bucket.get(key))
         except Gone:
             return None
 
@@ -224,13 +233,6 @@ class Origin:
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
-
-
-def _claim_in(content: bytes) -> Claim | None:
-    try:
-        return msgspec.json.decode(content, type=Claim)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
 
 
 def name_taken(version: str, path: str | None = None) -> WeightlineError:

@@ -112,8 +112,10 @@ class OriginReader:
         examination = self._prover.damage_in(files) if read else self._prover.look(files)
         return tuple(each.sha256 for each in await asyncio.wrap_future(self.submit(examination)))
 
-    async def is_foreign(self, manifest: Manifest) -> bool:
-        return await asyncio.wrap_future(self.submit(self.origin.is_claimed_by_other(manifest)))
+    async def claimed(self, version: str) -> Manifest | None:
+        """The manifest that the origin has on record for that name. Call it from any event loop."""
+        claim = await asyncio.wrap_future(self.submit(self.origin.claim_of(version)))
+        return claim.manifest if claim else None
 
     def join(self, source: threading.Event) -> None:
         self._sources.add(source)

@@ -74,16 +74,12 @@ class Confirmations:
 
     async def _look_elsewhere(self, order: ConfirmElsewhere, asked: _Asked) -> LookedElsewhere:
         version = order.version
-        if asked.needed.done():
-            files, saved, unchecked = asked.needed.result().files, asked.needed.result().saved, None
-        elif order.manifest:
-            files, saved, unchecked = order.manifest.files, None, order.manifest
-            asked.settle(None)
-        else:
-            return LookedElsewhere(version, problem="no controller has said which files it has")
-        if not files:
+        if not asked.needed.done():
+            return await self._ask_origin_alone(order)
+        needed = asked.needed.result()
+        if not needed.files:
             return LookedElsewhere(version)
-        origin = asyncio.create_task(self._ask_origin(version, files, saved, unchecked, asked.holder))
+        origin = asyncio.create_task(self._ask_origin(version, needed.files, needed.saved, asked.holder))
         try:
             await _first_of(origin, asked.holder)
             if asked.holder.done() and (holder := asked.holder.result()):
@@ -92,15 +88,28 @@ class Confirmations:
         finally:
             origin.cancel()
 
+    async def _ask_origin_alone(self, order: ConfirmElsewhere) -> LookedElsewhere:
+        """No controller has said which files are needed, so the origin's record of the name does.
+
+        It outranks the copy's own, since a disk from another cluster may hold other files under that name.
+        """
+        try:
+            saved = await self._origin.claimed(order.version)
+        except Exception as error:  # Nothing that the origin answers may stop the agent.
+            return LookedElsewhere(order.version, problem=str(error) or repr(error))
+        if (manifest := saved or order.manifest) is None:
+            return LookedElsewhere(order.version, problem="it has no record of that version")
+        nobody: asyncio.Future[str | None] = asyncio.Future()
+        nobody.set_result(None)
+        return await self._ask_origin(order.version, manifest.files, saved, nobody)
+
     async def _ask_origin(
         self,
         version: str,
         files: Sequence[FileEntry],
         saved: Manifest | None,
-        unchecked: Manifest | None,
         holder: asyncio.Future[str | None],
     ) -> LookedElsewhere:
-        """`unchecked` is the copy's own manifest, if no controller has compared it with the catalog."""
         await asyncio.wait([holder], timeout=HEAD_START_S)
         while True:
             try:
@@ -108,11 +117,7 @@ class Confirmations:
                 self._emit(Confirming(version))
                 patience_s = HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S
                 await asyncio.wait([holder], timeout=patience_s)
-                lost = lost or await self._read(version, files)
-                # A disk that came from another cluster may hold other files under a name of this one.
-                if lost and unchecked and await self._origin.is_foreign(unchecked):
-                    lost = ()
-                return LookedElsewhere(version, lost, saved=saved)
+                return LookedElsewhere(version, lost or await self._read(version, files), saved=saved)
             except Exception as error:  # Nothing that the origin answers may stop the agent.
                 problem = str(error) or repr(error)
             if holder.done():

@@ -141,8 +141,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         require_format(api.core.catalog.format, 2, "empty folders, which --exclude can leave out,")
     await api.core.audit.settle({sha256 for _, _, sha256 in files})
     if saved:
-        manifest = await api.core.origin.complete_manifest(version, files, body.folders)
-        await api.core.origin.claim(manifest, body.gpus)
+        await api.core.origin.complete_manifest(version, files, body.folders)
         await api.core.audit.examine(version)
     else:
         try:

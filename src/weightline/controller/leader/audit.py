@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
 from weightline.origin.examiner import Examiner, Unfinished
+from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
@@ -56,7 +57,9 @@ class Audit:
         leads: Callable[[], bool],
         now: Callable[[], float],
         reports: Mapping[str, Report],
+        origin: Origin,
     ) -> None:
+        self._origin = origin
         self._reports = reports
         self._catalog = catalog
         self._examiner = examiner
@@ -142,6 +145,11 @@ class Audit:
             await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
             raise
         await self._record(version, damage, unseen)
+        try:
+            if not only:
+                await self._origin.mend_claim(version.manifest, version.gpus)
+        except WeightlineError as error:
+            log.warning("cannot check or mend the origin's record of %s: %s", name, error)
         return damage
 
     def _known_damage(self, version: Version) -> dict[str, Damage]:
