@@ -73,6 +73,40 @@ async def test_a_successor_that_never_started_can_be_replaced(replicas: Replicas
     assert await replicas.notes("n1") == {"w"}
 
 
+async def test_a_leaving_controller_that_restarts_votes_until_its_successor_does(replicas: Replicas) -> None:
+    await replicas.write(note("w"))
+    catalog, new = replicas.catalogs["c0"], replicas.new_member("n0")
+    await retried(lambda: operations.replace_controller(catalog, "c1", new))
+    await replicas.kill("c1")
+    replicas.start("c1")
+    await replicas.settled()
+    await replicas.kill("c2")
+    await replicas.write(note("with the vote of c1"))
+    replicas.configure("n0", catalog.replica.describe().membership.members)
+    replicas.start("c2", "n0")
+    await until(lambda: catalog.replica.states() == dict.fromkeys(("c0", "n0", "c2"), "voting"))
+    assert await replicas.notes("n0") == {"w", "with the vote of c1"}
+
+
+async def test_a_lone_controller_that_restarts_hands_its_catalog_to_its_successor(tmp_path: Path) -> None:
+    replicas = Replicas(tmp_path, 1)
+    try:
+        replicas.start("c0")
+        await replicas.write(note("w"))
+        catalog, new = replicas.catalogs["c0"], replicas.new_member("n0")
+        await retried(lambda: operations.replace_controller(catalog, "c0", new))
+        await until(lambda: (label := catalog.replica.disk.label) and label.membership.leaving)
+        await replicas.kill("c0")
+        replicas.start("c0")
+        await until(lambda: "is being replaced" in (replicas.catalogs["c0"].replica.trouble() or ""))
+        replicas.configure("n0", (new,))
+        replicas.start("n0")
+        await until(lambda: replicas.catalogs["n0"].replica.states() == {"n0": "voting"})
+        assert await replicas.notes("n0") == {"w"}
+    finally:
+        await replicas.kill(*replicas.catalogs)
+
+
 async def test_a_replacement_at_the_same_address_does_not_close_the_catalog(replicas: Replicas) -> None:
     await replicas.write(note("w"))
     await replicas.kill("c1")

@@ -148,7 +148,7 @@ def test_rotating_the_origins_write_token(real):
     old, new = (real.root / "c0/origin-write.token").read_text().strip(), secrets.token_hex(24)
     edit(real.root / "origin/tokens.toml", f'"{old}"', f'"{old}", "{new}"')
     for name in real.controllers:
-        (real.root / name / "origin-write.token").write_text(f"{new}\n")
+        (real.root / name / "origin-write.token").write_text(f"# rotated\n{new}\n")
     edit(real.root / "origin/tokens.toml", f'"{old}", ', "")
     origin = f"https://{real.host('origin')}:7400"
     assert not asyncio.run(may_read(origin, old, str(real.setup / "ca.pem")))

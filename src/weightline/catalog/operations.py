@@ -195,7 +195,11 @@ def _replaced(before: Membership, old: str, serial: str, new: MemberConfig) -> M
     # At the same address the old one cannot run again, and its seat passes on as after a lost disk.
     leaving = before.leaving + ((leaver,) if leaver.etcd_peer != new.etcd_peer else ())
     members = tuple(new if member == leaver else member for member in before.members)
-    return Membership(before.version + 1, members, leaving, before.replaced | {old: serial})
+    # Whoever stood in for `old` goes on to stand in for `new`.
+    successors = {each: new.name if name == old else name for each, name in before.successors.items()}
+    if leaver in leaving and new.name not in successors.values():
+        successors[old] = new.name
+    return Membership(before.version + 1, members, leaving, before.replaced | {old: serial}, successors)
 
 
 def _check_majority_stays(catalog: Catalog, before: Membership, after: Membership, old: str) -> None:
@@ -203,7 +207,9 @@ def _check_majority_stays(catalog: Catalog, before: Membership, after: Membershi
     voting = {name for name, state in catalog.replica.states().items() if state == "voting"}
     seated = {seat.url for seat in catalog.replica.rejoin.seats if not seat.learner}
     leavers = [
-        each.name for each in after.leaving if each.name in voting or peer_url(each.etcd_peer) in seated
+        each.name
+        for each in after.leaving
+        if each.name in {*voting, *before.successors} or peer_url(each.etcd_peer) in seated
     ]
     if old in leavers and len(leavers) > max(1, len(before.members) // 2):
         raise WeightlineError(

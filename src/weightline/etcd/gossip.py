@@ -27,9 +27,11 @@ class Membership(Data):
     """0 is the configuration file's list."""
     members: tuple[MemberConfig, ...]
     leaving: tuple[MemberConfig, ...] = ()
-    """Replaced, but still holding a vote."""
+    """Replaced, but still holding a vote or standing in for a successor."""
     replaced: dict[str, str] = {}
     """Every controller that has been, and the serial number of its etcd certificate, if that was known."""
+    successors: dict[str, str] = {}
+    """For those of `leaving` that still stand in for a successor with no vote, the name of that successor."""
 
     @property
     def everyone(self) -> tuple[MemberConfig, ...]:

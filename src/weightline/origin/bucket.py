@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
 from weightline.net.network import HOST_NETWORK, Network
+from weightline.net.pki.tokens import tokens_in
 from weightline.origin.errors import Gone as Gone
 from weightline.origin.errors import Passing, TooSlow, cause_of, is_archived, is_panic, kind_of, timed_out
 from weightline.origin.hedging import Hedger
@@ -278,7 +279,7 @@ class Bucket:
     def _read_token(self) -> str | None:
         if self._given_token or self.access.token_file is None:
             return self._given_token
-        return Path(self.access.token_file).read_text().strip().partition("\n")[0].strip()
+        return next(iter(tokens_in(self.access.token_file)), None)
 
     def _read_authorities(self) -> bytes | None:
         return Path(self.access.ca_file).read_bytes() if self.access.ca_file else None

@@ -255,9 +255,15 @@ class MemberSupervisor:
         """
         membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
         voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
-        leaving = tuple(old for old in membership.leaving if roster.peer_url(old.etcd_peer) in voters)
-        if leaving != membership.leaving:
-            membership = replace(membership, version=membership.version + 1, leaving=leaving)
+        stand_ins = roster.standing_in(membership, self._rejoin.seats)
+        successors = {old.name: membership.successors[old.name] for old in stand_ins}
+        leaving = tuple(
+            old for old in membership.leaving if old in stand_ins or roster.peer_url(old.etcd_peer) in voters
+        )
+        if (leaving, successors) != (membership.leaving, membership.successors):
+            membership = replace(
+                membership, version=membership.version + 1, leaving=leaving, successors=successors
+            )
         needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
         known = header.serials | {name: news.serial for name, news in heard.items() if news.serial}
         serials = {member.name: known[member.name] for member in membership.members if member.name in known}

@@ -285,6 +285,8 @@ class Rejoin:
         controllers = len(self.own.membership.members)
         # Until a new cluster has opened, its empty disks have lost nothing.
         lost = tuple(n for n in heard if positions[n] == EMPTY and not heard[n].may_bootstrap)
+        # Nor has a successor that never voted, for which the old controller's disk stands.
+        lost = tuple(n for n in lost if n not in self.own.membership.successors.values())
         if not override and len(lost) > (0 if best == EMPTY else controllers // 2):
             self.lost_disks = lost
             return None

@@ -184,7 +184,8 @@ class Replica:
 
     @property
     def is_replaced(self) -> bool:
-        listed = any(member.name == self.config.name for member in self.rejoin.own.membership.members)
+        membership = self.rejoin.own.membership
+        listed = self.config.name in (*membership.successors, *(member.name for member in membership.members))
         return not listed and self.rejoin.own.phase == ReplicaPhase.STOPPED
 
     def states(self) -> dict[str, str]:
@@ -198,6 +199,12 @@ class Replica:
         """Why the catalog needs an operator, if it does."""
         if self.is_replaced:
             return f"{self.config.name} has been replaced and can be shut down"
+        successor = self.rejoin.own.membership.successors.get(self.config.name)
+        if successor and successor in self.waiting_for:
+            return (
+                f"{self.config.name} is being replaced, and is waiting for {', '.join(self.waiting_for)}; "
+                f"start {successor}, and keep {self.config.name} while any other controller lists it"
+            )
         if absent := self.waiting_for:
             if self.rejoin.own.may_bootstrap and not self.rejoin.known_generation(monotonic()):
                 return (

@@ -6,6 +6,7 @@ listens, and keeps its seat until a successor has caught up, so a quorum is alwa
 
 from collections.abc import Mapping, Sequence
 
+from weightline.common.config import MemberConfig
 from weightline.etcd.gossip import Invitation, Membership, ReplicaNews, ReplicaPhase
 from weightline.records.base import Data
 
@@ -46,6 +47,13 @@ def voters_needed(controllers: int) -> int:
     return max(1, controllers // 2 * 2)
 
 
+def standing_in(membership: Membership, seats: Sequence[EtcdMember]) -> list[MemberConfig]:
+    """The leaving controllers whose successors have no vote yet. They rejoin like any other."""
+    voters = {seat.url for seat in seats if not seat.learner}
+    awaited = {member.name for member in membership.members if peer_url(member.etcd_peer) not in voters}
+    return [old for old in membership.leaving if membership.successors.get(old.name) in awaited]
+
+
 def next_change(
     seats: Sequence[EtcdMember],
     membership: Membership,
@@ -58,13 +66,16 @@ def next_change(
     running = {news.member_id: name for name, news in heard.items() if news.member_id}
     voters = sorted((seat for seat in seats if not seat.learner), key=lambda seat: seat.id)
     holders = {seat.url: seat for seat in seats}
+    stand_ins = {old.name: peer_url(old.etcd_peer) for old in standing_in(membership, seats)}
+    wanted = urls | stand_ins
 
     for seat in voters:
-        url = urls.get(running.get(seat.id, ""))
+        url = wanted.get(running.get(seat.id, ""))
         if url and url not in holders:
             return Readdress(seat.id, url)
 
     surplus = [seat for seat in voters if seat.url not in urls.values()]
+    surplus.sort(key=lambda seat: seat.url in stand_ins.values())
     idle = [seat for seat in surplus if seat.id not in running]
     if surplus and len(voters) > len(urls):
         return Remove((idle or surplus)[0].id)
@@ -80,9 +91,9 @@ def next_change(
         return Remove(idle[0].id) if idle and len(voters) > needed else Promote(learner.id)
 
     for name, run_id in _run_ids(heard).items():
-        if name in urls:
-            old = holders.get(urls[name])
-            return Readdress(old.id, f"unixs://retired-{old.id:x}:0") if old else Invite(run_id, urls[name])
+        if url := wanted.get(name):
+            old = holders.get(url)
+            return Readdress(old.id, f"unixs://retired-{old.id:x}:0") if old else Invite(run_id, url)
     return None
 
 
