@@ -32,3 +32,8 @@ def test_a_mistyped_name_does_not_begin_a_roll(fleet):
 def test_a_deployment_that_has_such_a_name_can_still_be_changed(fleet):
     fleet.scale(StartSpec("base:1", with_versions={"spare": "lora:7"}), 0)
     assert change(fleet, runtime="plain") is None
+
+
+def test_a_start_cannot_give_a_version_that_its_runtime_would_ignore(fleet):
+    spec = StartSpec("base:1", runtime="plain", with_versions={"adapter": "lora:7"})
+    assert fleet.submit(commands.CreateStarts("key", spec, 1)).refusal.cause == "unused_version"

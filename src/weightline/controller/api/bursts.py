@@ -10,12 +10,15 @@ from weightline.records.starts import State
 
 @dataclass
 class Burst:
-    """Starts of one version that waited together, less those cancelled before they were ready."""
+    """Starts of one version that waited together, less those that were stopped."""
 
     version: str
     since: float
     until: float = 0.0
     ready: int = 0
+    """Those that serve now."""
+    doubted: int = 0
+    failed_at: float = 0.0
     waiting: list[str] = field(default_factory=list)
     failed: list[str] = field(default_factory=list)
 
@@ -27,7 +30,7 @@ class Bursts:
         self._latest: dict[str, Burst] = {}
         self._failed: dict[str, Burst] = {}
 
-    def add(self, id: str, start: StartSummary) -> None:
+    def add(self, id: str, start: StartSummary, in_doubt: bool = False) -> None:
         """Starts must come oldest first."""
         burst = self._latest.get(start.version)
         if burst is None or start.created_at > burst.until:
@@ -36,10 +39,12 @@ class Bursts:
         burst.until = max(burst.until, math.inf if start.wait_s is None else start.created_at + start.wait_s)
         if start.failed_at:
             burst.failed.append(id)
+            burst.failed_at = max(burst.failed_at, start.failed_at)
         elif start.state in (State.QUEUED, State.PLACED):
             burst.waiting.append(id)
-        elif start.ready:
-            burst.ready += 1
+        elif start.state is State.RUNNING:
+            burst.ready += not in_doubt
+            burst.doubted += in_doubt
 
     def finish(self) -> Iterator[Burst]:
         self._close(burst for burst in self._latest.values() if not burst.waiting)
@@ -50,5 +55,7 @@ class Bursts:
         for burst in bursts:
             if burst.failed and (total := self._failed.setdefault(burst.version, burst)) is not burst:
                 total.since = burst.since
+                total.failed_at = max(total.failed_at, burst.failed_at)
                 total.ready += burst.ready
+                total.doubted += burst.doubted
                 total.failed += burst.failed

@@ -74,8 +74,12 @@ class BurstRow(View):
     failed: int = 0
     progress: float = 0.0
     age_s: float = 0.0
+    """Since the request, or, once none waits, since the last failure."""
     eta_s: float | None = None
     reason: Reason | None = None
+    """What holds up those that wait."""
+    failure: Reason | None = None
+    in_doubt: int = 0
 
 
 class DeploymentRow(View):
@@ -155,6 +159,7 @@ class _Survey:
     def __init__(self, api: Api) -> None:
         self._api = api
         self._state = api.state
+        self._in_doubt: set[str] = set()
         self.activity: defaultdict[str, _Activity] = defaultdict(_Activity)
         self.machines: list[MachineRow] = []
         self.bursts: list[BurstRow] = []
@@ -212,15 +217,19 @@ class _Survey:
         )
 
     def count(self, start: Start) -> None:
-        if self._api.render.is_serving(start):
-            self.activity[start.spec.version].running.append(start)
-        elif start.state in (State.QUEUED, State.PLACED):
-            self.activity[start.spec.version].waiting.append(start)
+        is_serving = self._api.render.is_serving(start)
+        for version in set(start.spec.versions):
+            if is_serving:
+                self.activity[version].running.append(start)
+            elif start.state in (State.QUEUED, State.PLACED):
+                self.activity[version].waiting.append(start)
+        if start.state is State.RUNNING and not is_serving:
+            self._in_doubt.add(start.name)
 
     def deployment(self, deployment: Deployment) -> DeploymentRow:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
-        del outgoing[deployment.spec.version]
+        del outgoing[deployment.target.version]
         return DeploymentRow(self._api.render.deployment(deployment), dict(outgoing))
 
     async def recent_bursts(self) -> list[Burst]:
@@ -236,7 +245,8 @@ class _Survey:
         waiting = [start.name for activity in self.activity.values() for start in activity.waiting]
         ids = dict.fromkeys(sorted(recent + waiting))
         bursts = Bursts()
-        await pacer.collect(starmap(bursts.add, ((id, index.summary(id)) for id in ids if id in index)))
+        summaries = ((id, index.summary(id), id in self._in_doubt) for id in ids if id in index)
+        await pacer.collect(starmap(bursts.add, summaries))
         return list(bursts.finish())
 
     async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
@@ -244,7 +254,6 @@ class _Survey:
         starts = filter(None, map(self._state.starts.get, burst.waiting))
         seen = await self._api.pacer.collect(core.telemetry.progress(s, 1, core.monotonic()) for s in starts)
         steps = [progress for progress, _ in seen if progress]
-        failure = reasons.get(burst.failed[-1]) if burst.failed else None
         return BurstRow(
             version=burst.version,
             ready=burst.ready,
@@ -254,9 +263,11 @@ class _Survey:
                 1 if step.phase is Phase.VERIFYING else step.done_bytes / (step.total_bytes or 1)
                 for step in steps
             ),
-            age_s=max(0.0, core.now() - burst.since),
+            age_s=max(0.0, core.now() - (burst.since if burst.waiting else burst.failed_at)),
             eta_s=max((step.eta_s for step in steps if step.eta_s), default=None),
-            reason=failure or next((reason for _, reason in seen if reason), None),
+            reason=next((reason for _, reason in seen if reason), None),
+            failure=reasons.get(burst.failed[-1]) if burst.failed else None,
+            in_doubt=burst.doubted,
         )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:

@@ -20,6 +20,7 @@ PAGE_ROWS = 50
 SCAN_BATCH = 500
 MAX_AGE_S = 15.0
 
+_EXACT = ("version", "machine", "deployment", "pod", "code")
 _SHOWN: dict[str, Collection[State]] = {
     "all": tuple(State),
     "waiting": (State.QUEUED, State.PLACED),
@@ -143,9 +144,14 @@ def _quantiles(waits: list[float]) -> Quantiles:
 
 
 def _matching(batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[str, StartSummary]]:
-    """Those in which every word occurs."""
-    for word in search.lower().split():
-        batch = [(id, start) for id, start in batch if word in id or word in start.text()]
+    """Those in which every word occurs. A word such as `machine=m1` must be that field's whole value."""
+    for word in search.split():
+        name, _, value = word.partition("=")
+        if value and name in _EXACT:
+            batch = [(id, start) for id, start in batch if getattr(start, name) == value]
+        else:
+            part = word.lower()
+            batch = [(id, start) for id, start in batch if part in id or part in start.text()]
     return batch
 
 

@@ -13,6 +13,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments import Context, Deployments
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
@@ -263,6 +264,7 @@ class Scheduler:
 
     def _create(self, command: commands.CreateStarts) -> list[Start]:
         spec = self._starts.resolve(command.spec)
+        refuse_unused(self.state, spec)
         self._check_queue(command.replicas)
         self._deployments.offer_room()
         self.planner.requested(spec, command.replicas, self._cache.now)

@@ -9,12 +9,14 @@ export class Refused extends Error {}
 
 let known = [];
 let current = location.origin;
+let tryingHome = false;
 let timeoutMs = SHORTEST_TIMEOUT_MS;
 
 export const signedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const keepToken = (token) => sessionStorage.setItem(TOKEN_KEY, token.trim());
 export const dropToken = () => sessionStorage.removeItem(TOKEN_KEY);
 export const others = () => known.filter(({ origin }) => origin !== location.origin);
+export const asked = () => current;
 export const standIn = () => others().find(({ origin }) => origin === current);
 
 export function learn(controllers) {
@@ -34,6 +36,15 @@ export async function get(path, origin = current, withinMs = LONGEST_TIMEOUT_MS)
   return body;
 }
 
+// Goes back to this page's own controller once that answers again.
+async function tryHome() {
+  if (tryingHome) return;
+  tryingHome = true;
+  const isBack = await get("/v1/cluster", location.origin, SHORTEST_TIMEOUT_MS).catch(() => false);
+  tryingHome = false;
+  if (isBack) current = location.origin;
+}
+
 // Tries each controller in turn, and stays with the first that answers.
 export async function getFromAny(path) {
   // Behind a proxy or a tunnel the controllers' own addresses may lead elsewhere, so they get no token.
@@ -44,7 +55,9 @@ export async function getFromAny(path) {
       const began = performance.now();
       const body = await get(path, origin, timeoutMs);
       timeoutMs = Math.max(SHORTEST_TIMEOUT_MS, 2 * Math.ceil(performance.now() - began));
-      current = origin;
+      // Unless this call had to move on, `tryHome` may have chosen meanwhile.
+      if (problems.length) current = origin;
+      if (current !== location.origin) tryHome();
       return body;
     } catch (error) {
       if (error instanceof SignInNeeded || error instanceof Refused) throw error;

@@ -2,7 +2,8 @@
 
 const OUT_OF_SERVICE = { silent: "trouble", dead: "trouble", cordoned: "held", draining: "held", "set aside": "aside" };
 const full = (colour) => ({ colour, level: 1 });
-const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent or dead"], ["aside", "Set aside"]];
+const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent, dead or a server fails"], ["aside", "Set aside"]];
+const away = ["trouble", "Silent or dead"];
 
 function working(work) {
   const colour = work.phase === "verifying" ? "starting" : "fetching";
@@ -10,6 +11,7 @@ function working(work) {
 }
 
 function activity(machine) {
+  if (machine.in_doubt) return full("trouble");
   if (machine.work.length) return working(machine.work[0]);
   if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
   if (machine.waiting) return full("starting");
@@ -22,6 +24,7 @@ function versionActivity(focus) {
     const work = machine.work.find(({ version }) => version === focus.version);
     if (work) return working(work);
     if (serving.has(machine.name)) return full("running");
+    if (machine.in_doubt) return full("trouble");
     if (waiting.has(machine.name)) return full("starting");
     if (holders.has(machine.name)) return full("copy");
     if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
@@ -38,13 +41,13 @@ export function view(mode, focus) {
 function choose(mode, focus) {
   if (mode === "gpus") {
     return {
-      legend: [["running", "Share of GPUs in use"], troubles[1]],
+      legend: [["running", "Share of GPUs in use"], away],
       lookOf: ({ gpus, free_gpus }) => ({ colour: "running", level: gpus ? 1 - free_gpus / gpus : 0 }),
     };
   }
   if (mode === "disk") {
     return {
-      legend: [["copy", "Share of the disk in use"], troubles[1]],
+      legend: [["copy", "Share of the disk in use"], away],
       lookOf: ({ used_bytes, disk_bytes }) => ({ colour: "copy", level: used_bytes / disk_bytes }),
     };
   }

@@ -19,6 +19,7 @@ let snapshot = null;
 let waits = null;
 let hovered = "";
 let typing = 0;
+let lastAsked = controllers.asked();
 
 // Repeats one call while the page is visible. Each has its own loop, so a slow one holds up no other.
 class Poller {
@@ -26,7 +27,12 @@ class Poller {
   #latest = 0;
 
   constructor(options) {
-    Object.assign(this, { everyMs: POLL_MS, get: controllers.get, overdue() {} }, options);
+    Object.assign(this, { everyMs: POLL_MS, get: controllers.get, overdue: () => this.#dim(true) }, options);
+  }
+
+  // The style sheet says which parts each of these classes dims.
+  #dim(dimmed) {
+    if (this.overdueClass) byId("console").classList.toggle(this.overdueClass, dimmed);
   }
 
   async restart() {
@@ -40,6 +46,7 @@ class Poller {
     if (mine !== this.#latest) return;
     if (reply instanceof controllers.SignInNeeded) return signOut(reply.message);
     this.#timer = setTimeout(() => this.restart(), this.everyMs);
+    this.#dim(false);
     if (reply instanceof Error) this.fail(reply.message);
     else this.accept(reply);
   }
@@ -58,6 +65,7 @@ const pollers = [
   new Poller({
     path: () => `/v1/console/waits?${query({ window_s: chosen.window })}`,
     everyMs: 2 * POLL_MS,
+    overdueClass: "old-waits",
     accept: showWaits,
     fail: (message) => showWaits(null, message),
   }),
@@ -65,6 +73,7 @@ const pollers = [
     path: () => chosen.view === "starts"
       && `/v1/console/starts?${query({ window_s: chosen.window, search: chosen.search, show: chosen.show, before: chosen.before })}`,
     everyMs: 2 * POLL_MS,
+    overdueClass: "old-starts",
     accept: (found) => show(byId("start-list"), starts.list(found)),
     fail: failIn("start-list"),
   }),
@@ -72,6 +81,7 @@ const pollers = [
     // An explanation compares every machine, so it is asked for less often.
     path: () => chosen.view === "starts" && chosen.start && `/v1/starts/${encodeURIComponent(chosen.start)}/explanation`,
     everyMs: 5 * POLL_MS,
+    overdueClass: "old-explanation",
     accept: (explanation) => show(byId("explanation"), starts.explanation(explanation)),
     fail: failIn("explanation"),
   }),
@@ -87,6 +97,14 @@ function acceptSnapshot(fresh) {
   rates.push(panels.transferRate(machines));
   snapshot = { ...fresh, machines };
   controllers.learn(fresh.cluster.controllers);
+  if (lastAsked !== controllers.asked()) {
+    // The other calls may still be waiting for the controller that was left.
+    lastAsked = controllers.asked();
+    for (const poller of pollers.slice(1)) {
+      poller.overdue();
+      poller.restart();
+    }
+  }
   const standIn = controllers.standIn();
   const moved = standIn ? [el("p", `This page's controller stopped answering, so it reads from ${standIn.name}. Before reloading, go to `, consoleLink(standIn), ".")] : [];
   showHealth(fresh.cluster, [...moved, ...fresh.cluster.notices.map((text) => el("p", text))]);
@@ -177,7 +195,7 @@ function signOut(message) {
   poll();
   snapshot = waits = null;
   rates.fill(0);
-  map.show([], () => null, 0);
+  map.clear();
   for (const node of document.querySelectorAll("[data-filled]")) show(node, []);
   byId("console").hidden = true;
   byId("sign-in").hidden = false;
@@ -219,7 +237,11 @@ on("map", "pointerleave", () => {
   hovered = "";
   renderTooltip();
 });
-document.addEventListener("visibilitychange", poll);
+document.addEventListener("visibilitychange", () => {
+  // Nothing is asked while the page is hidden, so it is not live when it shows again.
+  if (document.hidden) pollers.forEach((poller) => poller.overdue());
+  poll();
+});
 addEventListener("hashchange", follow);
 
 follow();

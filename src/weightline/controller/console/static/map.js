@@ -103,6 +103,13 @@ export class FleetMap {
     this.#draw();
   }
 
+  // Unlike `show`, this also works while the map is hidden.
+  clear() {
+    this.#machines = [];
+    this.#lookOf = this.#layout = this.#layoutKey = undefined;
+    this.#canvas.width = 0;
+  }
+
   // Outlines these machines and shows where they read from.
   mark(...names) {
     this.#marked = names;

@@ -63,8 +63,8 @@ export function totals(machines, rates, waits) {
 
 export function bursts(items, machines) {
   const fetches = machines.flatMap(({ work }) => work).filter(({ phase }) => phase === "fetching");
-  const item = ({ version, ready, waiting, failed, progress, age_s, eta_s, reason }) => {
-    const replicas = ready + waiting + failed;
+  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure }) => {
+    const replicas = ready + in_doubt + waiting + failed;
     const ended = replicas > 0 && !waiting;
     const work = ended ? [] : fetches.filter((one) => one.version === version);
     const fromOrigin = work.filter(({ sources }) => sources.includes("origin")).length;
@@ -81,9 +81,10 @@ export function bursts(items, machines) {
       work.length > 0 && row(
         dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`)),
         dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
-      reason && el(failed ? "span.failure" : "span.warning", reason.message),
+      reason && el("span.warning", reason.message),
+      failure && el("span.failure", failure.message),
     ];
-    return failed ? link(startsLink({ show: "unserved", search: version }), "item", ...parts) : versionLink(version, "item", ...parts);
+    return failed ? link(startsLink({ show: "unserved", search: `version=${version}` }), "item", ...parts) : versionLink(version, "item", ...parts);
   };
   return orElse(items.map(item), "No start is waiting or has lately failed, and nothing is being fetched.");
 }
@@ -112,8 +113,9 @@ export function holders(focus, machines, faded) {
   const item = ({ name: machine, rack, state }) =>
     link({ machine }, "item.tight", row(name(machine), dim(phrases(rack, state !== "ready" && state, serving.has(machine) ? "serving" : "on disk"))));
   return [
-    el(".item", row(name(focus.version), link(startsLink({ search: focus.version }), "", "Its starts")),
-      dim(`${plural(held.size, "machine has", "machines have")} a verified copy.`)),
+    el(".item", row(name(focus.version), link(startsLink({ search: `version=${focus.version}` }), "", "Its starts")),
+      dim(`${plural(held.size, "machine has", "machines have")} a verified copy.`),
+      found.length < held.size && dim(`Listed: the ${count(found.length)} that the search for a machine or rack finds.`)),
     el(".scrolls", ...found.slice(0, MOST_HOLDERS).map(item),
       found.length > MOST_HOLDERS && el("p.empty", `The first ${MOST_HOLDERS}. Find a machine or rack to see others.`)),
   ];
@@ -136,15 +138,17 @@ export function summary(machine) {
     el("span.warning", `${phase} ${version}: ${percent(done_bytes, total_bytes)}`, sources.length > 0 && ` from ${sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
-    dim(`${plural(machine.running, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),
+    dim(`${plural(machine.running + machine.in_doubt, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),
+    ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
     ...machine.work.map(describe),
   ];
 }
 
 export function machineDetail(machine, { labels, starts, versions }) {
-  const start = ({ id, version, state, endpoint }) =>
-    link(startsLink({ search: machine.name, start: id }), "item", row(name(version), el("span", state)), row(el("span.note.dim", id), dim(endpoint ?? "")));
+  const start = ({ id, version, state, endpoint, reason }) =>
+    link(startsLink({ search: `machine=${machine.name}`, start: id }), "item",
+      row(name(version), el("span", state)), row(el("span.note.dim", id), dim(endpoint ?? "")), reason && el("span.warning", reason.message));
   const labelText = Object.entries(labels).map((pair) => pair.join("=")).join(" · ");
   return [
     el(".item", ...summary(machine), labelText && dim(labelText)),

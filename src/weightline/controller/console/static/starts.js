@@ -54,7 +54,7 @@ export function sources({ by_source }) {
 
 export function reasons(waits) {
   const item = ([code, starts]) =>
-    link(startsLink({ show: "unserved", search: code }), "item", row(el("span.failure", code), el("span", count(starts))));
+    link(startsLink({ show: "unserved", search: `code=${code}` }), "item", row(el("span.failure", code), el("span", count(starts))));
   return orElse(Object.entries(waits.reasons).map(item), "No start was refused, failed or lost in this time.");
 }
 
