@@ -9,6 +9,7 @@ import pytest
 from tests.client.test_tracker import PATIENCE_S, Stream, view
 from weightline.client import Client, Code, State, Tracker, WeightlineError
 from weightline.client import tracker as tracker_module
+from weightline.client.connections import Controller
 
 
 def test_a_call_that_is_given_up_is_not_left_with_the_kernel():
@@ -49,3 +50,12 @@ def test_a_wait_does_not_raise_the_error_of_an_outage_that_is_over(monkeypatch):
         assert trying_again.wait(PATIENCE_S)
         assert tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S) == [view(State.RUNNING)]
         ended.set()
+
+
+def test_a_forked_child_does_not_use_its_parents_connection(monkeypatch):
+    controller = Controller("http://127.0.0.1:1", None)
+    controller.keep(kept := controller.connection(1))
+    assert controller.connection(1) is kept
+    controller.keep(kept)
+    monkeypatch.setattr("os.getpid", lambda: -1)
+    assert controller.connection(1) is not kept

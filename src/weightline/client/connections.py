@@ -1,6 +1,7 @@
 """One controller as a client knows it: its address, its idle connections and how fast it has answered."""
 
 import math
+import os
 import socket
 import ssl
 import struct
@@ -70,6 +71,7 @@ class Controller:
         self.host, self._port = _address(url)
         self._tls = tls
         self._idle: deque[Connection] = deque()
+        self._pid = os.getpid()
         self._delays_s = 0.0, 0.0
         self._measured_at = self._failed_at = -math.inf
 
@@ -93,6 +95,10 @@ class Controller:
         self._failed_at = time.monotonic()
 
     def connection(self, timeout_s: float) -> Connection:
+        if self._pid != os.getpid():
+            # A forked child shares these with its parent, and each would read the other's replies.
+            self.close()
+            self._pid = os.getpid()
         try:
             connection = self._idle.pop()
         except IndexError:

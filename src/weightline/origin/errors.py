@@ -6,7 +6,7 @@ from weightline.records.reasons import WeightlineError
 
 _PASSING_CODES = re.compile(
     r"<Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|OperationAborted"
-    r"|ConditionalRequestConflict|InternalError|SlowDown)</Code>"
+    r"|ConditionalRequestConflict|InternalError|SlowDown|InvalidBlockList)</Code>"
 )
 _WRONG_REGION = re.compile(
     r"status code: 30[17] |PermanentRedirect|IllegalLocationConstraint|configured region|region '.*' is wrong"

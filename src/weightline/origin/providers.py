@@ -7,6 +7,12 @@ from pathlib import Path
 from typing import Any
 
 _PREFIXES = {"s3": "aws_", "s3a": "aws_", "gs": "google_"}
+_SPELLINGS = {
+    "endpoint": ("endpoint_url_s3", "endpoint_url", "endpoint", "storage_endpoint", "base_url"),
+    "region": ("region", "default_region"),
+    "account_name": ("storage_account_name", "account_name"),
+}
+"""The settings that say where a bucket is, each with all of obstore's names for it."""
 
 
 class Provider:
@@ -31,6 +37,26 @@ class Provider:
         if self._prefix == "google_":
             return self.setting("base_url") or self.google_key.get("gcs_base_url")
         return self.setting("endpoint_url_s3", "endpoint_url", "endpoint", "storage_endpoint")
+
+    @property
+    def whereabouts(self) -> dict[str, str]:
+        """Where the bucket is, as far as its URL does not say. Never a credential."""
+        found = {name: self.setting(*spellings) for name, spellings in _SPELLINGS.items()}
+        if self._prefix == "google_":
+            return {"base_url": url} if (url := self.setting("base_url")) else {}
+        return {name: value for name, value in found.items() if value}
+
+    def is_where(self, other: "Provider") -> bool:
+        """False if the two name different servers or accounts, whose buckets may have the same names."""
+        ours, theirs = self.whereabouts, other.whereabouts
+        names = (ours.keys() & theirs.keys()) - {"region"}
+        return all(ours[name].rstrip("/") == theirs[name].rstrip("/") for name in names)
+
+    def options_with(self, whereabouts: Mapping[str, str]) -> dict[str, str]:
+        """The options with these settings, in place of any spelling of them. obstore refuses two."""
+        replaced = {spelling for name in whereabouts for spelling in _SPELLINGS.get(name, (name,))}
+        kept = (item for item in self._options.items() if item[0].removeprefix(self._prefix) not in replaced)
+        return dict(kept) | dict(whereabouts)
 
     @property
     def google_key(self) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from weightline.common.config import OriginAccess
 from weightline.origin.bucket import Bucket
 from weightline.origin.errors import Gone, OddKey
 from weightline.origin.layout import ObjectLink
+from weightline.origin.providers import Provider
 from weightline.origin.tasks import in_parallel
 from weightline.publish.selection import way_to
 from weightline.publish.sources import bucket_requests
@@ -22,10 +23,6 @@ from weightline.records.reasons import Code, WeightlineError
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta
 
-_WHEREABOUTS = {
-    "s3": {"AWS_ENDPOINT_URL": "endpoint", "AWS_DEFAULT_REGION": "region", "AWS_REGION": "region"},
-    "az": {"AZURE_STORAGE_ACCOUNT_NAME": "account_name", "AZURE_STORAGE_ENDPOINT": "endpoint"},
-}
 _ODD_KEY = re.compile(r"(^|/)\.{0,2}(/|$)|[\x00-\x1f\x7f]")
 _ODD = "has a key that cannot be a path, with `//`, `.`, `..` or a control character; rename or exclude it"
 _PIECE_BYTES = 16 * 1024
@@ -44,10 +41,14 @@ class Objects(Source):
         self._streams = Streams()
         self._url = url
         self._bucket_url, self._prefix = _split(url)
-        options = origin.options if _split(origin.url)[0] == self._bucket_url else {}
+        scheme = url.partition(":")[0].lower()
+        variables = Provider(scheme, {})
+        is_origins = _split(origin.url)[0] == self._bucket_url
+        options = (
+            origin.options if is_origins and variables.is_where(Provider(scheme, origin.options)) else {}
+        )
         self._bucket = Bucket(OriginAccess(url=self._bucket_url, options=options), trouble=Code.BAD_SOURCE)
-        variables = {} if options else _WHEREABOUTS.get(url.partition(":")[0].lower(), {})
-        self._whereabouts = {key: os.environ[name] for name, key in variables.items() if os.environ.get(name)}
+        self._whereabouts = {} if options else variables.whereabouts
         self._listed: dict[str, ObjectMeta] = {}
 
     async def files(self) -> list[SourceFile]:
