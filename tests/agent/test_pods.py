@@ -207,8 +207,10 @@ def test_a_volume_for_direct_reads_is_verified_from_the_disk(direct_io: bool) ->
     scene.agent.hashed.clear()
     scene.agent.tell(events.VolumeAsked("pod/0", Owner("ns", "pod", "pod"), StartSpec(A.version), direct_io))
     scene.place(commit_claim(scene))
-    scene.settle()
+    scene.settle(lambda: [] if scene.agent.volume_answers else scene.agent.chores())
     assert (scene.agent.volume_answers, bool(scene.agent.hashed)) == ({"pod/0": None}, direct_io)
+    scene.settle()
+    assert scene.agent.hashed, "the disk is read behind the mount"
 
 
 def test_a_disk_that_cannot_be_listed_is_not_reported_as_damage_to_a_mounted_copy() -> None:

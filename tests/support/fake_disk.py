@@ -124,6 +124,8 @@ class FakeDisk:
                 self._rename(step)
             case actions.Remove():
                 self._remove(step.path)
+            case actions.Touch() if file := self.find(step.path):
+                file.modified = next(self._numbers)
             case actions.Sync():
                 self.sync(step.paths)
 

@@ -14,6 +14,8 @@ LEASE_SIGNAL = 23
 _MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
 _FAULT_AROUND_BYTES, _MOST_SPANS = 64 * 1024, 1024
 _TMPFS, _EXT4, _XFS, _BTRFS = 0x01021994, 0xEF53, 0x58465342, 0x9123683E
+_RAMFS = 0x858458F6
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _PR_SET_NAME = 15
 _PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
 _PAGEMAP_BYTES = 1 << 20
@@ -26,6 +28,7 @@ _WAIT_FOR_WRITES = 1
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
+libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
 libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 libc.madvise.argtypes = libc.mprotect.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 libc.fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
@@ -235,6 +238,26 @@ def bypass_cache(descriptor: int) -> bool:
         # A disk cannot read one byte.
         return error.errno == errno.EINVAL
     return False
+
+
+def hides_disk(descriptor: int) -> bool:
+    """Whether a read of this file gets pages that cannot be bypassed or dropped, as when they are mapped."""
+    size = os.fstat(descriptor).st_size
+    if not size or _file_system(descriptor) in (_TMPFS, _RAMFS) or bypass_cache(descriptor):
+        return False
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+    address, pages = map_file(descriptor, size), ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
+    try:
+        check("mincore", libc.mincore(address, size, pages))
+    finally:
+        unmap(address, size)
+    return any(pages.raw)
+
+
+def exchange(path: str, other: str) -> bool:
+    """Swaps two names in one step. Says whether it did, which not every file system can."""
+    names = _AT_FDCWD, os.fsencode(path), _AT_FDCWD, os.fsencode(other)
+    return hasattr(libc, "renameat2") and libc.renameat2(*names, _RENAME_EXCHANGE) == 0
 
 
 def trim_heap() -> None:

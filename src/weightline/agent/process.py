@@ -154,6 +154,7 @@ class Agent:
         self._announce_runtimes()
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
+        self._tasks.create_task(self._storage.watch_foreign_files())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
 
@@ -199,7 +200,7 @@ class Agent:
                 copy = self._state.store.usage.copies[start.spec.version]
                 self._servers.launch(start, copy.manifest, copy.staged)
             case actions.StopServer():
-                self._servers.stop(action.start_id)
+                self._servers.stop(action.start_id, action.reason)
             case actions.ClaimStart():
                 self._link.send(messages.Claim(action.owner, action.spec))
             case actions.SavePodPin() | actions.AnswerVolume() | actions.ScanMounts():

@@ -3,7 +3,7 @@
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from typing import TypeVar
 
@@ -13,16 +13,18 @@ DEEPEST_BYTES = 2048
 """Far below a root, paths get too long for the kernel. No path in a version comes near this."""
 
 
-def walk(root: str, excused: Callable[[str], bool] = lambda _: False) -> Iterator[tuple[str, os.stat_result]]:
+def walk(
+    root: str, excused: Callable[[str], bool] = lambda _: False, skip: Collection[str] = ()
+) -> Iterator[tuple[str, os.stat_result]]:
     """Yields every path below the root, parents first, but does not enter a folder that `is_too_deep`.
 
-    It passes over an error only at a path that is `excused`.
+    It passes over an error only at a path that is `excused`, and leaves out the paths in `skip`.
     """
     folders = [""]
     while folders:
         below = folders.pop()
         for name in _attempt(os.listdir, root, below, excused) or ():
-            if status := _attempt(os.lstat, root, path := below + name, excused):
+            if (path := below + name) not in skip and (status := _attempt(os.lstat, root, path, excused)):
                 yield path, status
                 if stat.S_ISDIR(status.st_mode) and not is_too_deep(path):
                     folders.append(f"{path}/")

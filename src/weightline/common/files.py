@@ -1,6 +1,9 @@
 """Writing small private files, such as keys and tokens, and making writes last."""
 
+import errno
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 
@@ -20,6 +23,16 @@ def write_secret(path: Path, content: bytes, *, durable: bool = False) -> None:
         raise
     if durable:
         sync(path.parent)
+
+
+@contextmanager
+def unless_moved() -> Iterator[None]:
+    """Passes over the error of a path whose folder has been renamed, or swapped with a link to it."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ELOOP):
+            raise
 
 
 def sync(path: Path | str) -> None:

@@ -4,13 +4,14 @@ import ctypes
 import errno
 import os
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
 from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
+from weightline.common.files import unless_moved
 from weightline.records.manifests import FileEntry
 from weightline.transfer.chunks import Run
 from weightline.transfer.descriptors import SPARE
@@ -109,7 +110,7 @@ class StoredFile:
 
     def _at_path(self, use: Callable[..., T], *arguments: Any) -> T:
         for path in self._paths[:-1]:
-            with suppress(FileNotFoundError):
+            with unless_moved():
                 return use(path, *arguments)
         return use(self._paths[-1], *arguments)
 

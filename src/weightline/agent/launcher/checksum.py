@@ -22,7 +22,7 @@ def main() -> None:
     files: list[Entry] = marshal.loads(open(0, "rb").read())  # noqa: SIM115
     try:
         os.chdir(sys.argv[1])
-    except (IndexError, FileNotFoundError):
+    except (IndexError, OSError):
         os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
     total = sum(entry[1] for entry in files)
     if (threads := min(len(files), len(os.sched_getaffinity(0)), total // _BYTES_PER_THREAD)) > 1:

@@ -36,8 +36,10 @@ class PrivateCopy:
         confinement.begin_shared_mounts()
         try:
             self._folder = os.open(self._staged, os.O_RDONLY | os.O_DIRECTORY)
-        except FileNotFoundError:
-            return
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.ELOOP):
+                return
+            raise
         # Any folder would do as the mount point, since the tmpfs is detached again.
         point = os.path.dirname(self._staged)
         confinement.mount_huge_memory(point)

@@ -4,7 +4,7 @@ import errno
 import os
 import stat
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -27,6 +27,7 @@ from weightline.policy.agent.actions import (
     Rename,
     Step,
     Sync,
+    Touch,
     Write,
 )
 from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Stamps
@@ -34,6 +35,7 @@ from weightline.policy.footprint import Room, subfolders, total_of
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 
+_UNCOUNTED = (layout.LOGS, layout.POD_PINS, "lost+found")
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -70,14 +72,22 @@ class Disk:
         """Raises OSError."""
         self.directory.claim()
         stamps, folders, manifests = {}, [], []
-        for path, status in self._walk_store():
+        # What others keep here may be private, or vanish meanwhile. That fails no survey.
+        for path, status in trees.walk(str(self.root), _is_foreign, _UNCOUNTED):
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 continue
             stamps[path] = files.stamp_of(status)
+            if _is_foreign(path):
+                stamps[path] = stamps[path]._replace(bytes=_foreign_bytes(status))
             if path.startswith(f"{layout.MANIFESTS}/") and stat.S_ISREG(status.st_mode):
                 manifests.append(self._read_manifest(path))
         return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)))
+
+    def foreign_bytes(self) -> int:
+        """What others keep here, counted as a survey counts it."""
+        found = trees.walk(str(self.root), lambda _: True, (*_UNCOUNTED, *layout.STORE_FOLDERS))
+        return sum({s.st_ino: _foreign_bytes(s) for _, s in found if not stat.S_ISDIR(s.st_mode)}.values())
 
     def stamps(self, paths: Iterable[str]) -> Stamps:
         found = {}
@@ -134,16 +144,6 @@ class Disk:
                 available = available.plus(total_of(Room(status.st_blocks * 512, 1) for status in own))
         return Failed(job, reason, available)
 
-    def _walk_store(self) -> Iterator[tuple[str, os.stat_result]]:
-        """What others keep here may be private, or vanish meanwhile. That fails no survey."""
-
-        def is_foreign(path: str) -> bool:
-            return bool(path) and path.partition("/")[0] not in layout.STORE_FOLDERS
-
-        for path, status in trees.walk(str(self.root), excused=is_foreign):
-            if path.partition("/")[0] not in (layout.LOGS, layout.POD_PINS, "lost+found"):
-                yield path, status
-
     def _take(self, step: Step) -> None:
         """Performs one step, which is safe to repeat. Steps that take longer for more bytes are not timed."""
         match step:
@@ -164,6 +164,9 @@ class Disk:
                     files.rename(self.path(step.existing), self.path(step.path))
             case Remove():
                 trees.remove(self.path(step.path), self.reclaimer.unlink)
+            case Touch():
+                with suppress(OSError):
+                    os.utime(self.path(step.path))
             case Sync():
                 for path in step.paths:
                     with self.delays.timing():
@@ -177,3 +180,12 @@ class Disk:
             if self.delays.is_shortage(error):
                 raise
             return None
+
+
+def _foreign_bytes(status: os.stat_result) -> int:
+    """A sparse file takes less than its size."""
+    return min(status.st_size, 512 * status.st_blocks)
+
+
+def _is_foreign(path: str) -> bool:
+    return bool(path) and path.partition("/")[0] not in layout.STORE_FOLDERS

@@ -8,7 +8,7 @@ from typing import BinaryIO
 
 from weightline.agent import kernel
 from weightline.agent.trees import remove, walk
-from weightline.common.files import sync
+from weightline.common.files import sync, unless_moved
 from weightline.policy.agent.events import Stamp
 
 FOLDER_MODE = 0o755
@@ -29,7 +29,7 @@ def open_file(path: str, flags: int = os.O_RDONLY) -> BinaryIO:
 def open_first(paths: Iterable[str]) -> BinaryIO:
     *earlier, last = paths
     for path in earlier:
-        with suppress(FileNotFoundError):
+        with unless_moved():
             return open_file(path)
     return open_file(last)
 
@@ -46,14 +46,20 @@ def stamp_of(status: os.stat_result) -> Stamp:
 
 
 def rename(existing: str, path: str) -> None:
-    """Renames a path. Unlike os.rename, it lets a folder replace a symbolic link."""
+    """Renames a path. Unlike os.rename, it lets a folder replace a symbolic link.
+
+    A link to that folder then leads to itself for an instant, so the old path gives ELOOP and not ENOENT.
+    """
     try:
         os.rename(existing, path)
     except NotADirectoryError:
         if not os.path.islink(path):
             raise
-        os.unlink(path)
-        os.rename(existing, path)
+        if kernel.exchange(existing, path):
+            os.unlink(existing)
+        else:
+            os.unlink(path)
+            os.rename(existing, path)
 
 
 def make_folder(path: str) -> None:

@@ -52,7 +52,11 @@ class Reclaimer:
         Call it after deleting, and before fetching.
         """
         with self._lock:
-            if self._free(self._link_bytes_per_s * HEAD_START_S) and not self._running:
+            began = time.monotonic()
+            is_left = self._free(self._link_bytes_per_s * HEAD_START_S)
+            if time.monotonic() - began > HEAD_START_S - STEP_S:
+                self._free(sys.maxsize)  # At that pace the fetch would overtake it.
+            elif is_left and not self._running:
                 self._running = try_to_start("reclaim", self._keep_ahead)
                 if not self._running:
                     self._free(sys.maxsize)

@@ -251,7 +251,15 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
         m.version: fault for folder, m in order.copies.items() if (fault := disk.folder_fault(m, folder))
     }
     unmappable = tuple(path for path, file in usable.items() if file.unmappable)
-    return Inspected(order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable)
+    shadowed = tuple(path for path in sound if order.from_disk and _is_shadowed(disk.path(path)))
+    return Inspected(order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable, shadowed)
+
+
+def _is_shadowed(path: str) -> bool:
+    # One that has just gone shows in its stamp.
+    with suppress(OSError), files.open_file(path) as file:
+        return kernel.hides_disk(file.fileno())
+    return False
 
 
 def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, MappedFile]:

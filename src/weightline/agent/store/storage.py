@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -28,6 +29,7 @@ from weightline.transfer.service import Transfers
 log = logging.getLogger(__name__)
 
 LOOK_AT_MEMORY_EVERY_S = 3.0
+MEASURE_OTHERS_EVERY_S = 10.0
 
 
 class Storage:
@@ -104,6 +106,16 @@ class Storage:
         if await in_thread("disk", self.was_replaced) and self._surveyed:
             log.warning("%s was emptied, or another disk was mounted on it; taking stock", self._disk.root)
             self._emit(events.StoreReplaced())
+
+    async def watch_foreign_files(self) -> NoReturn:
+        """However many there are, measuring them takes at most a fiftieth of the time."""
+        took_s, told = 0.0, None
+        while True:
+            await asyncio.sleep(max(MEASURE_OTHERS_EVERY_S, 50 * took_s))
+            began, size = time.monotonic(), await in_thread("others", self._disk.foreign_bytes)
+            took_s = time.monotonic() - began
+            if size or size != told:
+                self._emit(events.ForeignFilesMeasured(told := size))
 
     async def watch_memory(self) -> NoReturn:
         while True:

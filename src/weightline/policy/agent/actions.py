@@ -60,13 +60,19 @@ class Remove(Data):
     path: str
 
 
+class Touch(Data):
+    """Sets a file's modification time to the present, if that can be done."""
+
+    path: str
+
+
 class Sync(Data):
     """Makes the entries of these folders survive a loss of power."""
 
     paths: tuple[str, ...]
 
 
-Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | Remove | Sync
+Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | Remove | Touch | Sync
 
 
 class DiskJob(Data):
@@ -226,6 +232,8 @@ class Launch(Data):
 
 class StopServer(Data):
     start_id: str
+    reason: Reason | None = None
+    """Why its start fails, unless it was told to stop."""
 
 
 class ClaimStart(Data):

@@ -18,6 +18,7 @@ from weightline.records.reports import CopyWork
 
 MIN_MAPPED_BYTES = 1024 * 1024
 """The smallest file to keep mapped. A smaller one is hashed about as fast as its mapping is checked."""
+_RELINKINGS_KEPT = 64
 
 
 @dataclass(slots=True, eq=False)
@@ -35,6 +36,8 @@ class HeldFile:
     """When its last check ended."""
     stamp: Stamp | None = None
     """What it looked like at `read_at`."""
+    relinked: dict[Stamp, Stamp] = field(default_factory=dict)
+    """The latest changes of its stamp that were the agent's own linking and unlinking."""
     on_disk_at: float = -inf
     """When it was fetched, or when the last read that found it right on the disk itself began."""
     mapping: int = 0
@@ -54,6 +57,17 @@ class HeldFile:
     def saved(self) -> bool:
         """Whether a copy that has it has been flushed."""
         return any(copy.committed and not copy.staged for copy in self.holders)
+
+    def note_relinking(self, before: Stamp, after: Stamp) -> None:
+        self.relinked = dict([*self.relinked.items(), (before, after)][-_RELINKINGS_KEPT:])
+        if self.stamp == before:
+            self.stamp = after
+
+    def latest(self, stamp: Stamp | None) -> Stamp | None:
+        """What a stamp has become through the agent's own work, which changes no byte."""
+        for before, after in self.relinked.items():
+            stamp = after if stamp == before else stamp
+        return stamp
 
     def mark_read(self, at: float, stamp: Stamp | None) -> None:
         self.read_at, self.stamp = at, stamp
@@ -110,6 +124,9 @@ class Copy:
     outdated: bool = False
     """Its bytes are right but its folders or links are not. It is rebuilt when a start finds it unpinned."""
     checked_at: float = -inf
+    """When it was fetched or last read whole from the disk. Its manifest's record has that time stamp."""
+    scrubbed_at: float = -inf
+    """When its last scrub began."""
     oldest_read: float | None = None
     all_resident: bool | None = None
     load_at: float = inf
@@ -191,7 +208,7 @@ class DiskUsage:
 
     def __init__(self, capacity_bytes: int) -> None:
         self.capacity_bytes = capacity_bytes
-        self.used_bytes = 0
+        self.used_bytes = self._foreign_bytes = 0
         self.copies: dict[str, Copy] = {}
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
@@ -200,6 +217,10 @@ class DiskUsage:
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
         self.mapped: dict[int, HeldFile] = {}
         """By their numbers."""
+
+    def count_foreign(self, size: int) -> None:
+        self.used_bytes += size - self._foreign_bytes
+        self._foreign_bytes = size
 
     def whole_file(self, digest: str) -> HeldFile | None:
         return next((file for file in self.by_digest.get(digest, ()) if file.whole), None)

@@ -161,6 +161,8 @@ class Inspected(Data):
     read_bytes: int = 0
     unmappable: tuple[str, ...] = ()
     """The files that were to be kept in memory, if the kernel or the file system does not allow it."""
+    shadowed: tuple[str, ...] = ()
+    """The files that were to be read from the disk, and of which only the cached pages could be."""
 
 
 class MemoryLost(Data):
@@ -180,6 +182,12 @@ class InspectionFailed(Data):
 
 class CapChanged(Data):
     cap_bytes: int
+
+
+class ForeignFilesMeasured(Data):
+    """What the files take that others keep in the directory, outside the agent's folders."""
+
+    bytes: int
 
 
 class DamageSuspected(Data):
@@ -320,6 +328,7 @@ Event = (
     | RuntimesLoaded
     | CachesFound
     | CapChanged
+    | ForeignFilesMeasured
     | DamageSuspected
     | Confirming
     | LookedElsewhere

@@ -164,6 +164,7 @@ class Holdings:
                     self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
             elif hold.due and hold.start.owner:
                 self.pods.grant(hold)
+                hold.unconfirmed = list(versions)
             elif hold.due and not self._users_of(hold.start.gpus):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
@@ -326,7 +327,7 @@ class Holdings:
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
         hold.phase, hold.reason, hold.trouble, hold.damage = Phase.STOPPING, reason, None, None
-        self._actions_due.add(StopServer(hold.start.name))
+        self._actions_due.add(StopServer(hold.start.name, reason))
 
     def _end(self, hold: Hold, phase: Phase, reason: Reason | None) -> None:
         if hold.phase in UNLAUNCHED and not hold.start.owner:

@@ -204,6 +204,8 @@ class AgentState:
             case events.CapChanged():
                 self.settings = structs.replace(self.settings, disk_cap_bytes=event.cap_bytes)
                 self.store.usage.capacity_bytes = DiskBudget.of_cap(event.cap_bytes).store_bytes
+            case events.ForeignFilesMeasured():
+                self.store.usage.count_foreign(event.bytes)
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest)
             case events.LookedElsewhere() | events.Confirming():

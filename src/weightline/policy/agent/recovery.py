@@ -43,15 +43,17 @@ def recover(
     usage = DiskUsage(capacity_bytes)
     # By store folder, then by name in it, then by path below that name.
     tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
+    foreign: dict[int, int] = {}
     for path in sorted([*survey.files, *survey.folders]):
         top, *below = path.split("/", 2)
         stamp = survey.files.get(path)
         if top not in tree:
-            usage.used_bytes += stamp.bytes if stamp else 0
+            foreign |= {stamp.inode: stamp.bytes} if stamp else {}
         elif below:
             inside = tree[top][below[0]]
             if stamp:
                 inside["".join(below[1:])] = stamp
+    usage.count_foreign(sum(foreign.values()))
     # A link to a staged folder stands in for it until the commit, and is no copy.
     stand_ins = [name for name in tree[layout.STAGING] if "" in tree[layout.COPIES].get(name, ())]
     for name in stand_ins:
@@ -76,6 +78,8 @@ def recover(
     for manifest in whole:
         name = copy_folder(manifest.version)
         copy = Copy(manifest, now, Stage.RESERVED if name in early else Stage.LISTED, exposed=name in early)
+        if record := survey.files.get(layout.manifest_path(manifest.version)):
+            copy.checked_at = min(now, record.modified_ns / 1e9)
         _list(usage, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))

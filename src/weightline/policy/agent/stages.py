@@ -148,8 +148,8 @@ class Stages:
         """Returns the copy if this has listed it."""
         # Linking and unlinking move a file's change time. That alone is no reason to read it again.
         for path, file in self._watched.get(done.job, {}).items():
-            if file.stamp and file.stamp == done.before.get(path) and (after := done.after.get(path)):
-                file.stamp = file.stamp._replace(changed_ns=after.changed_ns, links=after.links)
+            if (before := done.before.get(path)) and (after := done.after.get(path)):
+                file.note_relinking(before, before._replace(changed_ns=after.changed_ns, links=after.links))
         copy = self.answered(done.job)
         if copy is None or copy.job != done.job:
             return None
@@ -261,7 +261,7 @@ class Stages:
         self.removals[self._on_disk(steps, watched, None)] = name
 
     def _on_disk(self, steps: list[Step], watched: dict[str, HeldFile], folder: str | None) -> int:
-        watched = {path: file for path, file in watched.items() if file.stamp}
+        watched = {path: file for path, file in watched.items() if file.stamp or file.whole}
         job = self._actions_due.on_disk(steps, tuple(watched), folder, frees=folder is None)
         self._watched[job] = watched
         return job

@@ -4,10 +4,12 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect
+from weightline.policy.agent import layout
+from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect, Touch
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
 from weightline.policy.agent.events import Inspected, InspectionFailed, Loading, Stamp, VerifyAsked
 from weightline.policy.agent.memory import Memory
+from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
@@ -18,6 +20,8 @@ RETRY_S = 5.0
 MEND_AFTER_S = 2.0
 ROUTINE_READ = (256, 8 * 1024 * 1024)
 """Reading up to so many files, of so many bytes in all, is not worth showing as progress."""
+_BESIDE_STARTS = ""
+"""No version has this name, so no start's check takes the place of an inspection that has it in its key."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 
 Versions = tuple[str, ...]
@@ -48,6 +52,15 @@ class _Verification:
     pending: list[str]
     checked: list[str] = field(default_factory=list)
     damaged: list[str] = field(default_factory=list)
+    shadowed: list[str] = field(default_factory=list)
+
+    @property
+    def problem(self) -> Reason | None:
+        message = (
+            f"could not read the disk beneath {', '.join(self.shadowed)}: it has no direct reads, "
+            "and the cached pages are in use; verify again once its servers have stopped"
+        )
+        return Reason(Code.DISK_ERROR, message) if self.shadowed else None
 
 
 class Verifier:
@@ -59,8 +72,7 @@ class Verifier:
         self._store = store
         self._memory = memory
         self._actions_due = actions_due
-        self._scrub_period_s = scrub_period_s or inf
-        self._scrubbed_at: float | None = None
+        self._scrub = Scrub(scrub_period_s)
         self._running: dict[Versions, _Inspection] = {}
         self._confirming: dict[str, _Inspection] = {}
         """Reads of the disk for a start, by version. They run beside the checks of other starts."""
@@ -172,11 +184,14 @@ class Verifier:
             if fault := event.folder_faults.get(copy.version):
                 self._store.withdraw(copy, fault)
             wholly_from_disk = order.from_disk and all(file in running.files for file in copy.files.values())
-            if wholly_from_disk:
+            shadowed = any(path.startswith(f"{copy.folder}/") for path in event.shadowed)
+            if wholly_from_disk and not shadowed:
                 copy.checked_at = now
+                if self._scrub.period_s < inf:
+                    self._actions_due.on_disk([Touch(layout.manifest_path(copy.version))])
             for verification in self._verifications:
                 if wholly_from_disk and order.job > verification.first_job and copy.stage is Stage.LISTED:
-                    self._settle(verification, copy.version, damaged=False)
+                    self._settle(verification, copy.version, damaged=False, shadowed=shadowed)
         self.read_bytes += event.read_bytes
         if running.total_bytes >= _MIN_TIMED_BYTES and not order.gently and now > running.began_at:
             rate = running.total_bytes / (now - running.began_at)
@@ -227,7 +242,7 @@ class Verifier:
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
-            self._actions_due.add(AnswerVerify(verification.question, checked, damaged))
+            self._actions_due.add(AnswerVerify(verification.question, checked, damaged, verification.problem))
         # The rest goes one at a time, and only while no start is using the disk.
         is_quiet = not self._confirming and all(running.order.gently for running in self._running.values())
         if now >= self._rest_until and is_quiet:
@@ -256,7 +271,7 @@ class Verifier:
                     copy.load_at = inf
             else:
                 file.resident = True
-        file.mark_read(now, event.sound[path])
+        file.mark_read(now, file.latest(event.sound[path]))
         if order.from_disk:
             file.on_disk_at = max(file.on_disk_at, done.began_at)
 
@@ -270,7 +285,7 @@ class Verifier:
     def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
         versions = tuple(copy.version for copy in done.copies)
-        if loading is None or self._whole_copies(versions, loading) != list(done.copies):
+        if loading is None or done.order.gently or self._whole_copies(versions, loading) != list(done.copies):
             return False
         looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
         return done.order.from_disk == (loading is Loading.DIRECT) and all(
@@ -299,7 +314,7 @@ class Verifier:
         """Marks the files that have changed since they were hashed, so that they are read again."""
         for path, file in copy.files.items():
             stamp = event.stamps.get(f"{copy.folder}/{path}")
-            if file.stamp is None or file.stamp != stamp:
+            if file.stamp is None or file.stamp != file.latest(stamp):
                 file.mark_read(-inf, file.stamp)
             hashed = event.sound.get(running.files[file][1]) if file in running.files else None
             if hashed and (stamp is None or stamp.inode != hashed.inode):
@@ -332,12 +347,11 @@ class Verifier:
             elif max(copy.mend_at, self._crowded_until) <= now and not self._running:
                 copy.mend_at = inf
                 self._inspect([copy], [f for f in copy.files.values() if f.resident], now, gently=True)
-        if self._scrubbed_at is None or not copies:
-            self._scrubbed_at = now
-        elif not self._running and now - self._scrubbed_at >= self._scrub_period_s / len(copies):
-            self._scrubbed_at = now
-            copy = min(copies, key=lambda copy: copy.checked_at)
-            self._inspect([copy], copy.files.values(), now, from_disk=True, gently=True)
+        if turn := self._scrub.take_turn(copies, bool(self._running), now):
+            key = (turn.copy.version, _BESIDE_STARTS) if turn.insists else (turn.copy.version,)
+            self._running[key] = self._order(
+                [turn.copy], turn.copy.files.values(), now, from_disk=True, gently=True
+            )
         return None
 
     def _load_fetched(self, copy: Copy, expected: Collection[str], now: float) -> None:
@@ -402,10 +416,10 @@ class Verifier:
             self._actions_due.add(CancelInspection(running.order.job))
 
     @staticmethod
-    def _settle(verification: _Verification, version: str, damaged: bool) -> None:
+    def _settle(verification: _Verification, version: str, damaged: bool, shadowed: bool = False) -> None:
         if version in verification.pending:
             verification.pending.remove(version)
-            verification.checked.append(version)
+            (verification.shadowed if shadowed else verification.checked).append(version)
             if damaged:
                 verification.damaged.append(version)
 

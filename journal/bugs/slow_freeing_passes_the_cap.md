@@ -1,0 +1,13 @@
+# The disk cap was passed, or counted wrongly
+
+**Found by** a model that tried the journal's limits and earlier leads. Scripts: `slow_freeing_passes_the_cap`, `files_of_others_pass_the_cap`, `foreign_links_count_many_times`, `cap_stays_above_a_smaller_disk`.
+
+**How it showed.** A disk that freed slowly held 151 MB under a cap of 100 MB. Others' files counted only from the next start, and then once for each link. A smaller disk did not lower the cap.
+
+**Cause.** Freeing went by the clock alone. Only a survey counted foreign files, by their names. The cap could only rise.
+
+**Fix.** If freeing the head start takes over three quarters of a second, everything is freed before the fetch. Foreign files are measured every 10 s, by inode and by blocks. The cap follows another file system down.
+
+**Test.** The last two tests of `tests/agent/test_disk_corners.py`, `test_a_file_of_others_counts_once_however_many_names_it_has` in `tests/agent/test_background_reads.py`, and `test_the_cap_follows_a_smaller_disk_that_is_mounted_later` in `tests/agent/test_changing_machines.py`.
+
+**Cost.** A listing every 10 s. A disk whose freeing slows down only after the head start can still pass the cap for that while.
