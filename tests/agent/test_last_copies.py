@@ -5,6 +5,7 @@ import pytest
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events, layout
+from weightline.policy.keepers import keeper_rank
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -212,7 +213,8 @@ def test_a_holder_reads_its_copy_before_it_vouches_unless_it_has_lately():
 def test_two_holders_do_not_rely_on_each_other(scene, asked):
     scene.queue(WANTED)
     scene.settle()
-    assert not vouches(scene, OLD, asker="m1")
-    assert vouches(scene, OLD, asker="a")
-    answer(scene, "old:1", holder="a")
+    lowest, *_, highest = sorted((f"m{n}" for n in range(99)), key=lambda name: keeper_rank(name, "old:1"))
+    assert not vouches(scene, OLD, asker=highest)
+    assert vouches(scene, OLD, asker=lowest)
+    answer(scene, "old:1", holder=lowest)
     assert (asked, scene.inventory) == (["old:1", "old:1"], ("newer:1", "old:1"))

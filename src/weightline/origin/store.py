@@ -177,15 +177,27 @@ class Origin:
     async def mend_claim(self, saved: Manifest, gpus: int) -> None:
         """Writes the record of a saved version again if it is missing or wrong. A restore has no other."""
         key = layout.version_key(saved.version)
-        owner = await self._read_claim(key)
-        if owner is None or owner.manifest.files != saved.files:
-            log.warning("writing the origin's record of %s again, since it is lost or damaged", saved.version)
+
+        def is_right(content: bytes | None) -> bool:
+            owner = Claim.read(key, content or b"")
+            return owner is not None and owner.manifest.files == saved.files
+
+        with suppress(Gone):
+            if is_right(await self.bucket.get(key)):
+                return
+            # That may have been a gateway's page, which a listing would not bear out.
+            size = (await whole_sizes(self.bucket, layout.VERSIONS)).get(key)
+            if size is None or is_right(await read_listed(self.bucket, key, size)):
+                return
             await self.bucket.delete(key)
-            try:
-                await self.bucket.create(key, Claim(saved, gpus).encoded())
-            except Gone:
-                message = f"{self.bucket.access.url} answers 404 to a write"
-                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        try:
+            if await self.bucket.create(key, Claim(saved, gpus).encoded()):
+                log.warning(
+                    "wrote the origin's record of %s again, since it was lost or damaged", saved.version
+                )
+        except Gone:
+            message = f"{self.bucket.access.url} answers 404 to a write"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))

@@ -141,6 +141,8 @@ class Needed(Data, tag="needed"):
     files: tuple[FileEntry, ...]
     saved: Manifest | None = None
     """For an agent that did not know it."""
+    holders: int = 0
+    """How many may be asked to vouch."""
 
 
 class Vouched(Data, tag="vouched"):

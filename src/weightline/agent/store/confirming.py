@@ -9,7 +9,7 @@ from typing import Any
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Vouched
-from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.manifests import FileEntry
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 2.0
@@ -17,7 +17,10 @@ HEAD_START_S = 0.5
 """The origin is asked nothing if a holder answers this soon."""
 HOLDER_S = 2.0
 HOLDER_BYTES_PER_S = 1e9
-"""The origin is read once a holder has had `HOLDER_S`, and the time to read its copy at this rate."""
+"""The origin is read once a holder has had `HOLDER_S`, and the time to read its copy at this rate.
+
+Several holders get much longer, since in a burst hundreds of machines may be waiting for them.
+"""
 REPORT_EVERY_S = 1.0
 
 
@@ -79,7 +82,7 @@ class Confirmations:
         needed = asked.needed.result()
         if not needed.files:
             return LookedElsewhere(version)
-        origin = asyncio.create_task(self._ask_origin(version, needed.files, needed.saved, asked.holder))
+        origin = asyncio.create_task(self._ask_origin(version, needed, asked.holder))
         try:
             await _first_of(origin, asked.holder)
             if asked.holder.done() and (holder := asked.holder.result()):
@@ -101,21 +104,18 @@ class Confirmations:
             return LookedElsewhere(order.version, problem="it has no record of that version")
         nobody: asyncio.Future[str | None] = asyncio.Future()
         nobody.set_result(None)
-        return await self._ask_origin(order.version, manifest.files, saved, nobody)
+        return await self._ask_origin(order.version, Needed(0, manifest.files, saved), nobody)
 
     async def _ask_origin(
-        self,
-        version: str,
-        files: Sequence[FileEntry],
-        saved: Manifest | None,
-        holder: asyncio.Future[str | None],
+        self, version: str, needed: Needed, holder: asyncio.Future[str | None]
     ) -> LookedElsewhere:
+        files, saved = needed.files, needed.saved
+        patience_s = (HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S) * needed.holders**2
         await asyncio.wait([holder], timeout=HEAD_START_S)
         while True:
             try:
                 lost = await self._origin.lost_among(files, read=False)
                 self._emit(Confirming(version))
-                patience_s = HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S
                 await asyncio.wait([holder], timeout=patience_s)
                 return LookedElsewhere(version, lost or await self._read(version, files), saved=saved)
             except Exception as error:  # Nothing that the origin answers may stop the agent.

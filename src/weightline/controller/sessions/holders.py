@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
-from heapq import nsmallest
-from zlib import crc32
+from heapq import nlargest
 
 from weightline.catalog.catalog import Catalog
+from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import Answer, GivingUp, Needed, Query, VerifyCopies, Vouched
@@ -15,7 +15,8 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.versions import Archived, Version
 
-MOST_ASKED = 4
+MOST_ASKED = 8
+ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
 PATIENCE_S = 10.0
 SLOWEST_BYTES_PER_S = 100e6
@@ -40,7 +41,8 @@ class Holders:
             hashes = own if asked.hashes is None else set(asked.hashes)
             saved = version.manifest if version and not version.purged and hashes == own else None
             files = saved.files if saved else await self.needed_among(hashes)
-            send(Needed(asked.id, files, saved if asked.hashes is None else None))
+            others = len(self._candidates(asked.version, [machine], machine))
+            send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
             if version and files and hashes <= own:
                 holder = await self.find(version, [machine], asker=machine)
         send(Vouched(asked.id, holder))
@@ -69,7 +71,7 @@ class Holders:
         try:
             async with asyncio.timeout(PATIENCE_S + version.manifest.bytes / SLOWEST_BYTES_PER_S):
                 while waiting or asked:
-                    if waiting:
+                    if waiting and len(asked) < ASKED_AT_ONCE:
                         asked.add(asyncio.create_task(vouching(waiting.pop(0))))
                     done, asked = await asyncio.wait(asked, timeout=ASK_NEXT_S, return_when="FIRST_COMPLETED")
                     if found := next(filter(None, (task.result() for task in done)), None):
@@ -93,6 +95,6 @@ class Holders:
             # An agent of 0.5.0 answers too, but may evict its copy in reliance on the asker's.
             and (name in reports and (reports[name].remains is not None or not asker))
         )
-        return nsmallest(
-            MOST_ASKED, able, key=lambda name: (reports[name].slow_disk, crc32(f"{name} {version}".encode()))
+        return nlargest(
+            MOST_ASKED, able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version))
         )

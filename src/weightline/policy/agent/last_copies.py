@@ -10,6 +10,7 @@ from weightline.policy.agent.events import Confirming, LookedElsewhere
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
+from weightline.records.versions import MAX_DAMAGE
 
 CONFIRMED_FOR_S = 10.0
 REMEMBER_TROUBLE_S = 30.0
@@ -107,7 +108,8 @@ class LastCopies:
         return tuple(version for version, check in self._checks.items() if check.lost)
 
     def lost_files(self) -> tuple[str, ...]:
-        return tuple(self._lost_files)
+        """Only some, since a controller that hears of one looks at the whole version."""
+        return tuple(self._lost_files)[-MAX_DAMAGE:]
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]

@@ -7,6 +7,7 @@ from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.events import Inspected, InspectionFailed, VerifyAsked, VouchAsked
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Verifier
+from weightline.policy.keepers import keeper_rank
 from weightline.records.versions import Archived
 
 READ_COUNTS_S = 6 * 3600.0
@@ -25,8 +26,9 @@ class Vouching:
 
     def asked(self, asked: VouchAsked, now: float) -> None:
         copy, last_copies = self._store.listed(asked.version), self._store.last_copies
-        # Of two machines that ask each other, the first by name gets to give its copy up.
-        goes_first = last_copies.is_leaving(asked.version) and self._machine < asked.asker
+        # Of two machines that ask each other, one must get to give its copy up.
+        outranked = keeper_rank(self._machine, asked.version) < keeper_rank(asked.asker, asked.version)
+        goes_first = asked.asker and outranked and last_copies.is_leaving(asked.version)
         if copy is None or goes_first or Archived.of(copy.manifest).identity != asked.identity:
             self._actions_due.add(AnswerVerify(asked.question, (), ()))
             return

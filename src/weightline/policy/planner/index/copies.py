@@ -3,8 +3,8 @@
 import math
 from collections import defaultdict
 from random import Random
-from zlib import crc32
 
+from weightline.policy.keepers import keeper_rank
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.masks import Mask, assign, members, sample, without
@@ -93,14 +93,13 @@ class CopyIndex:
         """Call it when `changed` has gained or lost the version, or holds it and has a new record.
 
         An agent of 0.5.0 asks the origin before an eviction only if it is the last holder. Later ones always
-        ask, and only evict such a copy last while answers are slow. The choice depends on names alone
-        (rendezvous hashing), so a new leader makes the same one.
+        ask, and only evict such a copy last while answers are slow.
         """
         fleet, before = self.fleet, version.last_holder
 
-        def rank(host: MachineEntry) -> tuple[bool, bool, int, str]:
-            score = crc32(f"{host.name} {version.name}".encode()) * 0x9E3779B1 & 0xFFFFFFFF
-            return bool(fleet.staying & host.bit), bool(fleet.alive & host.bit), score, host.name
+        def rank(host: MachineEntry) -> tuple[bool, bool, tuple[int, str]]:
+            stays, lives = bool(fleet.staying & host.bit), bool(fleet.alive & host.bit)
+            return stays, lives, keeper_rank(host.name, version.name)
 
         if before is None or before is changed:
             rivals = [fleet.hosts[index] for index in members(version.holders)]
