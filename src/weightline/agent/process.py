@@ -139,6 +139,8 @@ class Agent:
 
     async def start(self, cleanup: AsyncExitStack) -> None:
         config = self._config
+        # Until a controller has said who was forgotten, also while this agent was away.
+        self._transfers.context.knows_revoked = False
         await self._transfers.start()
         cleanup.push_async_callback(self._transfers.close)
         if config.metrics_address:

@@ -37,3 +37,5 @@ class TransferContext:
         self.outbound = Direction(config, inbound=False)
         self.served = ServedFiles()
         self.revoked: frozenset[str] = frozenset()
+        self.knows_revoked = True
+        """If not, any peer may be a machine that was forgotten, and none is served."""

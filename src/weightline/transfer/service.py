@@ -50,7 +50,7 @@ class Transfers:
         await self.context.origin_reader.close()
 
     def set_revoked(self, credentials: Iterable[str]) -> None:
-        self.context.revoked = frozenset(credentials)
+        self.context.revoked, self.context.knows_revoked = frozenset(credentials), True
         self._uploads.drop_unwelcome()
 
     def offer(self, file: FileEntry, paths: Sequence[str], chunk_list: Callable[[], bytes]) -> None:

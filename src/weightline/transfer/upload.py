@@ -90,7 +90,8 @@ class Uploads:
                 stream.abort()
 
     def _welcomes(self, stream: Stream) -> bool:
-        return self._accepting is not None and stream.peer.credential not in self.context.revoked
+        is_serving = self._accepting is not None and self.context.knows_revoked
+        return is_serving and stream.peer.credential not in self.context.revoked
 
     async def _accept(self) -> None:
         while True:
