@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import struct
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -18,6 +19,7 @@ from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
 from tests.faults.local import ROOMY, SLOW_KINDS, Local, copies_with, flip_byte
+from tests.faults.record import Entry
 from tests.faults.scenario import all_controllers_vote
 from tests.faults.slowness import Slowness
 
@@ -212,20 +214,20 @@ class Lane:
 
     async def kill_child(self, node: str) -> None:
         """Only one of the processes that the node started, such as etcd or a server's keeper."""
-        with self._noted("kill_child", node), contextlib.suppress(psutil.NoSuchProcess):
+        with self._noted("kill_child", node) as facts, contextlib.suppress(psutil.NoSuchProcess):
             for child in self._a_child(node):
-                child.kill()
+                _kill(child, facts)
 
     async def kill_keeper(self, node: str) -> None:
         """Kills what stands between the agent and a server that has a worker, if one runs within 5 s."""
         for _ in range(10):
             if keepers := await asyncio.to_thread(_keepers_of_workers, self.local.process(node)):
-                with self._noted("kill_child", node, keeper=True):
+                with self._noted("kill_child", node, keeper=True) as facts:
                     for keeper in Random(self.rng.random()).sample(
                         keepers, self.rng.randint(1, len(keepers))
                     ):
                         with contextlib.suppress(psutil.NoSuchProcess):
-                            keeper.kill()
+                            _kill(keeper, facts)
                 return
             await asyncio.sleep(0.5)
 
@@ -416,6 +418,16 @@ class Lane:
             await self.local.act("kill", node)
             yield
             await self.local.act("restart", node)
+
+
+def _kill(process: psutil.Process, facts: Entry) -> None:
+    """Notes the starts that run under it. It is stopped first, so that it begins no other."""
+    process.suspend()
+    starts = facts.setdefault("starts", [])
+    for each in (process, *process.children(recursive=True)):
+        with contextlib.suppress(psutil.Error):
+            starts += re.findall(r"s-[0-9a-f]{19}", " ".join([*each.cmdline(), *each.environ().values()]))
+    process.kill()
 
 
 def _keepers_of_workers(agent: psutil.Process) -> list[psutil.Process]:

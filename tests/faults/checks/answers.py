@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections.abc import Iterator
 
-from tests.faults.checks.history import RESTARTS, History, Sighting, Violation, route
+from tests.faults.checks.history import RESTARTS, RETURN_S, History, Sighting, Violation, by, route
 from tests.faults.checks.spans import gaps
 from tests.faults.record import Entry
 
@@ -28,6 +28,17 @@ def slow_answer(history: History) -> Iterator[Violation]:
         late = at - sent > LIMIT_S and sum(gaps(sent, at, pauses)) > LIMIT_S
         if late and has_deadline(call) and not history.suffered(node, sent, at, STOPPED | SLOW_ON_THE_WAY):
             yield Violation("slow_answer", str(call)[:600])
+
+
+def no_answer(history: History) -> Iterator[Violation]:
+    """Nor does it refuse or reset every connection for longer than that."""
+    for node, calls in by(history.of["call"], "controller").items():
+        away = [(one["began"], one["at"] + RETURN_S) for one in history.troubles[node]]
+        away += [(loss["began"], loss["at"] + RETURN_S) for loss in history.of["loss"]]
+        for unanswered, run in itertools.groupby(filter(has_deadline, calls), lambda one: not one["status"]):
+            first, *later = run
+            if unanswered and later and max(gaps(first["at"], later[-1]["sent"], away)) > LIMIT_S:
+                yield Violation("no_answer", f"from {str(first)[:300]} until {later[-1]['sent']:.2f}")
 
 
 def bad_answer(history: History) -> Iterator[Violation]:
@@ -113,4 +124,4 @@ def no_convergence(history: History) -> Iterator[Violation]:
                 yield Violation("no_convergence", f"a server outlived every start: {reads[-1]}")
 
 
-CHECKS = [slow_answer, bad_answer, no_reason, silent_start, no_convergence]
+CHECKS = [slow_answer, no_answer, bad_answer, no_reason, silent_start, no_convergence]

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from tests.faults.checks.answers import LIMIT_S
-from tests.faults.checks.history import SETTLING_S, History, Violation, is_turned_away, route
+from tests.faults.checks.history import SETTLING_S, History, Sighting, Violation, is_turned_away, route
 from tests.faults.checks.spans import Span, gaps, merged
 from tests.faults.record import Entry
 
@@ -75,12 +75,23 @@ def needless_outage(history: History) -> Iterator[Violation]:
             yield Violation("needless_outage", f"{begin:.2f} to {end:.2f}; {seconds:.1f} s had a majority")
 
 
+def _is_explained(history: History, sighting: Sighting) -> bool:
+    """Nothing holds up a launch on a machine that is well, so no reason for that can be true."""
+    start = sighting.start
+    if not start["reason"] or sighting.state != "placed":
+        return bool(start["reason"])
+    since = history.known_from(start["id"]) - SETTLING_S
+    return history.had_trouble([start["machine"], *history.controllers], since, sighting.at)
+
+
 def stuck_start(history: History) -> Iterator[Violation]:
     """While the catalog and its machine are well, a start's state keeps up with its server."""
     unavailable = closed(history)
     for name, sightings in history.sightings.items():
         listed = [one for one in sightings if one.sent > 0]
-        for state, run in itertools.groupby(listed, lambda one: not one.start["reason"] and one.state):
+        for state, run in itertools.groupby(
+            listed, lambda one: not _is_explained(history, one) and one.state
+        ):
             if state not in ("placed", "running", "stopping"):
                 continue
             shown = list(run)

@@ -3,6 +3,7 @@
 import math
 import re
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tests.faults.checks.spans import merged
@@ -20,6 +21,8 @@ UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk", "loss",
 DEAD_AFTER_S = 8
 # A restarted agent, or a healed link, may take this long to be heard again.
 SETTLING_S = 5
+# A starved agent may take this long to start.
+SLOWEST_START_S = 30
 # A start whose answer was lost with the catalog comes to light within this time, once its agent is heard.
 UNTOLD_FOR_S = 60
 ADOPTION_S = 20
@@ -182,7 +185,7 @@ class History:
             flood["status"] != 413 and flood["sent"] < at and ended.at < flood["at"]
             for flood in self.of["flood"]
         )
-        return pushed_out or any(fault["began"] < at for fault in self.troubles["catalog"])
+        return pushed_out or self.had_trouble(["catalog"], ended.at - SETTLING_S, at)
 
     def known_from(self, start: str) -> float:
         """When the first call that showed this start was sent, or else its first event came."""
@@ -218,11 +221,14 @@ class History:
         """Whether an operator's word, or a silence that was long enough, may have had it declared dead."""
         if self.suffered(machine, begin - SETTLING_S, end, {"declare-dead"}):
             return True
-        faults = list(filter(self._may_silence, self.troubles[machine]))
+        faults = filter(self._may_silence, self.troubles[machine])
+        lately = any(fault["began"] <= end and begin - SETTLING_S <= fault["at"] for fault in faults)
+        return lately and self.may_be_long_silent(machine, begin, end)
+
+    def may_be_long_silent(self, machine: str, begin: float, end: float) -> bool:
+        faults = filter(self._may_silence, self.troubles[machine])
         silences = merged((fault["began"], self._heard_by(machine, fault)) for fault in faults)
-        return any(fault["began"] <= end and begin - SETTLING_S <= fault["at"] for fault in faults) and any(
-            since + DEAD_AFTER_S <= min(until, end) and begin <= until for since, until in silences
-        )
+        return any(since + DEAD_AFTER_S <= min(until, end) and begin <= until for since, until in silences)
 
     def _may_silence(self, fault: Entry) -> bool:
         """Delay does so only if the agent must connect again, which takes several round trips."""
@@ -242,4 +248,9 @@ class History:
         if fault["action"] not in RESTARTS:
             return settled
         launches = (one["at"] for one in self._launches_on[machine] if one["at"] > fault["at"])
-        return max(settled, next(launches, settled))
+        return max(settled, min(next(launches, settled), fault["at"] + SLOWEST_START_S))
+
+    def had_trouble(self, nodes: Iterable[str], begin: float, end: float) -> bool:
+        """Whether any fault or operator's action was on one of these nodes in between."""
+        troubles = (one for node in nodes for one in self.troubles.get(node, ()))
+        return any(one["began"] <= end and begin <= one["at"] for one in troubles)

@@ -3,7 +3,16 @@
 import itertools
 from collections.abc import Iterator
 
-from tests.faults.checks.history import CLOCK_ERROR_S, TRUSTED_FOR_S, History, Sighting, Violation, by
+from tests.faults.checks.history import (
+    CLOCK_ERROR_S,
+    SETTLING_S,
+    TRUSTED_FOR_S,
+    History,
+    Sighting,
+    Violation,
+    by,
+)
+from tests.faults.checks.spans import gaps
 from tests.faults.checks.versions import saved_contents
 from tests.faults.record import Entry
 
@@ -52,7 +61,12 @@ def _could_not_be_known(history: History, launch: Entry, damage: Entry) -> bool:
     # A deployment's replica may be seen only in events, which can lag.
     checked_after = max((one.sent for one in queued if one.sent > 0), default=launch["at"] - 2)
     trusted = damage["how"] == "lie" and history.of["old_release"]
-    return damage["at"] >= checked_after - (TRUSTED_FOR_S if trusted else 0)
+    if trusted:
+        return damage["at"] >= checked_after - TRUSTED_FOR_S
+    troubles = history.troubles[launch["machine"]]
+    held_up = [(one["began"], one["at"]) for one in troubles if one["action"] not in ("flip", "lie")]
+    held_up += [(stall["at"] - stall["seconds"], stall["at"]) for stall in history.of["stall"]]
+    return damage["at"] >= checked_after and sum(gaps(damage["at"], launch["at"], held_up)) <= SETTLING_S
 
 
 def saw_other_copy(history: History) -> Iterator[Violation]:

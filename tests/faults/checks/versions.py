@@ -2,7 +2,15 @@
 
 from collections.abc import Iterator
 
-from tests.faults.checks.history import SETTLING_S, TRUSTED_FOR_S, History, Violation, by, contents
+from tests.faults.checks.history import (
+    CLOCK_ERROR_S,
+    SETTLING_S,
+    TRUSTED_FOR_S,
+    History,
+    Violation,
+    by,
+    contents,
+)
 from tests.faults.record import Entry
 
 # An eviction that had begun before the damage was found may still finish.
@@ -79,16 +87,24 @@ def last_copy_lost(history: History) -> Iterator[Violation]:
             if since < call["sent"] and call["at"] < loss["at"]:
                 now = {one["machine"] for one in call["reply"]["items"] if one["version"] == loss["version"]}
                 spared = [
-                    name for name, at in holders.items() if not _may_lose(history, name, at, call["at"])
+                    name
+                    for name, at in holders.items()
+                    if not _may_lose(history, name, loss["version"], at, call["at"])
                 ]
                 if spared and not now and not history.may_be_undone(loss["began"], call["at"]):
                     yield Violation("last_copy_lost", f"{spared} had dropped it by {call['at']:.2f}: {loss}")
                 holders = dict.fromkeys(now, call["sent"])
 
 
-def _may_lose(history: History, machine: str, begin: float, end: float) -> bool:
+def _may_lose(history: History, machine: str, version: str, begin: float, end: float) -> bool:
+    damaged = any(
+        one["machine"] == machine
+        and begin - TRUSTED_FOR_S <= one["at"] <= end + CLOCK_ERROR_S
+        and version in one.get("copies", [version])
+        for one in history.of["damage"]
+    )
     return (
-        history.suffered(machine, begin - TRUSTED_FOR_S, end, {"flip", "lie"})
+        damaged
         or history.suffered(machine, begin - SETTLING_S, end, {"wipe", "old_disk", "clone"})
         or history.may_be_dead(machine, begin, end)
     )
