@@ -13,7 +13,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.agent import kernel, metrics
+from weightline.agent import kept, kernel, metrics
 from weightline.agent.host import default_memory_bytes, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
@@ -154,6 +154,11 @@ class Agent:
         if config.pods_socket:
             cleanup.callback((await self._pods.listen(config.pods_socket)).close)
         self._announce_runtimes()
+        if config.disk_fill:
+            # Others' files can fill this disk at any time.
+            if (versions := kept.load(self._credentials.folder)) is not None:
+                self._emit(events.KeptBefore(versions))
+            self._tasks.create_task(kept.keep_saved(self._credentials.folder, lambda: self._state.kept))
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._storage.watch_foreign_files())

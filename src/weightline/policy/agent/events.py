@@ -71,6 +71,12 @@ class Booted(Data):
     """As earlier agent processes recorded them. None of these has been launched."""
 
 
+class KeptBefore(Data):
+    """The copies that an earlier agent was last told never to evict."""
+
+    versions: tuple[str, ...]
+
+
 class Welcomed(Data):
     """A controller has accepted this process, perhaps not for the first time."""
 
@@ -310,6 +316,7 @@ PodEvent = PodsFound | VolumeAsked | VolumeMounted | VolumeReleased | MountsScan
 
 Event = (
     Booted
+    | KeptBefore
     | Welcomed
     | ManifestsArrived
     | Orders

@@ -61,6 +61,9 @@ class AgentState:
         """The generation and revision of the orders in force."""
         self._guidance = _NO_GUIDANCE
         self._guided_from = inf
+        self._kept_before: tuple[str, ...] = ()
+        self._alone_from = inf
+        """From then on, an agent that has had no orders makes room by what the earlier one was told."""
         self._manifests: dict[str, tuple[Manifest, float]] = {}
         self._last_named: dict[type, set[str]] = {}
         self._loadings: dict[str | None, Loading] = {}
@@ -134,6 +137,11 @@ class AgentState:
             and all(copy.committed for copy in self.store.usage.copies.values())
         )
 
+    @property
+    def kept(self) -> tuple[str, ...] | None:
+        """The copies that must never be evicted, or None before the scheduler has said."""
+        return None if self._guidance is _NO_GUIDANCE else self._guidance.wants.protect
+
     def model_dir(self, version: str) -> str:
         return f"{self.settings.copies_dir}/{copy_folder(version)}"
 
@@ -146,6 +154,8 @@ class AgentState:
             case events.Booted():
                 self.holdings.boot(event, now)
                 self.store.survey()
+            case events.KeptBefore():
+                self._kept_before, self._alone_from = event.versions, now + GUIDANCE_WAIT_S
             case events.Welcomed():
                 if event.generation != self.generation:
                     self._guidance, self._guided_from = _NO_GUIDANCE, inf
@@ -246,6 +256,9 @@ class AgentState:
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
             self._reject_hopeless()
+        elif now >= self._alone_from:
+            alone = Needs({}, pinned | self.holdings.recorded(), {}, Wants(protect=self._kept_before), {})
+            self.store.give_way(alone, now)
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         self.holdings.confirm(self.verifier.is_confirmed, now)
         first = {v: hold.began_at for hold in self.holdings.holds.values() for v in self._to_read_first(hold)}

@@ -298,6 +298,12 @@ class Store:
             self._shrink(needs, now)
             self._stages.advance(needs.awaited, needs.plans, admit, now)
 
+    def give_way(self, needs: Needs, now: float) -> None:
+        """Keeps within the cap, and does nothing else."""
+        self.last_copies.expire(now)
+        if self.condition is Condition.SOUND:
+            self._shrink(needs, now)
+
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
         """Handles a failed job of a copy.
 
