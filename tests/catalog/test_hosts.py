@@ -3,11 +3,13 @@
 import os
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 from tests.support.clusters import eventually
+from weightline.etcd.supervisor import hosts_mount
 from weightline.etcd.supervisor.hosts import HostsFile
 
 
@@ -36,3 +38,9 @@ def test_the_command_alone_sees_the_names_as_they_are_now(tmp_path, monkeypatch)
             assert Path("/etc/hosts").read_text() == before
         finally:
             running = False
+
+
+def test_a_command_that_cannot_be_given_the_file_soon_leaves_a_silent_name_server(tmp_path):
+    command = [sys.executable, hosts_mount.__file__, tmp_path / "missing", "/usr/bin/env"]
+    shown = subprocess.run(command, env={"GODEBUG": "a=1"}, capture_output=True, text=True).stdout
+    assert {"GODEBUG=a=1,netdns=cgo", "RES_OPTIONS=timeout:1 attempts:5"} <= set(shown.splitlines())

@@ -9,6 +9,7 @@ import msgspec
 
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
+from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
@@ -98,7 +99,7 @@ class Recovery:
         # A restore must work without the origin too.
         with suppress(WeightlineError, Gone):
             if facts.cluster:
-                await self._origin.bucket.put(key, msgspec.json.encode(facts))
+                await self._origin.bucket.put(key, checked_json.encode(facts))
         return facts
 
     def remember(self, facts: Lasting) -> None:
@@ -183,7 +184,7 @@ class Recovery:
         for listed in old.items():
             stored = stored.merged(await self._download(*listed))
         if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
-            await bucket.put(f"{folder}/{layout.new_id()}.json", msgspec.json.encode(merged))
+            await bucket.put(f"{folder}/{layout.new_id()}.json", checked_json.encode(merged))
             for key in old:
                 await bucket.delete(key)
 
@@ -191,7 +192,7 @@ class Recovery:
         if (content := await read_listed(self._origin.bucket, key, size)) is None:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{key} was replaced while it was being read")
         try:
-            return msgspec.json.decode(content, type=Lasting)
+            return checked_json.decode(content, Lasting)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return Lasting()
 

@@ -8,8 +8,7 @@ import logging
 from collections.abc import Iterable
 from pathlib import Path
 
-from msgspec import json
-
+from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.records.base import Data
@@ -59,7 +58,10 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
 def recall(config: ControllerConfig) -> Lasting:
     """Blocks."""
     try:
-        return json.decode(_path(config).read_bytes(), type=Lasting)
+        lasting = checked_json.decode(text := _path(config).read_bytes(), Lasting)
+        if not checked_json.has_checksum(text):
+            remember(config, lasting)
+        return lasting
     except FileNotFoundError:
         pass
     except (ValueError, OSError):
@@ -70,7 +72,7 @@ def recall(config: ControllerConfig) -> Lasting:
 def remember(config: ControllerConfig, lasting: Lasting) -> None:
     """Blocks."""
     try:
-        write_secret(_path(config), json.encode(lasting), durable=True)
+        write_secret(_path(config), checked_json.encode(lasting), durable=True)
     except OSError as error:
         log.error("cannot write %s: %s", _path(config), error.strerror)
 

@@ -1,7 +1,7 @@
 """Runs a command that sees another file as /etc/hosts: `hosts_mount.py FILE COMMAND...`.
 
 It imports nothing of the package, so that it starts fast. Where the kernel allows no mount namespace,
-the command runs with the host's own file.
+the command runs with the host's own file, and is made to leave a silent name server after a second.
 """
 
 import ctypes
@@ -37,4 +37,8 @@ if __name__ == "__main__":
         os._exit(not _mount_over_hosts(sys.argv[1]))
     if os.waitpid(child, 0)[1] == 0:
         _mount_over_hosts(sys.argv[1])
+    else:
+        # Go reads these options only through the C library's resolver.
+        debug = ",".join(filter(None, [os.getenv("GODEBUG"), "netdns=cgo"]))
+        os.environ.update(GODEBUG=debug, RES_OPTIONS="timeout:1 attempts:5")
     os.execv(sys.argv[2], sys.argv[2:])

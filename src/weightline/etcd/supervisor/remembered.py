@@ -4,8 +4,7 @@ import logging
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from msgspec import json
-
+from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.etcd.gossip import Membership
@@ -19,7 +18,7 @@ _writer = ThreadPoolExecutor(1, "remember")
 def recall(config: ControllerConfig) -> Membership:
     """The saved list of controllers, or the configuration's if none has been saved."""
     try:
-        return json.decode(_path(config).read_bytes(), type=Membership)
+        return checked_json.decode(_path(config).read_bytes(), Membership)
     except FileNotFoundError:
         pass
     except ValueError:
@@ -37,7 +36,7 @@ def remember(config: ControllerConfig, membership: Membership) -> Future[None]:
 
 def _write(config: ControllerConfig, membership: Membership) -> None:
     try:
-        write_secret(_path(config), json.encode(membership), durable=True)
+        write_secret(_path(config), checked_json.encode(membership), durable=True)
     except OSError as error:
         log.error("cannot write %s (%s); bring `members` up to date by hand", _path(config), error.strerror)
 
