@@ -2,7 +2,9 @@
 
 from tests.publish.test_replies import as_origin, bucket
 from tests.support.fake_bucket import fake_bucket, refusal
-from tests.support.origin import noise, read_all, write_folder
+from tests.support.origin import noise, read_all, save, write_folder
+from weightline.common.config import OriginAccess
+from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 
 __all__ = ["bucket"]
@@ -26,3 +28,24 @@ async def test_a_file_is_sent_again_if_its_blocks_are_committed_already(bucket, 
     bucket.fault, files = refuse_once, {"w": noise(20_000_000)}
     entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
     assert not faults and await read_all(as_origin(bucket), entries) == files
+
+
+async def test_a_link_replaces_any_spelling_of_its_settings(bucket, monkeypatch):
+    monkeypatch.setenv("AWS_REGION", "eu-west-1")
+    options = {f"aws_{name}": value for name, value in bucket.options.items()} | {"aws_region": "us-east-1"}
+    origin, content = Origin(OriginAccess(url="s3://b", options=options)), noise(2_000_000)
+    bucket.objects["m/w"], bucket.headers["x-amz-version-id"] = content, "1"
+    manifest = await save(origin, "m:1", "s3://team/m", in_place=True)
+    assert await read_all(origin, manifest.files) == {"w": content}
+
+
+async def test_only_time_ends_a_publishers_retries(bucket, monkeypatch):
+    monkeypatch.setattr("weightline.origin.bucket._LONGEST_PAUSE_S", 0.11, raising=False)
+    faults = [refusal(503, "Away") for _ in range(30)]
+
+    async def be_away(_):
+        return faults.pop() if faults else None
+
+    bucket.fault = be_away
+    await as_origin(bucket).bucket.put("key", b"x")
+    assert bucket.objects == {"key": b"x"}

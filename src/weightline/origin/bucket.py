@@ -43,6 +43,7 @@ _CONNECT_S = 20.0
 _PATIENT_S = 300.0
 """The limit on silence covers the look-up too, so after a timeout a node raises it for this long."""
 _ATTEMPTS = 4
+_LONGEST_PAUSE_S = 3.0
 
 
 class Bucket:
@@ -78,7 +79,10 @@ class Bucket:
 
     def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
         """Another bucket, with this one's other settings if it is of the same provider."""
-        options = (self.access.options if urlsplit(url).scheme == self._scheme else {}) | settings
+        scheme = urlsplit(url).scheme
+        options = Provider(scheme, self.access.options if scheme == self._scheme else {}).options_with(
+            settings
+        )
         return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
 
     @property
@@ -289,11 +293,12 @@ class Bucket:
 
         node = self._network is not None
         retries: Any = {
-            "max_retries": 2 if node else 25,
+            # For a client, so many that its time limit decides.
+            "max_retries": 2 if node else 1_000,
             "retry_timeout": timedelta(seconds=2 if node else _CLIENT_SILENCE_S * 1.5),
             "backoff": {
                 "init_backoff": timedelta(seconds=0.1),
-                "max_backoff": timedelta(seconds=3),
+                "max_backoff": timedelta(seconds=_LONGEST_PAUSE_S),
                 "base": 3,
             },
         }
