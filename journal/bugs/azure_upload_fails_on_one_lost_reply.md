@@ -9,6 +9,9 @@ a file is sent again.
 
 **Fix.** `InvalidBlockList` is such a code now.
 
+**Tried and dropped.** Adding it to the list of S3's codes passed a first test but not the script, since that list applies only to a
+request that obstore has not repeated. The test now has the repeat.
+
 **Test.** `tests/publish/test_whereabouts.py`.
 
 **Cost.** The first object stays until a purge a week later.

@@ -47,9 +47,9 @@ class Mischief:
 
         send, cut_at = StandIn._send, {}
 
-        def send_until_cut(stand_in, request, descriptor, at, end) -> None:
+        def send_until_cut(stand_in, request, key, descriptor, at, end) -> None:
             cut = cut_at.pop(request, None)
-            send(stand_in, request, descriptor, at, cut or end)
+            send(stand_in, request, key, descriptor, at, cut or end)
             if cut:
                 raise EOFError
 

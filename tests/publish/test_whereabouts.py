@@ -20,7 +20,7 @@ async def test_a_source_is_read_where_the_variables_say(bucket, monkeypatch):
 
 
 async def test_a_file_is_sent_again_if_its_blocks_are_committed_already(bucket, tmp_path):
-    faults = [refusal(400, "InvalidBlockList")]
+    faults = [refusal(400, "InvalidBlockList"), refusal(503, "Lost")]
 
     async def refuse_once(request):
         return faults.pop() if faults and request.method == "POST" and "uploadId" in request.query else None

@@ -6,7 +6,7 @@ from weightline.records.reasons import WeightlineError
 
 _PASSING_CODES = re.compile(
     r"<Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|OperationAborted"
-    r"|ConditionalRequestConflict|InternalError|SlowDown|InvalidBlockList)</Code>"
+    r"|ConditionalRequestConflict|InternalError|SlowDown)</Code>"
 )
 _WRONG_REGION = re.compile(
     r"status code: 30[17] |PermanentRedirect|IllegalLocationConstraint|configured region|region '.*' is wrong"
@@ -47,6 +47,8 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
         return Denied
     if timed_out(error):
         return TooSlow if uploading else WeightlineError
+    if "<Code>InvalidBlockList</Code>" in text:
+        return Passing  # Azure's answer when obstore repeats an upload's last request, whose reply was lost.
     retried = re.search(r"after \d+ retries", text)
     if not retried and (_PASSING_CODES.search(text) or re.search(r"kind: (Body|Decode|Interrupted)", text)):
         return Passing
