@@ -7,6 +7,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, save, write_folder
@@ -14,6 +16,7 @@ from tests.support.transfer import until
 from weightline.common.config import OriginAccess
 from weightline.controller.leader.audit import Audit
 from weightline.origin.examiner import Examiner
+from weightline.origin.layout import Kind, ObjectLink
 from weightline.origin.store import Origin
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -200,3 +203,18 @@ async def test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again(o
     assert await cluster.origin.claims_beyond(()) == [] and cluster.origin.damaged_claims
     await cluster.standby.verify("m:1", ())
     assert await cluster.origin.claims_beyond(()) == [(version.manifest, 1)]
+
+
+async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read(on_s3):
+    bucket, cluster = on_s3
+    (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
+    (copy,) = (await cluster.origin.copies.find([file.sha256]))[file.sha256]
+    link = ObjectLink("s3://models", "theirs/w", "version-1")
+    record = replace(await cluster.origin.copies.record(copy), link=link)
+    await cluster.origin.bucket.delete(copy.key)
+    await cluster.origin.bucket.put(replace(copy, kind=Kind.LINKED).key, msgpack.encode(record))
+    bucket.objects[link.key] = WEIGHTS
+    bucket.fault = refusing("AccessDenied", link.key, ("GET", "HEAD"))
+    assert await cluster.leader.examine("m:1")
+    bucket.fault = None
+    assert not await cluster.leader.examine("m:1")

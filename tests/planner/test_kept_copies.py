@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.planning import GB, Bench
 from weightline.records.machines import Duty
+from weightline.records.reports import Report
 
 TUNED = [f"tuned:{tag}" for tag in range(6)]
 
@@ -16,6 +17,7 @@ def full_of_relatives(machines: int) -> Bench:
         bench.publish(name, files={"base": 40 * GB, name: 9 * GB}, warm=0)
     for machine in bench.state.machines:
         bench.hold(machine, *TUNED)
+        bench.planner.heard(Report(machine, 1, 1, 0, 0, used_bytes=94 * GB), bench.now)
     return bench
 
 
@@ -39,9 +41,12 @@ def test_a_fetch_ahead_may_evict_as_many_copies_as_free_its_room(files, victims)
 
 
 def test_a_kept_copy_may_take_the_room_of_any_idle_one():
-    bench = full_of_relatives(1)
+    bench = Bench(1)
+    for name in TUNED:
+        bench.publish(name, size=16 * GB, warm=0)
+    bench.hold("m0", *TUNED)
     bench.occupy("m0", TUNED[0], 1)
-    bench.publish("new:1", size=30 * GB, keep=1)
+    bench.publish("new:1", size=10 * GB, keep=1)
     bench.step()
     assert evictable(bench, "m0") == 5 and TUNED[0] not in bench.wants["m0"].evict
 
