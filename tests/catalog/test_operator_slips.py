@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import tomllib
 from collections.abc import AsyncIterator
 from pathlib import Path
 from time import monotonic
@@ -13,7 +14,7 @@ from tests.catalog.test_commands import CONTROLLERS, lose_every_disk
 from tests.catalog.test_operations import back_up
 from tests.conftest import Up
 from tests.support.catalog import Replicas, note, retried, until
-from tests.support.clusters import eventually, publish, weightline_json
+from tests.support.clusters import eventually, publish, weightline, weightline_json
 from tests.support.real_cluster import real_cluster
 from weightline.catalog import operations
 from weightline.etcd import backup
@@ -116,6 +117,29 @@ async def test_a_replacement_at_the_same_address_does_not_close_the_catalog(repl
     same = replace(replicas.configs["c2"].member, name="n0")
     with pytest.raises(WeightlineError, match="no majority would be left"):
         await retried(lambda: operations.replace_controller(catalog, "c2", same))
+
+
+def test_a_machine_that_enrolled_since_the_backup_can_be_revoked_while_it_is_off() -> None:
+    with real_cluster(controllers=1) as real:
+        generation = json.loads(real.run("catalog", "backup", real.root / "backup", "--json"))["generation"]
+        real.join("stolen")
+        real.await_ready("stolen")
+        real.stop("stolen")
+        real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+        eventually(lambda: weightline("forget", "stolen", "--cluster", real.setup).returncode == 0)
+        real.start("agent", "stolen")
+        assert "forgotten" in real.failure("stolen")
+
+
+def test_a_new_controller_gets_the_settings_that_the_cluster_runs_with() -> None:
+    with real_cluster(controllers=1) as real:
+        real.stop("c0")
+        (path := real.root / "c0/config.toml").write_text("dead_after_s = 900\n" + path.read_text())
+        real.start("controller", "c0")
+        real.await_voters()
+        real.run("catalog", "add", real.host("c1"), "--dir", real.setup)
+        old, new = (tomllib.loads(each.read_text()) for each in (path, real.setup / "c1/config.toml"))
+        assert all(new[key] == old[key] for key in ("dead_after_s", "origin", "agent_origin"))
 
 
 def test_a_replacement_that_was_cut_short_is_finished_by_repeating_it() -> None:

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -216,7 +217,18 @@ def _expect(
     if new.name in taken:
         raise WeightlineError(Code.CONFLICT, f"the name {new.name} is in use; choose another --name")
 
-    home = add_replacement(dir, members, new.name, site)
+    try:
+        settings = client.shared_settings()
+    except WeightlineError as error:
+        if error.reason.code is not Code.NOT_FOUND:
+            raise
+        settings = None
+        print(
+            "warning: the controller that answered is too old to tell its settings; "
+            f"copy any changes to its config.toml into that of {new.name}",
+            file=sys.stderr,
+        )
+    home = add_replacement(dir, members, new.name, site, settings)
     try:
         body = ReplacementBody(**asdict(new))
         if old:

@@ -38,6 +38,9 @@ class CatalogClient(Client):
     def catalog(self) -> views.CatalogView:
         return self.call("GET", "/v1/catalog", views.CatalogView)
 
+    def shared_settings(self) -> views.SharedSettings:
+        return self.call("GET", "/v1/catalog/settings", views.SharedSettings)
+
     def ask_each(self, replicas: Collection[views.ReplicaView]) -> list[views.CatalogView]:
         """The views of those that answer."""
 

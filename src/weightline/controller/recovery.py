@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Iterator
 from contextlib import nullcontext, suppress
+from functools import reduce
 
 import msgspec
 
@@ -25,6 +26,8 @@ from weightline.records.reasons import Code, WeightlineError
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
 _REFUSED_RETRY_S = 10.0
+_MERGED_AT_ONCE = 100
+_SAVE_EVERY_S = 0.2
 _FOLDER = f"{layout.FORMAT}/catalogs"
 log = logging.getLogger(__name__)
 
@@ -59,8 +62,10 @@ class Recovery:
         )
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
-        if facts.retired or facts.revoked or facts.cluster != self._lasting.cluster:
+        facts = lasting.facts_in(
+            self._catalog.cluster, (new for _, new in transitions), self._catalog.generation
+        )
+        if facts.retired or facts.revoked or facts.enrolled or facts.cluster != self._lasting.cluster:
             self.remember(facts)
 
     def notices(self) -> list[str]:
@@ -94,7 +99,9 @@ class Recovery:
         The note goes to the origin first, so that it also holds if an old backup is restored again later.
         """
         since = max(self._catalog.generation, generation + 1)
-        facts = facts.merged(Lasting(revoked=self._lasting.revoked, keys_since=since))
+        facts = facts.merged(
+            Lasting(revoked=self._lasting.revoked, keys_since=since, enrolled=self._lasting.enrolled)
+        )
         key = f"{_FOLDER}/{facts.cluster}/{self._config.name}/{layout.new_id()}.json"
         # A restore must work without the origin too.
         with suppress(WeightlineError, Gone):
@@ -215,11 +222,14 @@ class Recovery:
             self._to_save.clear()
             before = self._lasting
             while self._unsaved:
-                self._lasting = self._lasting.merged(self._unsaved.pop(0))
+                # Among themselves first, since the whole list is long and a fleet may enrol at once.
+                some, self._unsaved = self._unsaved[:_MERGED_AT_ONCE], self._unsaved[_MERGED_AT_ONCE:]
+                self._lasting = self._lasting.merged(reduce(Lasting.merged, some))
             if self._lasting != before:
                 self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
                 self._to_upload.set()
                 await asyncio.to_thread(lasting.remember, self._config, self._lasting)
+                await asyncio.sleep(_SAVE_EVERY_S)
 
     async def _keep_at_origin(self) -> None:
         while await self._to_upload.wait():
@@ -227,6 +237,7 @@ class Recovery:
             if cluster := self._lasting.cluster:
                 try:
                     await self._upload(cluster)
+                    await asyncio.sleep(_SAVE_EVERY_S)
                 except (WeightlineError, Gone) as error:
                     log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
                     self._to_upload.set()
@@ -251,3 +262,7 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
             if name in state.machines:
                 yield commands.DeclareDead((name,))
             yield commands.ForgetMachines((name,))
+    for credential, each in facts.enrolled.items():
+        known = state.enrolments.get(each.name)
+        if known is None or (known.credential is None and credential not in known.revoked):
+            yield commands.EnrolMachine(each.name, credential, each.for_pods)

@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: the cluster's id, retired and purged versions, and revoked machines.
+"""Facts that a restore must not undo: the cluster's id, retired and purged versions, and machines' keys.
 
 They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
 credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
@@ -18,6 +18,13 @@ from weightline.records.versions import Version
 log = logging.getLogger(__name__)
 
 
+class Enrolled(Data):
+    name: str
+    for_pods: bool
+    generation: int
+    """The latest in which the catalog was seen to have it."""
+
+
 class Lasting(Data):
     """The facts that are kept outside the catalog too, so that a restore can repeat them."""
 
@@ -29,21 +36,31 @@ class Lasting(Data):
     purged: frozenset[str] = frozenset()
     keys_since: int = 0
     """Earlier generations were those of a lost cluster, whose machines enrol again with new keys."""
+    enrolled: dict[str, Enrolled] = {}
+    """By credential. A key that the catalog has lost still works, and could not be revoked."""
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
+        revoked, since = self.revoked | newer.revoked, max(self.keys_since, newer.keys_since)
+        enrolled = self.enrolled | {
+            key: each
+            for key, each in newer.enrolled.items()
+            if each.generation >= self.enrolled.get(key, each).generation
+        }
         return Lasting(
             newer.cluster or self.cluster,
             self.retired | newer.retired,
-            self.revoked | newer.revoked,
+            revoked,
             self.purged | newer.purged,
-            max(self.keys_since, newer.keys_since),
+            since,
+            {key: e for key, e in enrolled.items() if e.generation >= since and (e.name, key) not in revoked},
         )
 
 
-def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
+def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> Lasting:
+    enrolled: dict[str, Enrolled] = {}
     retired, purged, revoked = set[str](), set[str](), set[tuple[str, str]]()
     for record in records:
         if type(record) is Version and record.retired:
@@ -52,7 +69,9 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
                 purged.add(record.name)
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
-    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged))
+            if record.credential:
+                enrolled[record.credential] = Enrolled(record.name, record.for_pods, generation)
+    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), enrolled=enrolled)
 
 
 def recall(config: ControllerConfig) -> Lasting:

@@ -15,7 +15,7 @@ from weightline.install.cluster import certify_controller
 from weightline.install.initialise import CONTROLLER_TEMPLATE, listeners_at
 from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.replicas import ReplicaView
+from weightline.records.replicas import ReplicaView, SharedSettings
 
 NEXT_AUTHORITIES = "authorities/next"
 FILES_TO_COPY = "tokens.toml and any origin-*.token"
@@ -33,8 +33,17 @@ def template_in(folder: Path) -> Path:
     return template
 
 
-def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, site: Site) -> Path:
-    """Makes `folder/name`, which may join the catalog but never found one, and returns it."""
+def add_replacement(
+    folder: Path,
+    members: Sequence[MemberConfig],
+    name: str,
+    site: Site,
+    settings: SharedSettings | None = None,
+) -> Path:
+    """Makes `folder/name`, which may join the catalog but never found one, and returns it.
+
+    `settings` are those that the cluster runs with, which may have changed since `init`.
+    """
     home, template = folder / name, template_in(folder)
     if (folder / NEXT_AUTHORITIES).exists():
         raise WeightlineError(
@@ -45,6 +54,9 @@ def add_replacement(folder: Path, members: Sequence[MemberConfig], name: str, si
         raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
     # Not `config.load`, which would tie the relative paths to this machine.
     table = tomllib.loads(template.read_text("utf-8-sig")) | listeners_at(site)
+    for key, value in msgspec.to_builtins(msgspec.structs.asdict(settings) if settings else {}).items():
+        # An origin's files are this folder's own.
+        table[key] = table.get(key, {}) | {"options": {}} | value if isinstance(value, dict) else value
     controller = config.convert(
         table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig, Path()
     )

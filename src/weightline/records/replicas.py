@@ -63,3 +63,22 @@ class ReplacementBody(Body):
     address: Name
     etcd_client: Name
     etcd_peer: Name
+
+
+class OriginPlace(View):
+    url: str
+    options: dict[str, str] = {}
+
+
+class SharedSettings(View):
+    """The keys of a controller's configuration that should be the same on all of them."""
+
+    dead_after_s: float
+    stall_timeout_s: float
+    warming_writes_per_day: float
+    warming_share: float
+    origin: OriginPlace
+    agent_origin: OriginPlace | None = None
+    link_bytes_per_s: int | None = None
+    rack_bytes_per_s: int | None = None
+    origin_bytes_per_s: int | None = None

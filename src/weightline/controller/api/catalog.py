@@ -7,6 +7,7 @@ from pathlib import Path
 from time import monotonic
 
 from aiohttp import web
+from msgspec import convert
 from msgspec.structs import asdict
 
 from weightline.catalog import operations
@@ -52,6 +53,12 @@ async def get_catalog(api: Api) -> views.CatalogView:
         waiting_for=replica.waiting_for,
         notices=(*catalog.notices(), *api.core.recovery.notices()),
     )
+
+
+@routes("GET /v1/catalog/settings", "admin", Lane.READ)
+async def get_shared_settings(api: Api) -> views.SharedSettings:
+    """Show the settings that a new controller should take over from this one."""
+    return convert(api.core.config, views.SharedSettings, from_attributes=True)
 
 
 @routes("GET /v1/catalog/backup", "admin", Lane.LONG, "application/octet-stream")
