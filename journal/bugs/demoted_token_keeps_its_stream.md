@@ -6,7 +6,7 @@
 
 **Cause.** The stream asked only whether the token had any role. The planner applied groups to every listed machine.
 
-**Fix.** The stream asks for the `read` role. Groups apply only to Kubernetes nodes.
+**Fix.** The stream asks for the `read` role, and a backup or a restore's upload ends with its token. Groups apply only to Kubernetes nodes.
 
 **Test.** `test_a_demoted_token_loses_its_stream` in `tests/api/test_strangers.py`, and `tests/policy/scheduler/test_pod_groups.py`.
 

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from tests.support.api import Http
-from tests.support.clusters import PATIENCE_S
+from tests.support.clusters import PATIENCE_S, eventually
 from weightline.common import config
 from weightline.controller.api import connections
 from weightline.controller.api.connections import Strangers
@@ -80,6 +80,23 @@ def test_a_demoted_token_loses_its_stream(cluster):
         give_up_at = time.monotonic() + PATIENCE_S
         while stream.readline():
             assert time.monotonic() < give_up_at
+
+
+def test_a_restore_that_outlasts_its_token_is_refused(cluster):
+    path, url = cluster.layout.config("c0").with_name("tokens.toml"), urlsplit(Http(cluster).url)
+    before, leaked = config.load(path, config.Tokens), "l" * 32
+    config.save(path, config.Tokens(admin=(*before.admin, leaked)))
+    head = f"POST /v1/catalog/restore HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {leaked}\r\n"
+    with socket.create_connection((url.hostname, url.port), PATIENCE_S) as connection:
+        connection.sendall(f"{head}Content-Length: 2\r\n\r\na".encode())
+        eventually(lambda: list(cluster.layout.disk("c0").glob("*/upload-*")))
+        config.save(path, before)
+        connection.sendall(b"b")
+        assert connection.recv(65536).split()[1] == b"401"
+
+
+def test_a_host_that_is_not_text_is_a_bad_request(cluster):
+    assert Http(cluster)("GET", "/v1/metrics/targets", Host="\xff").refusal == (400, "bad_request")
 
 
 def test_connections_without_a_token_share_a_budget_and_may_not_idle():

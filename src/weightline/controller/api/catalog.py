@@ -70,6 +70,7 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
     await response.prepare(request)
     try:
         async for block in blocks:
+            _check_still_admin(api, request)
             async with asyncio.timeout(STALLED_BACKUP_S):
                 await response.write(block)
     except (WeightlineError, TimeoutError) as error:
@@ -85,6 +86,7 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
         with open(upload, "wb") as file:
             async for block in request.content.iter_any():
                 await asyncio.to_thread(file.write, block)
+        _check_still_admin(api, request)
     except BaseException:
         upload.unlink(missing_ok=True)
         raise
@@ -140,6 +142,12 @@ async def recover_versions(api: Api) -> views.NewGeneration:
     before = set(api.state.versions)
     await api.core.recovery.recover()
     return _new_generation(api, before)
+
+
+def _check_still_admin(api: Api, request: web.Request) -> None:
+    """A transfer lasts as long as its caller likes, which may be beyond the withdrawal of its token."""
+    if api.role_of(request) != "admin":
+        raise WeightlineError(Code.UNAUTHORIZED, "the token was withdrawn during this call")
 
 
 def _member(body: views.ReplacementBody) -> config.MemberConfig:

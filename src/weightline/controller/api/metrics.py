@@ -46,6 +46,8 @@ async def read_metrics(api: Api) -> web.Response:
 @routes("GET /v1/metrics/targets", "metrics", Lane.LIST)
 async def list_scrape_targets(api: Api, request: web.Request) -> list[ScrapeTarget]:
     """The agents, for Prometheus's HTTP service discovery. Each is scraped through this controller."""
+    if not request.host.isprintable():
+        raise WeightlineError(Code.BAD_REQUEST, "the Host header is not text")
     # A controller that has lost the catalog fails here, and Prometheus then keeps its last list.
     await api.catch_up()
     return [
