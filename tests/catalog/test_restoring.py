@@ -123,8 +123,8 @@ def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers(
         enrol_again(real, "early")
         restore()
         with real.client() as client:
-            # A machine with no record cannot be declared dead, however long it takes to enrol it.
-            assert "late" not in [machine.name for machine in client.machines()]
+            assert {each.id for each in client.starts(state="running")} == starts
+            eventually(lambda: any(each.startswith("late must enrol") for each in client.cluster().notices))
             enrol_again(real, "late")
             eventually(lambda: {each.id for each in client.starts(state="running")} == starts)
             restore()

@@ -63,12 +63,12 @@ async def found(
         pass
     await staging.finish(etcd)
 
-    if restoration and restoration.of_lost_cluster:
-        await _write(etcd, map(codec.write_of, await _release_machines(etcd)))
     writes: list[staging.Write] = []
     if founding.after_loss:
         changes = await _reconcile(etcd, lasting.merged(Lasting(header.cluster)))
         await _write(etcd, map(codec.write_of, changes))
+        if restoration and restoration.of_lost_cluster:
+            await _write(etcd, map(codec.write_of, await _release_names(etcd)))
         writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
@@ -119,7 +119,7 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
             replace(each, credential=None if each.name in forgotten else each.credential, revoked=credentials)
         )
     async for deployment in _records(etcd, Deployment):
-        changes.append(replace(deployment, restored=True))
+        changes.append(replace(deployment, restored=True, adopted=False))
     async for version in _records(etcd, Version):
         if version.name in lasting.purged and not version.purged:
             changes.append(
@@ -140,22 +140,9 @@ async def _call_off_drains(etcd: Etcd) -> list[Change]:
     ]
 
 
-async def _release_machines(etcd: Etcd) -> list[Change]:
-    """Frees the machines' names for new keys, and leaves their servers to be adopted as they enrol.
-
-    Their records must go too, or a machine that is not enrolled within `dead_after_s` would lose its servers.
-    """
-    machines = {machine.name: machine async for machine in _records(etcd, Machine)}
-    changes: list[Change] = []
-    async for enrolment in _records(etcd, Enrolment):
-        kept = machines.get(enrolment.name, enrolment)
-        changes.append(replace(enrolment, credential=None, duty=kept.duty, lost=kept.lost))
-    async for start in _records(etcd, Start):
-        if start.state == State.STOPPING:
-            stopped = replace(start, state=State.STOPPED, endpoint=None, stop_at=None, ended_at=time())
-            changes.append(EndedStart(start.name, stopped))
-        changes.append(Deletion(Start, start.name))
-    return changes + [Deletion(kind, name) for name in machines for kind in (Inventory, Machine)]
+async def _release_names(etcd: Etcd) -> list[Change]:
+    """Frees the machines' names for new keys. A machine that has no key is never declared dead."""
+    return [replace(each, credential=None) async for each in _records(etcd, Enrolment)]
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:

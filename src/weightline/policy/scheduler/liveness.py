@@ -1,6 +1,7 @@
 """Which machines can take work, and when silence becomes death."""
 
 import math
+from collections.abc import Collection
 from itertools import islice
 
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.machines import Duty, Machine
+from weightline.records.machines import Duty, Enrolment, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
 from weightline.records.starts import Start, State
@@ -51,7 +52,10 @@ class Liveness:
         """Neither silent nor reconciled, and since when it has been heard, if it has."""
         self._dead_since: dict[str, float] = {}
         """Longest dead first. A controller that restarts begins to count again."""
+        self._keyless: set[str] = set()
+        """Machines of a lost cluster that have yet to enrol in this one. Their silence says nothing."""
         cache.listen(Machine, self._changed)
+        cache.listen(Enrolment, self._enrolment_changed)
         cache.listen(Start, self._start_changed)
 
     @property
@@ -80,20 +84,24 @@ class Liveness:
 
     def silent_for(self, machine: str, seconds: float) -> bool:
         since = self._silent_since.get(machine)
-        if since is None:
+        if since is None or machine in self._keyless:
             return False
         return self._cache.working_s - since >= seconds * (SUSPICION_PATIENCE if self.suspects_itself else 1)
 
     def notices(self) -> list[str]:
         since = self._cache.working_s - NAME_UNREPORTED_AFTER_S
-        names = sorted(name for name, heard_s in self._awaited.items() if heard_s < since)
-        if not names:
-            return []
-        more = f" and {len(names) - NAMED_MACHINES} more" if names[NAMED_MACHINES:] else ""
-        return [
-            f"the agent of {', '.join(names[:NAMED_MACHINES])}{more} answers, but has not said what its disk "
-            "holds, so it gets no starts; check whether that disk is slow or hangs"
-        ]
+        notices = []
+        if names := [name for name, heard_s in self._awaited.items() if heard_s < since]:
+            notices.append(
+                f"the agent of {_some_of(names)} answers, but has not said what its disk "
+                "holds, so it gets no starts; check whether that disk is slow or hangs"
+            )
+        if self._keyless:
+            notices.append(
+                f"{_some_of(self._keyless)} must enrol again, since the catalog was restored into a new "
+                "cluster; until then their servers count as running, so `declare-dead` any that is gone"
+            )
+        return notices
 
     def set_presence(self, machine: str, presence: Presence) -> None:
         if presence is not Presence.UNKNOWN:
@@ -123,7 +131,9 @@ class Liveness:
         else:
             heard_s = self._cache.working_s if presence is Presence.HEARD else math.inf
             self._awaited[name] = min(self._awaited.get(name, heard_s), heard_s)
-        if alive and silent:
+        enrolment = self._cache.state.enrolments.get(name)
+        _set_member(self._keyless, name, alive and enrolment is not None and enrolment.credential is None)
+        if alive and silent and name not in self._keyless:
             self._undecided[name] = None
         else:
             self._undecided.pop(name, None)
@@ -178,6 +188,12 @@ class Liveness:
         ):
             self._cache.write(replace(machine, dead=False, dead_revision=0, lost=()))
 
+    def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
+        if new and new.name in self._cache.state.machines:
+            if new.name in self._keyless:
+                self._silent_since.pop(new.name, None)
+            self.review(new.name)
+
     def _changed(self, old: Machine | None, new: Machine | None) -> None:
         if new:
             if old and old.incarnation != new.incarnation and self.is_silent(new.name):
@@ -210,6 +226,11 @@ def _silent_machine(start: Start | None) -> str | None:
         if start and serving and start.reason and start.reason.code is Code.MACHINE_SILENT
         else None
     )
+
+
+def _some_of(names: Collection[str]) -> str:
+    more = f" and {len(names) - NAMED_MACHINES} more" if len(names) > NAMED_MACHINES else ""
+    return ", ".join(sorted(names)[:NAMED_MACHINES]) + more
 
 
 def _set_member(members: set[str], name: str, present: bool) -> None:
