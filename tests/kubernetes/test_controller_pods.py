@@ -1,6 +1,7 @@
 """The chart's own controllers, as a StatefulSet on a real kubelet, with CoreDNS and local volumes."""
 
 import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -105,6 +106,13 @@ def run_pod(site: Installation, name: str) -> None:
     hashes = sha256_of_files(site.node.box.path(volume_of(site, 0)) / "source")
     site.create(name, VERSION, gated=True)
     assert site.checked(name) == {f"v0/{path}": digest for path, digest in hashes.items()}
+
+
+def test_the_seccomp_profile_lets_a_controller_shorten_its_etcds_keepalive(site: Installation) -> None:
+    for process in site.node.processes("pod-controller"):
+        status = Path(f"/proc/{process.pid}/status").read_text()
+        assert re.search(r"Seccomp:\s+2\n", status) and re.search(r"CapEff:\s+0+\n", status)
+    assert "cannot set etcd's keepalive" not in site.node.container_logs("weightline-controller")
 
 
 def test_a_rolling_restart_takes_new_tokens_and_the_catalog_stays_open(site: Installation) -> None:

@@ -108,7 +108,6 @@ def test_a_pod_with_a_volume_that_no_container_uses_is_adopted(site: Installatio
 
 def test_the_store_cannot_be_moved_from_under_a_running_pod(site: Installation) -> None:
     run_pod(site, "settled")
-    eventually(lambda: site.api.get(Pod, "settled").status.phase == "Running")
     with pytest.raises(AssertionError, match="Pod default/settled still runs on a copy"):
         site.helm("upgrade", "weightline", CHART, "--reuse-values", f"--set=node.storePath={DISK}/other")
 

@@ -17,7 +17,7 @@
 {{- if and (eq $volume.name "store") (ne (clean $volume.hostPath.path) (clean $.Values.node.storePath)) }}
 {{- range $pod := (lookup "v1" "Pod" "" "").items }}
 {{- range $pod.spec.volumes }}
-{{- if and (eq (dig "csi" "driver" "" .) "weightline") (eq $pod.status.phase "Running") }}
+{{- if and (eq (dig "csi" "driver" "" .) "weightline") $pod.spec.nodeName (not (has $pod.status.phase (list "Succeeded" "Failed"))) }}
 {{- fail (printf "Pod %s/%s still runs on a copy in %s; stop such Pods before you change `node.storePath`, or drain each node in turn and mount its new disk at that path" $pod.metadata.namespace $pod.metadata.name $volume.hostPath.path) }}
 {{- end }}
 {{- end }}
