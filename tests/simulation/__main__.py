@@ -12,6 +12,7 @@ from functools import partial
 from multiprocessing import Pool
 
 from tests.simulation.rollouts import simulate_rollouts
+from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
 
 
@@ -31,9 +32,13 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--rollouts", action="store_true", help="simulate one deployment, with no network")
+    for option, play, about in (
+        ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
+        ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
+    ):
+        parser.add_argument(option, action="store_const", dest="play", const=play, help=about)
     options = parser.parse_args()
-    play = partial(attempt, simulate_rollouts if options.rollouts else simulate)
+    play = partial(attempt, options.play or simulate)
     with Pool(options.jobs, maxtasksperchild=20) as pool:
         totals = sum(
             pool.imap_unordered(play, range(options.first, options.first + options.seeds)), Counter()

@@ -31,6 +31,8 @@ class JudgedFleet(Fleet):
         self.counts: Counter[str] = Counter()
         self.stopped_by_hand: set[str] = set()
         self.disturbed_s = self.raised_s = self.failed_over_s = 0.0
+        self.linger_s = 0.0
+        """How long a stopped server's workers outlive it."""
         self._unhealthy_as_reported: set[str] = set()
         self._drains: dict[str, tuple[float, float]] = {}
         self._room_made_s: float | None = None
@@ -48,6 +50,9 @@ class JudgedFleet(Fleet):
     def serves(self, start: Start) -> bool:
         troubled = start.machine in self.silent or start.name in self._unhealthy_as_reported
         return start.state is State.RUNNING and not troubled
+
+    def is_absent(self, start: Start) -> bool:
+        return start.machine in self.silent
 
     def report(self, name, *holdings, incarnation=None) -> None:
         for held in holdings:
@@ -92,7 +97,7 @@ class JudgedFleet(Fleet):
     def _check_starts(self, deployment: Deployment, created: list[Start]) -> None:
         count, surge = deployment.replicas, deployment.limits.max_surge
         if created:
-            live = sum(s.state is not State.STOPPING and s.machine not in self.silent for s in self.replicas)
+            live = sum(s.state is not State.STOPPING and not self.is_absent(s) for s in self.replicas)
             assert live <= count + (-(-count // 4) if surge is None else surge), "surge"
         for start in created:
             assert not self.catalog.versions[start.spec.version].retired, "retirement"
@@ -106,7 +111,7 @@ class JudgedFleet(Fleet):
             self._room_made_s = None
         else:
             waited_s = self.elapsed_s - self._room_made_s
-            assert waited_s <= deployment.limits.drain_s + SLACK_S, "a stop made no room"
+            assert waited_s <= deployment.limits.drain_s + self.linger_s + SLACK_S, "a stop made no room"
 
     def _check_drains(self, deployment: Deployment, before: dict[str, Start]) -> None:
         for start in self.replicas:

@@ -60,9 +60,18 @@ def test_deployments_keep_their_invariants():
     assert min(counts[rare] for rare in ("dips", "halts", "stand-ins", "purges")) > SEEDS / 10
 
 
+def test_small_rolls_keep_their_invariants():
+    counts, failures = run("--small-rolls", "--seeds", SEEDS)
+    assert "failures" not in counts, failures
+    assert min(counts[rare] for rare in ("dips", "freed", "halts", "stand-ins")) > SEEDS / 20
+
+
 @pytest.mark.parametrize("invariant", ROLLOUT_BREAKAGES)
 def test_the_simulation_of_deployments_notices(invariant):
-    imports = "from weightline.policy.scheduler.deployments.rollout import Census, Condition, Drains, Rollout"
+    imports = (
+        "from weightline.policy.scheduler.deployments.rollout import Census, Condition, Rollout\n"
+        "from weightline.policy.scheduler.drains import Drains"
+    )
     _, failures = run("--rollouts", "--seeds", 80, before=f"{imports}\n{ROLLOUT_BREAKAGES[invariant]}")
     assert f"AssertionError: {invariant}" in failures
 

@@ -61,6 +61,14 @@ class Deployment(Data, tag="deployment"):
     """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
     adopted: bool = False
     """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
+    standing: int = 0
+    """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
+    stuck: tuple[str, ...] = ()
+    """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
+    failed_on: dict[str, int] = {}
+    """`failures` and `crashes` by machine, for the first few machines."""
+    rollback: Reason | None = None
+    """Why it is `halted`. `reason` repeats this, and adds what is wrong now."""
 
     @property
     def target(self) -> StartSpec:

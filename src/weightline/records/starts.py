@@ -24,6 +24,9 @@ class State(OpenEnum):
 
 PIN_RUNTIME = "pin"
 """The built-in runtime that only holds a copy, for a server that something else runs."""
+UNKILLABLE, DAEMON_NOT_STOPPED = "unkillable", "daemon_not_stopped"
+LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
+"""The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
 _START_ID = re.compile("s-[0-9a-f]{19}")

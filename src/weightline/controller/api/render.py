@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from weightline.controller.core import Core
+from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment
@@ -157,8 +158,7 @@ class Renderer:
         counts = Counter(start.state for start in starts)
         serving = list(filter(self.is_serving, starts))
         as_specified = [start for start in serving if start.spec == spec]
-        # Nobody can wait for replicas that are on a silent machine, or whose processes will not end.
-        pending = sum(start.state is State.QUEUED or not self._is_held_up(start) for start in starts)
+        pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
         return views.DeploymentView(
             name=deployment.name,
             version=spec.version,
@@ -181,11 +181,12 @@ class Renderer:
             with_versions=spec.with_versions,
         )
 
-    def _is_held_up(self, start: Start) -> bool:
-        """A placed start's trouble is not committed."""
-        return bool(
-            self._core.telemetry.trouble(start) if start.state is State.PLACED else self._trouble(start)
-        )
+    def _is_out_of_reach(self, deployment: Deployment, start: Start) -> bool:
+        if start.state is State.QUEUED:
+            return False
+        # A placed start's trouble is not committed.
+        trouble = self._core.telemetry.trouble(start) if start.state is State.PLACED else self._trouble(start)
+        return is_out_of_reach(deployment, start, trouble)
 
     def _is_outdated(self, start: Start) -> bool:
         machine = self._state.machines.get(start.machine or "")

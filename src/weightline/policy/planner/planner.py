@@ -88,6 +88,7 @@ class Planner:
             for version in host.held if before != (self._fleet.staying, self._fleet.alive) else ():
                 index.review_last_holder(version, host)
             index.review_warm(host)
+            self._placer.spreading.review(host, self._state.starts_on.get(host.name, {}).values())
             index.dirty_versions |= self._requests.in_force
             self._forget_if_gone(host, now)
         elif isinstance(record, Version):
@@ -118,7 +119,9 @@ class Planner:
         if new and old is None and not index.leading and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         stays = old and new and old.machine == new.machine and old.gpus == new.gpus and old.spec == new.spec
-        if not stays or (old and new and State.STOPPING in (old.state, new.state)):
+        if not stays or (
+            old and new and (State.STOPPING in (old.state, new.state) or old.reason != new.reason)
+        ):
             spreading.count(old, -1)
             spreading.count(new, 1)
         if stays or not (new and new.machine):
@@ -149,6 +152,7 @@ class Planner:
         host = self._fleet.by_name.get(machine)
         if host and silent != bool(self._fleet.silent & host.bit):
             self._fleet.silent ^= host.bit
+            self._placer.spreading.review(host, self._state.starts_on.get(machine, {}).values())
             self._index.dirty_versions |= self._requests.in_force
 
     def set_slow(self, name: str, machines: Collection[str]) -> None:
@@ -179,12 +183,22 @@ class Planner:
             self._index.dirty_versions[version] = self._fleet.thinned[version] = None
 
     def place(
-        self, spec: StartSpec, now: float, avoid: Collection[str] = (), deployment: str | None = None
+        self,
+        spec: StartSpec,
+        now: float,
+        avoid: Collection[str] = (),
+        deployment: str | None = None,
+        freed: Collection[str] = (),
     ) -> Assignment | Reason:
-        """Books nothing: the caller applies the start, and so calls `changed`, before the next."""
+        """Books nothing: the caller applies the start, and so calls `changed`, before the next.
+
+        The deployment has `freed` room on some machines, which it may use even if they are held back.
+        """
         need = self._need(spec, deployment, avoid)
         if isinstance(need, Reason):
             return need
+        if freed:
+            need = need._replace(freed=self._fleet.mask(freed))
         if choice := self._placer.choose(need, self._fleet.registered, now):
             return assignment(need, choice)
         if reason := filters.refusal(self._fleet, need):
@@ -228,6 +242,14 @@ class Planner:
             return None
         host = self._holding_back.hold(deployment, need)
         return host.name if host else None
+
+    def held_back_for(self, machine: str) -> str | None:
+        return next((name for name, host in self._fleet.held_back.items() if host.name == machine), None)
+
+    @property
+    def openings(self) -> int:
+        """Changes whenever GPUs come free, by whatever means."""
+        return self._fleet.openings
 
     def explain(
         self, spec: StartSpec, machines: Iterable[str], now: float, deployment: str | None = None

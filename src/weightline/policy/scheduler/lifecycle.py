@@ -5,6 +5,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments.census import serves_an_outside_server
 from weightline.policy.scheduler.deployments.desired import adopt_replica
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
@@ -15,7 +16,7 @@ from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
-from weightline.records.starts import PIN_RUNTIME, Start, State
+from weightline.records.starts import Start, State
 
 DRAIN_S = 5.0
 REMEMBERED_ENDS = 10_000
@@ -58,7 +59,7 @@ class Lifecycle:
             elif (
                 draining
                 and start.deployment not in cache.state.deployments
-                and not _serves_an_outside_server(start, machine)
+                and not serves_an_outside_server(start, machine)
             ):
                 self._starts.stop(start, DRAIN_S)
 
@@ -165,8 +166,3 @@ class Lifecycle:
 def _is_released(holding: Holding, start: Start) -> bool:
     """Whether its Pod has given the pin up."""
     return start.claimed and holding.phase is Phase.EXITED and holding.reason is None
-
-
-def _serves_an_outside_server(start: Start, machine: Machine) -> bool:
-    """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
-    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) == PIN_RUNTIME

@@ -200,7 +200,7 @@ class Scheduler:
         return self._registrations.notices() + self.liveness.notices() + self.planner.notices(now)
 
     def _shunned_by(self, start: Start) -> list[str]:
-        reserved = self._starts.reserved_against(start.deployment)
+        reserved = self._starts.claims.against(start.deployment)
         return [
             *self._waiting.rejected_by(start),
             *self._faulty.suspects(start.spec),

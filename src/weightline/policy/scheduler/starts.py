@@ -1,11 +1,12 @@
 """Creating, moving and stopping starts."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.claims import Claims
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
@@ -27,7 +28,7 @@ class Starts:
         self._faulty = faulty
         self.load = Load(cache)
         self._created = 0
-        self._reserved: dict[str, tuple[str, ...]] = {}
+        self.claims = Claims()
 
     def resolve(self, spec: StartSpec) -> StartSpec:
         require_format(self._cache.format, spec.level, "`with` and `machine`")
@@ -53,17 +54,6 @@ class Starts:
     def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
         return self._cache.end(self.new(spec, owner=owner), State.REFUSED, reason)
 
-    def reserve(self, deployment: str, machines: Iterable[str]) -> None:
-        """Keeps the room that a roll is making on these machines for that roll."""
-        self._reserved[deployment] = tuple(machines)
-        if not self._reserved[deployment]:
-            del self._reserved[deployment]
-
-    def reserved_against(self, deployment: str | None) -> list[str]:
-        return [
-            name for owner, machines in self._reserved.items() if owner != deployment for name in machines
-        ]
-
     def find_spot(
         self, spec: StartSpec, avoid: Collection[str] = (), deployment: str | None = None
     ) -> Assignment | Reason:
@@ -79,14 +69,14 @@ class Starts:
     def _find_spot(
         self, spec: StartSpec, avoid: Collection[str], deployment: str | None
     ) -> Assignment | Reason:
-        now = self._cache.now
-        if self._reserved:
-            avoid = {*avoid, *self.reserved_against(deployment)}
+        now, due = self._cache.now, self.claims.due_to(deployment)
+        if claimed := self.claims.against(deployment):
+            avoid = {*avoid, *claimed}
         if suspects := self._faulty.suspects(spec):
-            spot = self._planner.place(spec, now, {*avoid, *suspects}, deployment)
+            spot = self._planner.place(spec, now, {*avoid, *suspects}, deployment, due)
             if isinstance(spot, Assignment):
                 return spot
-        return self._planner.place(spec, now, avoid, deployment)
+        return self._planner.place(spec, now, avoid, deployment, due)
 
     def still_suits(self, start: Start, machine: Machine) -> bool:
         """Whether the machine has what the start was sent there for. Its agent may have been set up anew."""
@@ -112,6 +102,7 @@ class Starts:
             source=farthest_source(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
+        self.claims.take(start.deployment, spot.machine)
         self._cache.write(moved)
         return moved
 
@@ -126,6 +117,9 @@ class Starts:
             return cache.end(start, State.STOPPED, None)
         if deployment := cache.state.deployments.get(start.deployment or ""):
             drain_s = deployment.limits.drain_s
+        elif start.deployment and start.drain_s is not None:
+            # Its deployment was deleted, and the drain that began then goes on.
+            drain_s = start.drain_s
         if start.state is State.STOPPING and (drain_s or start.stop_at is None):
             return start
         stopping = replace(start, state=State.STOPPING, stop_at=None)

@@ -70,6 +70,8 @@ class Fleet:
         """Versions that have lately lost slots or gained demand."""
         self.freed: dict[MachineEntry, None] = {}
         """Machines whose GPUs, disk or link have lately come free."""
+        self.openings = 0
+        """Rises whenever a machine has more GPUs to offer than it had."""
         self._traits: defaultdict[Trait, Mask] = defaultdict(int)
         self._nodes: Mask = 0
         """The machines that are Kubernetes nodes."""
@@ -163,6 +165,7 @@ class Fleet:
                 self.by_free_gpus[entry] ^= host.bit
         if (level or 0) > (host.level or 0):
             self.freed[host] = None
+            self.openings += 1
         host.level = level
         self._uncounted[host] = None
         if len(self._uncounted) > EFFORT_PER_CALL:

@@ -24,6 +24,8 @@ class Need(NamedTuple):
     """The machines that pass the `LASTING` rules."""
     deployment: str | None = None
     avoided: Mask = 0
+    freed: Mask = 0
+    """The machines on which its own deployment has freed room for it."""
 
     @property
     def version(self) -> VersionState:
@@ -87,7 +89,7 @@ def _why_unusable(host: MachineEntry, need: Need) -> str:
 
 def _not_held_back(fleet: Fleet, need: Need) -> Mask:
     others = [host.bit for deployment, host in fleet.held_back.items() if deployment != need.deployment]
-    return without(fleet.registered, sum(others)) if others and need.gpus else fleet.registered
+    return without(fleet.registered, sum(others)) | need.freed if others and need.gpus else fleet.registered
 
 
 def _held_back_refusal(fleet: Fleet, need: Need) -> str:

@@ -1,20 +1,22 @@
 """Which machines a start should prefer, even over a copy, so that starts do not crowd together."""
 
-from weightline.policy.planner.index.entities import Spread
+from collections.abc import Iterable
+
+from weightline.policy.planner.index.entities import MachineEntry, Spread
 from weightline.policy.planner.index.fleet import Fleet
 from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.planner.index.masks import Mask, shun, without
 from weightline.policy.planner.placement.filters import Need
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 
 GPULESS_LEAD = 8
 """How many more starts of 0 GPUs than the emptiest machine one may take for the sake of its copy."""
 
-_Release = tuple[str, str, str | None, int | None, frozenset[tuple[str, str]]]
+_Release = tuple[object, ...]
 
 
 class Spreading:
-    """Counts each deployment's replicas by machine and rack, and starts of 0 GPUs by machine."""
+    """Counts each deployment's staying replicas by machine and rack, and starts of 0 GPUs by machine."""
 
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
@@ -31,14 +33,26 @@ class Spreading:
         if not gpus_of(start):
             self._gpuless.count(host.name, host.bit, change)
         if start.deployment:
-            release = _release(start.deployment, start.spec)
-            by_rack, by_machine = self._replicas.setdefault(release, (Spread(), Spread()))
-            self._racks.setdefault(start.name, host.spec.rack)
-            rack = self._racks[start.name] if change > 0 else self._racks.pop(start.name)
-            by_rack.count(rack, self._fleet.having("rack", rack), change)
-            by_machine.count(host.name, host.bit, change)
-            if not by_machine.total:
-                del self._replicas[release]
+            self._count_replica(start, host, change > 0)
+
+    def review(self, host: MachineEntry, starts: Iterable[Start]) -> None:
+        """Counts the machine's replicas anew. Those on a draining or silent one are about to be replaced."""
+        for start in starts:
+            if start.deployment and start.state is not State.STOPPING:
+                self._count_replica(start, host, True)
+
+    def _count_replica(self, start: Start, host: MachineEntry, live: bool) -> None:
+        ended = start.reason is not None and start.reason.cause in LEFTOVER_CAUSES
+        stays = live and not ended and bool(self._fleet.dependable & host.bit)
+        if stays == (start.name in self._racks):
+            return
+        release = _release(start.deployment or "", start.spec)
+        by_rack, by_machine = self._replicas.setdefault(release, (Spread(), Spread()))
+        rack = self._racks.setdefault(start.name, host.spec.rack) if stays else self._racks.pop(start.name)
+        by_rack.count(rack, self._fleet.having("rack", rack), 1 if stays else -1)
+        by_machine.count(host.name, host.bit, 1 if stays else -1)
+        if not by_machine.total:
+            del self._replicas[release]
 
     def preferred(self, need: Need, candidates: Mask) -> Mask:
         """Some of the candidates, and at least one."""
@@ -54,4 +68,5 @@ class Spreading:
 
 
 def _release(deployment: str, spec: StartSpec) -> _Release:
-    return deployment, spec.version, spec.runtime, spec.gpus, frozenset(spec.params.items())
+    named = (frozenset(each.items()) for each in (spec.params, spec.labels, spec.with_versions))
+    return deployment, spec.version, spec.runtime, spec.gpus, spec.machine, *named

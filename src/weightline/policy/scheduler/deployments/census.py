@@ -7,8 +7,9 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.deployments import Deployment
-from weightline.records.machines import Duty
-from weightline.records.starts import Start, State
+from weightline.records.machines import Duty, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import PIN_RUNTIME, UNKILLABLE, Start, State
 
 REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
@@ -27,8 +28,22 @@ class Condition(IntEnum):
     UNHEALTHY = 5
 
 
+def is_out_of_reach(deployment: Deployment, start: Start, trouble: Reason | None) -> bool:
+    """Whether nobody can wait for this replica, since its machine is silent or its processes will not end.
+
+    Any other trouble passes or ends the server, so a replica that has one still counts against every limit.
+    """
+    lasting = trouble is not None and (trouble.code is Code.MACHINE_SILENT or trouble.cause == UNKILLABLE)
+    return lasting or start.name in deployment.stuck
+
+
+def serves_an_outside_server(start: Start, machine: Machine) -> bool:
+    """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
+    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) == PIN_RUNTIME
+
+
 class Census:
-    """Each live replica is in exactly one of `current`, `old`, `absent` and `stopping`."""
+    """Each live replica is in exactly one of `current`, `old`, `absent`, `stranded` and `stopping`."""
 
     def __init__(
         self,
@@ -43,7 +58,9 @@ class Census:
         self.old: list[Start] = []
         """To be replaced, because of its release or because its machine is being drained."""
         self.absent: list[Start] = []
-        """Its machine has been silent for so long that it no longer counts."""
+        """It no longer counts, since it is stuck or its machine has long been silent."""
+        self.stranded: list[Start] = []
+        """Queued with no machine, or on one that has long been silent, because there is no other room."""
         self.stopping: list[Start] = []
         self.running_since: dict[str, float] = {}
         """On the cache's `working_s`, and no earlier than this scheduler's term."""
@@ -56,9 +73,9 @@ class Census:
             self._conditions[start.name] = self._examine(start)
             if start.state is State.STOPPING:
                 self.stopping.append(start)
-            elif start.state is not State.QUEUED and liveness.silent_for(
-                start.machine or "", REPLACE_AFTER_S
-            ):
+            elif start.machine is None or liveness.silent_for(start.machine, REPLACE_AFTER_S):
+                (self.stranded if start.state is State.QUEUED else self.absent).append(start)
+            elif start.name in deployment.stuck:
                 self.absent.append(start)
             else:
                 (self.current if self.is_wanted(start) else self.old).append(start)
@@ -81,9 +98,11 @@ class Census:
         return self._deployment.restored and start.state is not State.QUEUED
 
     def is_evicted(self, start: Start) -> bool:
-        """Whether its machine is being drained. A queued start moves away by itself."""
+        """Whether a drain must replace it. A queued start moves away by itself, and a pin stays."""
         machine = self._cache.state.machines.get(start.machine or "")
-        return machine is not None and machine.duty is Duty.DRAINING and start.state is not State.QUEUED
+        if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
+            return False
+        return not serves_an_outside_server(start, machine)
 
     def is_awaited(self, start: Start) -> bool:
         """Whether its machine is not silent, but has yet to report to this scheduler."""
@@ -99,6 +118,19 @@ class Census:
         return [start for start in self.old if self.condition(start) <= Condition.SERVING]
 
     @property
+    def staying_old(self) -> list[Start]:
+        """The old replicas that can serve for as long as the target release cannot."""
+        return [start for start in self.old if not self.is_evicted(start)]
+
+    @property
+    def target_serves(self) -> bool:
+        """By the catalog's last word, where a machine has yet to report."""
+        return any(
+            start.state is State.RUNNING and start.reason is None and start.name not in self._health.troubles
+            for start in self.current
+        )
+
+    @property
     def available(self) -> int:
         """How many replicas the deployment can rely on."""
         return self.proven + len(self.serving_old)
@@ -106,8 +138,12 @@ class Census:
     @property
     def leaving(self) -> list[Start]:
         """The stopping replicas whose GPUs will soon be free."""
-        stuck = (Condition.UNREACHABLE, Condition.UNHEALTHY)
-        return [start for start in self.stopping if self.condition(start) not in stuck]
+        return [
+            start
+            for start in self.stopping
+            if not self._liveness.is_silent(start.machine or "")
+            and not is_out_of_reach(self._deployment, start, self._health.troubles.get(start.name))
+        ]
 
     def current_by_worth(self) -> list[Start]:
         """Those to keep come first: by condition, then so that they stay spread, then the oldest."""

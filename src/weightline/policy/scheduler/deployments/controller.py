@@ -3,15 +3,21 @@
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments import desired
-from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Context, Rollout
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.failures import afresh
+from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
+from weightline.policy.scheduler.deployments.room import Room
+from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Machine
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
+
+_NO_ROOM = (Code.NO_CAPACITY, Code.NO_DISK_SPACE)
 
 
 class Deployments:
@@ -24,7 +30,9 @@ class Deployments:
         self._due: dict[str, None] = {}
         self._waiting: dict[str, None] = {}
         """Those that wait for room, in the order of their turns."""
-        self._room_was_freed = False
+        self._start_ended = False
+        self._openings = 0
+        self._stuck = Stuck(context.cache)
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
         context.cache.listen(Start, self._start_changed)
@@ -37,7 +45,14 @@ class Deployments:
         """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""
         for name in list(self._rollouts):
             self._drop(name)
-        self._due = dict.fromkeys(self._cache.state.deployments)
+        deployments = self._cache.state.deployments
+        self._due = dict.fromkeys(deployments)
+        self._waiting = {
+            name: None for name, d in deployments.items() if d.reason and d.reason.code in _NO_ROOM
+        }
+        self._context.starts.claims.clear()
+        for deployment in deployments.values():
+            Room(self._context, deployment).presume()
 
     def set(self, command: SetDeployment) -> None:
         desired.check_etag(self._cache.state.deployments.get(command.name), command.name, command.if_match)
@@ -55,6 +70,7 @@ class Deployments:
         stopped = [self._context.starts.stop(start) for start in replicas]
         self._cache.write(Deletion(Deployment, command.name))
         self._drop(command.name)
+        self._context.starts.claims.set(command.name, {})
         return stopped
 
     def refuse_if_needed(self, version: str) -> None:
@@ -68,9 +84,13 @@ class Deployments:
         now_s = self._cache.working_s
         self._due |= {name: None for name, rollout in self._rollouts.items() if rollout.next_look_s <= now_s}
 
+    @property
+    def _room_was_freed(self) -> bool:
+        return self._start_ended or self._openings != self._context.planner.openings
+
     def offer_room(self) -> None:
-        """Gives freed GPUs to the deployments that wait, before a later request can take them."""
-        if self._room_was_freed and self._waiting:
+        """Gives freed GPUs to the deployments that lack replicas, before a later request can take them."""
+        if self._room_was_freed and (self._waiting or self._due):
             self.reconcile()
 
     def reconcile(self) -> None:
@@ -85,11 +105,12 @@ class Deployments:
                 self._advance(known)
         deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
-        self._due, self._room_was_freed = dict.fromkeys(deferred), False
+        self._due = dict.fromkeys(deferred)
+        self._start_ended, self._openings = False, self._context.planner.openings
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
-        before, deployment = len(replicas), self._without_retired_fallback(known)
+        before, deployment = len(replicas), self._without_retired_fallback(self._with_stuck(known))
         rollout = self._rollout(deployment)
         deployment = rollout.advance(deployment)
         if deployment != known:
@@ -115,15 +136,41 @@ class Deployments:
         deployment = desired.updated(cache, name, spec, replicas, limits)
         cache.write(deployment)
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
-            # Replicas that do not serve yet would only hold the room that the new release needs.
-            for start in list(cache.state.starts_of_deployment[name].values()):
-                loading = start.state is State.PLACED and not self._context.liveness.is_silent(
-                    start.machine or ""
-                )
-                if start.spec != spec and (loading or start.state is State.QUEUED):
-                    starts.stop(start)
+            self._stop_unready(deployment)
             if rollout := self._rollouts.get(name):
                 self._begin(deployment, rollout)
+
+    def _stop_unready(self, deployment: Deployment) -> None:
+        """Replicas that do not serve yet only hold the new release's room, unless they replace a loss."""
+        replicas = list(self._cache.state.starts_of_deployment[deployment.name].values())
+        lost = deployment.standing - sum(
+            start.state is State.RUNNING and start.name not in deployment.stuck for start in replicas
+        )
+        for start in replicas:
+            loading = start.state is State.PLACED and not self._context.liveness.is_silent(
+                start.machine or ""
+            )
+            if start.spec == deployment.spec or not (loading or start.state is State.QUEUED):
+                continue
+            if lost > 0 and start.spec == deployment.last_good:
+                lost -= 1
+            else:
+                self._context.starts.stop(start)
+
+    def _with_stuck(self, deployment: Deployment) -> Deployment:
+        """Lists the replicas that will not end. One that nobody stopped counts as failed from now on."""
+        live, newly = self._cache.state.starts, self._stuck.newly(deployment)
+        stuck = (*(name for name in deployment.stuck if name in live), *(start.name for start, _ in newly))
+        deployment = replace(deployment, stuck=stuck)
+        for start, reason in newly:
+            if start.state is not State.STOPPING:
+                failed = replace(start, reason=Reason(Code.SERVER_EXITED, reason.message, reason.cause))
+                deployment = self._failed(deployment, failed)
+        return deployment
+
+    def _failed(self, deployment: Deployment, start: Start) -> Deployment:
+        rollout = self._rollout(deployment)
+        return rollout.failures.record(deployment, start, rollout.running_since)
 
     def _without_retired_fallback(self, deployment: Deployment) -> Deployment:
         """Ends a halt whose good release is retired and runs nowhere, since nothing else could serve."""
@@ -133,7 +180,7 @@ class Deployments:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(deployment, halted=False, last_good=None, failures=0, crashes=0, rounds=0, reason=None)
+        return replace(afresh(deployment), halted=False, last_good=None, reason=None, rollback=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)
@@ -152,7 +199,6 @@ class Deployments:
         if rollout := self._rollouts.pop(name, None):
             for version in rollout.target.versions:
                 self._warm(name, version, [])
-            self._context.starts.reserve(name, ())
             self._context.planner.hold_back(name, None)
 
     def _warm(self, deployment: str, version: str, machines: list[str]) -> None:
@@ -167,9 +213,8 @@ class Deployments:
 
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployments.get(start.deployment or "")
-        if known and start.state is State.FAILED:
-            rollout = self._rollout(known)
-            deployment = rollout.failures.record(known, start, rollout.running_since)
+        if known and start.state is State.FAILED and start.name not in known.stuck:
+            deployment = self._failed(known, start)
             if deployment != known:
                 self._cache.write(deployment)
 
@@ -180,7 +225,7 @@ class Deployments:
     def _start_changed(self, old: Start | None, new: Start | None) -> None:
         if (start := new or old) and start.deployment:
             self._touch(start)
-        self._room_was_freed |= new is None
+        self._start_ended |= new is None
 
     def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
         record = new or old

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import StartSpec, State
+from weightline.records.starts import Start, StartSpec, State
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
@@ -31,15 +31,17 @@ def updated(
     known = cache.state.deployments.get(name)
     if known is None or known.spec != spec:
         _refuse_if_retired(cache, spec)
-        good = _good_release(cache, known) if known else None
-        return Deployment(name, spec, replicas, limits, cache.now, good)
+        fresh = Deployment(name, spec, replicas, limits, cache.now)
+        if known is None:
+            return fresh
+        standing = min(replicas, _standing(cache, known))
+        return replace(fresh, last_good=_good_release(cache, known), standing=standing, stuck=known.stuck)
     if replicas > known.replicas:
         _refuse_if_retired(cache, known.target)
     changed = (replicas, limits) != (known.replicas, known.limits)
     updated_at = cache.now if changed else known.updated_at
-    return replace(
-        known, replicas=replicas, limits=limits, updated_at=updated_at, restored=False, adopted=False
-    )
+    known = replace(known, standing=min(replicas, known.standing), restored=False, adopted=False)
+    return replace(known, replicas=replicas, limits=limits, updated_at=updated_at)
 
 
 def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
@@ -67,11 +69,25 @@ def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
         )
 
 
-def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
-    if known.previous and known.reason and known.reason.cause == CRASH_LOOP:
-        return known.previous
+def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
     replicas = cache.state.starts_of_deployment[known.name].values()
-    return known.last_good or next((start.spec for start in replicas if start.state is State.RUNNING), None)
+    return [start for start in replicas if start.state is State.RUNNING and start.name not in known.stuck]
+
+
+def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
+    """A release that has served at full count is not good if its servers have been ending since."""
+    running = [start.spec for start in _running(cache, known)]
+    looping = known.reason is not None and known.reason.cause == CRASH_LOOP
+    down = known.crashes and known.last_good == known.spec and known.last_good not in running
+    if known.previous and (looping or down):
+        return known.previous
+    return known.last_good or next(iter(running), None)
+
+
+def _standing(cache: SchedulerCache, known: Deployment) -> int:
+    """A release that fails to start must not take room from the one that is meant to mend it."""
+    failing = known.failures and known.last_good == known.target
+    return max(len(_running(cache, known)), 0 if failing else known.standing)
 
 
 def _refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:

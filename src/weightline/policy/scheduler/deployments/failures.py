@@ -1,15 +1,16 @@
 """Judges a release by how its replicas fail: when to pause, when to say so, and when to roll back."""
 
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
+from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start
+from weightline.records.starts import Start, StartSpec, State
 
 HALT_AFTER_FAILURES = 3
 MAX_PAUSE_S = 60.0
@@ -18,6 +19,7 @@ MAX_RESUMED_PAUSE_S = 10.0
 STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
+MACHINES_REMEMBERED = 32
 
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
@@ -42,17 +44,30 @@ def _pause_s(rounds: int) -> float:
     return min(MAX_PAUSE_S, 0.5 * 2.0 ** min(rounds, 10))
 
 
+def afresh(deployment: Deployment) -> Deployment:
+    return replace(deployment, failures=0, crashes=0, rounds=0, failed_on={})
+
+
+def suspects(deployment: Deployment) -> list[str]:
+    """Machines to try last, so that it shows whether the fault is theirs or the release's."""
+    return [machine for machine, count in deployment.failed_on.items() if count > 1]
+
+
 class Failures:
     """What one deployment's failures have shown since its target last changed."""
 
-    def __init__(self, cache: SchedulerCache, deployment: Deployment) -> None:
-        self._cache = cache
+    def __init__(self, context: Context, deployment: Deployment) -> None:
+        cache = self._cache = context.cache
+        self._planner = context.planner
         self.of_target, self.of_stand_ins = BackOff(deployment.rounds), BackOff()
         if deployment.failures:
             self.of_target.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
-        self.reason = deployment.reason if deployment.failures or deployment.crashes else None
+        failing = (deployment.failures or deployment.crashes) and not deployment.halted
+        self.reason = deployment.reason if failing else None
         """The latest failure, while it still matters."""
         self._crashed_s = cache.working_s
+        self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
+        """When the latest rounds of failures began."""
 
     def record(self, deployment: Deployment, start: Start, running_since: dict[str, float]) -> Deployment:
         """The deployment after this replica of it has failed."""
@@ -61,19 +76,25 @@ class Failures:
         if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
             return deployment
         others = cache.state.starts_of_deployment[deployment.name]
-        healthy = sum(
-            other.spec == start.spec and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
+        healthy_since = [
+            running_since[name]
             for name, other in others.items()
-        )
+            if other.spec == start.spec
+            and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
+            and name not in deployment.stuck
+        ]
+        healthy = len(healthy_since)
         # The time that it ran counts towards the pause, which only has to prevent a busy loop.
         back_off = self.of_target if start.spec == deployment.target else self.of_stand_ins
         back_off.failed(start, others, healthy, since_s)
         if back_off is self.of_stand_ins:
             return deployment
+        if back_off.rounds > deployment.rounds:
+            self._rounds_s.append(now_s)
         deployment = replace(deployment, rounds=back_off.rounds)
         if not self._shows_crash_loop:
             self.reason = reason
-            if back_off.rounds >= ROUNDS_TO_SAY_SO and not healthy:
+            if back_off.rounds >= ROUNDS_TO_SAY_SO and self._has_none_come_up(healthy_since):
                 message = f"its replicas keep failing: {reason.message}"
                 self.reason = Reason(reason.code, message, KEEPS_FAILING)
         if reason.code not in _SERVER_FAULTS:
@@ -82,7 +103,10 @@ class Failures:
             deployment = replace(deployment, failures=deployment.failures + 1)
         else:
             deployment, self._crashed_s = replace(deployment, crashes=deployment.crashes + 1), now_s
-        return self._judge(deployment, reason, max(HALT_AFTER_FAILURES, healthy / 4))
+        machine, failed_on = start.machine or "", deployment.failed_on
+        if machine in failed_on or len(failed_on) < MACHINES_REMEMBERED:
+            deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
+        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4))
 
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that its target serves at full count."""
@@ -102,7 +126,15 @@ class Failures:
             failures=0,
             crashes=crashes,
             rounds=self.of_target.rounds,
+            failed_on=deployment.failed_on if crashes else {},
+            standing=deployment.replicas,
         )
+
+    def _has_none_come_up(self, healthy_since: list[float]) -> bool:
+        """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
+        if not healthy_since:
+            return True
+        return len(self._rounds_s) == ROUNDS_TO_SAY_SO and max(healthy_since) < self._rounds_s[0]
 
     @property
     def _shows_crash_loop(self) -> bool:
@@ -117,31 +149,53 @@ class Failures:
         restarted = machine is None or machine.incarnation != start.incarnation
         return reason.code in _MACHINE_FAULTS or (start.placed_at is not None and restarted)
 
-    def _judge(self, deployment: Deployment, reason: Reason, limit: float) -> Deployment:
+    def _excused(self, deployment: Deployment) -> int:
+        """How many failures to put down to machines, since the release runs or is being tried elsewhere."""
+        state, failed_on = self._cache.state, deployment.failed_on
+        if not any(
+            start.machine not in failed_on and start.reason is None
+            for start in self._live(deployment, deployment.target)
+        ):
+            return 0
+        in_use = [
+            count
+            for name, count in failed_on.items()
+            if not (name in state.machines and state.machines[name].set_aside_until)
+        ]
+        # Failures on several machines are the release's, but one broken machine must not tip the balance.
+        blamed = sum(in_use) - max(in_use) + 1 if len(in_use) >= HALT_AFTER_FAILURES else 0
+        return sum(failed_on.values()) - blamed
+
+    def _live(self, deployment: Deployment, spec: StartSpec) -> list[Start]:
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
+        return [start for start in replicas if start.spec == spec and start.state is not State.STOPPING]
+
+    def _can_go_back(self, deployment: Deployment, fallback: StartSpec) -> bool:
+        """A release that can no longer be placed is worth going back to only while some of it runs."""
+        if self._cache.retirement(fallback):
+            return False
+        return self._planner.could_ever_place(fallback) is None or bool(self._live(deployment, fallback))
+
+    def _judge(self, deployment: Deployment, start: Start, reason: Reason, limit: float) -> Deployment:
         rolling = deployment.last_good != deployment.spec
         total = deployment.failures + deployment.crashes
+        limit += self._excused(deployment)
         # One event can end every server at once. It is a loop only if their replacements end too.
-        repeats = self.of_target.rounds > 1
-        if repeats and deployment.crashes >= limit:
+        repeats = self.of_target.rounds > 1 and total >= limit
+        # Replacements that end at once, as under traffic, continue the loop that the first crash began.
+        looping = repeats and deployment.crashes > 0
+        if looping and start.running_at is not None:
             message = f"its servers keep ending soon after they are ready: {reason.message}"
             self.reason = Reason(reason.code, message, CRASH_LOOP)
-        bad = self._shows_crash_loop or (
-            rolling and (deployment.failures >= limit or (repeats and total >= limit))
-        )
+        bad = looping or (rolling and (deployment.failures >= limit or repeats))
         fallback = deployment.last_good if rolling else deployment.previous
-        if not bad or deployment.halted or fallback is None or self._cache.retirement(fallback):
+        if not bad or deployment.halted or fallback is None or not self._can_go_back(deployment, fallback):
             return deployment
         message = (
             f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
             f"{reason.message}"
         )
+        why = Reason(Code.BAD_RELEASE, message)
         return replace(
-            deployment,
-            halted=True,
-            last_good=fallback,
-            previous=None,
-            failures=0,
-            crashes=0,
-            rounds=0,
-            reason=Reason(Code.BAD_RELEASE, message),
+            afresh(deployment), halted=True, last_good=fallback, previous=None, reason=why, rollback=why
         )

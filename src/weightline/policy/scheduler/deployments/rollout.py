@@ -1,35 +1,30 @@
 """The state machine of one deployment. Each pass takes a census, stops, starts, makes room and explains.
 
-These invariants hold after every pass, and `tests/simulation/rollouts.py` checks them under faults.
+These invariants hold after every pass, and `tests/simulation/` checks them under faults.
 
 1. Availability. No serving replica is stopped if that leaves fewer than `replicas - max_unavailable` serving.
    Fewer than `replicas` are left only to make room for a new one, or to drain a machine.
 2. Silence. A replica on a machine that does not answer counts as neither serving nor failed. It is stopped
    only when the target release meets the count without it.
-3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those on silent machines.
+3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those that are silent or stuck.
 4. Count. While a new release cannot be placed or has yet to serve, the last good one replaces what is lost.
 5. Retirement. No replica of a retired version is started, and no roll goes back to one.
 6. Drain. A running replica gets its `drain_s`. Only a count that comes back may shorten a long one.
 7. Blame. Only a server's own failures halt a roll.
 8. Reasons. A deployment that is short of its count has replicas under way, or a reason.
+9. Room. While it lacks replicas, no other start takes the room that its stopping replicas free.
 
 No decision reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
 
 import math
-from collections import defaultdict
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from weightline.policy.planner import Planner
-from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import Census, Condition
-from weightline.policy.scheduler.deployments.failures import Failures
-from weightline.policy.scheduler.drains import Drains
-from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.liveness import Liveness
-from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.failures import Failures, suspects
+from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.policy.telemetry import work_on
 from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
@@ -45,24 +40,12 @@ STARTS_PER_STEP = 1_000
 """More would keep the leader from its commits for so long that a standby might take over."""
 
 
-@dataclass(frozen=True)
-class Context:
-    """The parts of the scheduler that every rollout uses."""
-
-    cache: SchedulerCache
-    planner: Planner
-    starts: Starts
-    drains: Drains
-    liveness: Liveness
-    health: Health
-
-
 class Rollout:
     """Brings one deployment to one target release, and keeps it there. A new target gets a new Rollout."""
 
     def __init__(self, context: Context, deployment: Deployment, running_since: dict[str, float]) -> None:
         self.target = deployment.target
-        self.failures = Failures(context.cache, deployment)
+        self.failures = Failures(context, deployment)
         self.running_since = running_since
         self.to_warm: list[str] = []
         """Machines that should fetch the target while their old replicas still serve."""
@@ -74,9 +57,6 @@ class Rollout:
         self._context, self._cache = context, context.cache
         self._deployment = deployment
         self._began_s = context.cache.working_s
-        self._most_old = 0
-        self._clearing: dict[str, str] = {}
-        """The machine of each replica that was stopped for lack of room, until it has gone."""
         self._scaled_down: dict[str, int] = {}
         """The count for which each surplus replica was stopped, until it has gone."""
 
@@ -87,22 +67,30 @@ class Rollout:
             deployment, self.running_since, self._cache, context.liveness, context.health
         )
         self.running_since = census.running_since
-        leaving = {start.name for start in census.leaving}
-        self._clearing = {name: machine for name, machine in self._clearing.items() if name in leaving}
-        self._scaled_down = {name: count for name, count in self._scaled_down.items() if name in leaving}
+        room = self._room = Room(context, deployment)
+        room.collect()
+        stopping = {start.name for start in census.stopping}
+        self._scaled_down = {name: count for name, count in self._scaled_down.items() if name in stopping}
+        standing = max(
+            deployment.standing, sum(s.state is State.RUNNING for s in (*census.old, *census.absent))
+        )
+        self._deployment = replace(deployment, standing=min(deployment.replicas, standing))
 
         self.unfinished = False
+        self._lacking_stand_ins = 0
+        for start in list(census.stranded):
+            # Asking again for its replacement gives the deployment a reason, and its turn for room.
+            self._stop(start, census.stranded)
         self._stop_surplus()
         self._stop_replaced()
         refusal = self._start_missing()
         if not self.unfinished:
             self._make_room(refusal)
 
-        self.waits_for_room = refusal is not None and refusal.cause != UNPLACEABLE
-        context.starts.reserve(deployment.name, self._clearing.values())
-        context.planner.hold_back(
-            deployment.name, self.target if self.waits_for_room and not self._clearing else None
-        )
+        self.waits_for_room = refusal is not None and _is_placeable(refusal)
+        self._claim_room(refusal)
+        waits_for_others = self.waits_for_room and not room.clearing
+        context.planner.hold_back(deployment.name, self.target if waits_for_others else None)
         self.to_warm = [start.machine or "" for start in census.serving_old if not census.is_evicted(start)]
         return self._conclude(refusal)
 
@@ -119,6 +107,7 @@ class Rollout:
         keep = max(self._deployment.replicas, sum(map(census.is_spared, census.current)))
         if len(census.current) > keep:
             census.current = sorted(census.current_by_worth(), key=lambda start: not census.is_spared(start))
+            unsure = sum(census.condition(start) is Condition.UNREACHABLE for start in census.current[:keep])
             if keep and census.condition(census.current[keep - 1]) is Condition.UNREACHABLE:
                 # Even the last one to be kept is of unknown health, so a better one may be among the rest.
                 # None is stopped whose machine has yet to report to this scheduler.
@@ -126,6 +115,11 @@ class Rollout:
                     [keep, *(i + 1 for i, start in enumerate(census.current) if census.is_awaited(start))]
                 )
             surplus, census.current = census.current[keep:], census.current[:keep]
+            # A replica that is starting may be the replacement of one that does not answer.
+            starting = [s for s in surplus if census.condition(s) in (Condition.LOADING, Condition.QUEUED)]
+            for start in starting[:unsure]:
+                surplus.remove(start)
+                census.current.append(start)
             for start in list(surplus):
                 self._scaled_down[start.name] = self._deployment.replicas
                 self._stop(start, surplus)
@@ -134,10 +128,11 @@ class Rollout:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
         census, deployment = self._census, self._deployment
         spare = census.available - deployment.replicas
-        by_machine = self._serving_old_by_machine() if spare > 0 else []
-        for start in [start for group in by_machine for start in group][:spare]:
+        groups = self._serving_old_by_machine() if spare > 0 else []
+        for start in [start for group in groups for start in group][:spare]:
             self._stop(start, census.old)
-        short, replaced = -spare, census.proven >= deployment.replicas
+        short = deployment.replicas - census.available + sum(map(census.is_evicted, census.serving_old))
+        replaced = census.proven >= deployment.replicas
         for start in sorted(census.old, key=census.condition):
             condition = census.condition(start)
             if condition is Condition.UNREACHABLE:
@@ -153,7 +148,6 @@ class Rollout:
         for start in list(census.absent) if replaced else ():
             if not census.is_wanted(start) or not (deployment.replicas or census.is_spared(start)):
                 self._stop(start, census.absent)
-        self._most_old = min(deployment.replicas, max(self._most_old, len(census.old) + len(census.absent)))
 
     def _serving_old_by_machine(self) -> list[list[Start]]:
         """The old replicas in the order in which to stop them.
@@ -161,11 +155,8 @@ class Rollout:
         Emptying one machine after another frees disk room soonest.
         """
         census = self._census
-        groups: defaultdict[str | None, list[Start]] = defaultdict(list)
-        for start in census.serving_old:
-            groups[start.machine].append(start)
         return sorted(
-            groups.values(),
+            by_machine(census.serving_old).values(),
             key=lambda group: (not census.is_evicted(group[0]), not self._is_warm(group[0]), len(group)),
         )
 
@@ -201,32 +192,65 @@ class Rollout:
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the target."""
         census, deployment = self._census, self._deployment
-        if self._missing <= 0 and not census.old:
-            return None
-        if census.current and all(start.state is not State.RUNNING for start in census.current):
-            # Some replicas are already trying the target. Until one serves, losses are not entrusted to it.
-            floor = deployment.replicas - deployment.limits.max_unavailable
-            self._start_stand_ins(min(self._most_old, floor) - len(census.old))
+        if self._stand_in and not census.target_serves:
+            # Until the target serves, losses are not entrusted to it. It may use `max_unavailable` to start.
+            floor = min(deployment.standing, deployment.replicas - deployment.limits.max_unavailable)
+            self._give_way(floor - len(census.old))
+            self._start_stand_ins(
+                (floor if self._missing > 0 else deployment.standing) - len(census.staying_old)
+            )
         if self._missing <= 0:
             return None
         refusal = self._lasting_refusal()
         if refusal is None and not self._paused:
-            refusal = self._start(self.target, self._missing, census.current)
+            refusal = self._start_target()
         if refusal or self._paused:
             # A deployment that wakes from 0 waits for room instead of bringing an old release back.
-            fills = refusal is not None and (self._most_old > 0 or refusal.cause == UNPLACEABLE)
-            goal = deployment.replicas if fills else self._most_old
-            self._start_stand_ins(goal - len(census.current) - len(census.old) - len(self._clearing))
+            fills = refusal is not None and (deployment.standing > 0 or refusal.cause == UNPLACEABLE)
+            goal = deployment.replicas if fills else deployment.standing
+            coming = (
+                sum(len(claim.leaving) for claim in self._room.clearing.values())
+                if _is_placeable(refusal)
+                else 0
+            )
+            self._start_stand_ins(goal - len(census.current) - len(census.staying_old) - coming)
         return refusal
+
+    def _start_target(self) -> Reason | None:
+        if shunned := suspects(self._deployment):
+            self._start(self.target, self._missing, self._census.current, shunned)
+        return None if self.unfinished else self._start(self.target, self._missing, self._census.current)
 
     def _lasting_refusal(self) -> Reason | None:
         reason = self._cache.retirement(self.target) or self._context.planner.could_ever_place(self.target)
         return reason and Reason(reason.code, reason.message, UNPLACEABLE)
 
+    @property
+    def _stand_in(self) -> StartSpec | None:
+        """The release that replaces losses while the target cannot, if it may be tried now."""
+        good, paused = self._deployment.last_good, self._cache.working_s < self.failures.of_stand_ins.until_s
+        return None if paused or good is None or good == self.target or self._cache.retirement(good) else good
+
     def _start_stand_ins(self, count: int) -> None:
-        good = self._deployment.last_good
-        if good and good != self.target and self._cache.working_s >= self.failures.of_stand_ins.until_s:
-            self._start(good, count, self._census.old, avoid=list(self._clearing.values()))
+        if (good := self._stand_in) and count > 0:
+            old, before = self._census.old, len(self._census.old)
+            # Room that is only partly free is being cleared for a larger replica.
+            clearing = [machine for machine, claim in self._room.clearing.items() if not claim.due]
+            self._start(good, count, old, clearing)
+            self._lacking_stand_ins = count - (len(old) - before)
+
+    def _give_way(self, stand_ins: int) -> None:
+        """Stops starting replicas that leave stand-ins no place under `max_surge`, as after a scale-down."""
+        census, good = self._census, self._stand_in
+        excess = stand_ins - self._headroom(after_drains=True)
+        if good is None or stand_ins <= 0 or excess <= 0:
+            return
+        if not isinstance(self._context.starts.find_spot(good, deployment=self._deployment.name), Reason):
+            starting = (Condition.LOADING, Condition.QUEUED)
+            for start in [s for s in census.current_by_worth()[1:] if census.condition(s) in starting][
+                -excess:
+            ]:
+                self._stop(start, census.current)
 
     def _start(
         self, spec: StartSpec, count: int, group: list[Start], avoid: list[str] | None = None
@@ -249,17 +273,21 @@ class Rollout:
     def _make_room(self, refusal: Reason | None) -> None:
         """Stops serving replicas within `max_unavailable`, but only where that lets a new one start."""
         census, deployment = self._census, self._deployment
-        if self._missing <= 0 or self._paused or (refusal and refusal.cause == UNPLACEABLE):
+        budget = census.available - deployment.replicas + deployment.limits.max_unavailable
+        if self._missing <= 0 or self._paused or not _is_placeable(refusal):
+            # The target needs no room now, but a drain may be waiting for a stand-in that has no place.
+            evicted = list(filter(census.is_evicted, census.serving_old))
+            for start in evicted[: max(0, min(budget, self._lacking_stand_ins))]:
+                self._stop(start, census.old)
             return
         if refusal:
             self._shorten_drains()
-        budget = census.available - deployment.replicas + deployment.limits.max_unavailable
         if budget <= 0 or not census.old or self._headroom(after_drains=True) < 0:
             return
-        leaving: defaultdict[str, list[Start]] = defaultdict(list)
-        for start in census.leaving:
-            leaving[start.machine or ""].append(start)
-        wanted = self._missing - sum(self._gain(machine, [], starts) for machine, starts in leaving.items())
+        leaving, gain_of = by_machine(census.leaving), self._room.gain
+        wanted = self._missing - sum(
+            gain_of(self.target, name, [], starts) for name, starts in leaving.items()
+        )
         for group in self._serving_old_by_machine():
             machine = group[0].machine or ""
             while group and budget > 0 and wanted > 0:
@@ -268,8 +296,6 @@ class Rollout:
                     break
                 for start in victims:
                     self._stop(start, census.old)
-                    if refusal and not census.is_evicted(start):
-                        self._clearing[start.name] = machine
                 leaving[machine] += victims
                 group, budget, wanted = group[len(victims) :], budget - len(victims), wanted - gain
         if refusal is None and budget > 0 and not self._is_under_way() and census.serving_old:
@@ -284,13 +310,15 @@ class Rollout:
             return candidates[:1], 1
         if self._is_warm(candidates[0]):
             for count in range(1, len(candidates) + 1):
-                if gain := self._gain(machine, leaving, candidates[:count]):
+                if gain := self._room.gain(self.target, machine, leaving, candidates[:count]):
                     return candidates[:count], gain
         return [], 0
 
-    def _gain(self, machine: str, leaving: list[Start], more: list[Start]) -> int:
-        slots = self._context.planner.slots
-        return slots(self.target, machine, [*leaving, *more]) - slots(self.target, machine, leaving)
+    def _claim_room(self, refusal: Reason | None) -> None:
+        specs = [self.target] if self._missing > 0 and _is_placeable(refusal) else []
+        if self._lacking_stand_ins and (good := self._stand_in):
+            specs.append(good)
+        self._room.claim(specs, max(self._missing, self._lacking_stand_ins))
 
     def _shorten_drains(self) -> None:
         """Shortens the drains of a scale-down once the count has risen again.
@@ -322,14 +350,16 @@ class Rollout:
         if settled and census.current and not held_back:
             deployment = self.failures.forgive(deployment, census)
         on_probation = bool(deployment.replicas and (deployment.previous or deployment.crashes))
-        pause_s = 0.0 if not settled else PROBATION_LOOK_S if on_probation else math.inf
+        pause_s = 0.0 if census.leaving or not settled else PROBATION_LOOK_S if on_probation else math.inf
         self.next_look_s = self._cache.working_s + pause_s
-        if deployment.halted and not self._cache.retirement(self.target):
-            return deployment
         reason = self._reason(refusal) if deployment.replicas else None
         if held_back and reason is None:
             message = "the catalog was restored, so no replica is stopped until this deployment is set again"
             reason = Reason(Code.CONFLICT, message)
+        if deployment.halted and not self._cache.retirement(self.target):
+            # Release 0.5.0 kept the rollback in `reason` alone.
+            rollback = deployment.rollback or deployment.reason
+            return replace(deployment, rollback=rollback, reason=_beside(rollback, reason))
         return replace(deployment, reason=reason)
 
     def _reason(self, refusal: Reason | None) -> Reason | None:
@@ -347,7 +377,8 @@ class Rollout:
         if troubled := [start for start in replicas if start.name in health.troubles]:
             first = health.troubles[troubled[0].name]
             message = f"{len(troubled)} of its replicas do not count as serving: {first.message}"
-            return Reason(first.code, message, first.cause)
+            no_room = f"; and there is no room for more: {refusal.message}" if refusal else ""
+            return Reason(first.code, message + no_room, first.cause)
         if refusal and not self._is_under_way():
             message = (
                 f"no room for a replacement beside the old replicas ({refusal.message}); "
@@ -361,3 +392,16 @@ class Rollout:
             )
             return Reason(Code.CONFLICT, message, "runtime_changed")
         return None
+
+
+def _is_placeable(refusal: Reason | None) -> bool:
+    return refusal is None or refusal.cause != UNPLACEABLE
+
+
+def _beside(rollback: Reason | None, present: Reason | None) -> Reason | None:
+    """A rollback's reason, with what is wrong with the good release now."""
+    if rollback is None or present is None:
+        return rollback or present
+    return Reason(
+        rollback.code, f"{rollback.message}; and now: {present.message}", present.cause or str(present.code)
+    )
