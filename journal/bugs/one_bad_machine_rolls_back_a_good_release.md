@@ -1,0 +1,15 @@
+# One broken machine got a good release rolled back
+
+**Found by** a model that tested deployments.
+
+**How it showed.** Every server exited on one idle machine. A good release failed there three times and was rolled back, although it ran on another machine.
+
+**Cause.** The count of failures did not say where they had happened.
+
+**Fix.** The deployment's record keeps its failures by machine. While the release runs or loads on a machine where it has not failed, failures on one or two machines, or on machines that are set aside, do not count, and the worst of the others counts once. A machine with two failures is tried last, so that evidence from another comes.
+
+**Test.** `test_one_broken_machine_rolls_no_release_back` in `tests/policy/scheduler/test_small_deployments.py`.
+
+**Cost.** A new optional field, `failed_on`. A bad release that fails on two machines while it loads on a third is rolled back only when that one fails too.
+
+**Scripts.** `one_bad_machine_rolls_back_a_good_release`
