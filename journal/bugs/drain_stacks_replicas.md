@@ -13,3 +13,5 @@
 **Cost.** Such a replacement may have to fetch.
 
 **Scripts.** `drain_stacks_replicas`, `adapter_roll_stacks_replicas`
+
+The second script passes an adapter that its runtime never uses, which is now refused. A copy whose runtime has `{with.adapter}` in its environment was run instead.
