@@ -8,7 +8,7 @@ from typing import Any
 from httpx2 import HTTPError
 from lightkube import AsyncClient
 from lightkube.core.resource import api_info
-from msgspec import DecodeError, Raw, Struct, field, json
+from msgspec import DecodeError, Raw, Struct, defstruct, field, json, structs
 
 from weightline.kubernetes.objects import Metadata
 
@@ -22,12 +22,10 @@ SILENT_WATCH_S = WATCH_S + 4.0
 log = logging.getLogger(__name__)
 
 
-class _Undecoded(Struct):
+class _Undecoded(Struct, omit_defaults=True):
     """An object of any kind. Each is decoded by itself, so one that cannot be read spoils no list."""
 
     head: Raw = field(name="metadata")
-    spec: Raw = Raw(b"null")
-    status: Raw = Raw(b"null")
 
     @property
     def metadata(self) -> Metadata:
@@ -44,7 +42,10 @@ async def follow(
 ) -> None:
     """Lists and then watches, for ever. `remove` gets the name and UID, also of what went during a gap."""
     info, names = api_info(kind), dict[str, str]()
-    undecoded: Any = type(kind.__name__, (kind.__bases__[0], _Undecoded), {"_api_info": info})
+    parts = [(each.encode_name, Raw, Raw()) for each in structs.fields(kind) if each.name != "metadata"]
+    undecoded: Any = defstruct(
+        kind.__name__, parts, bases=(kind.__bases__[0], _Undecoded), namespace={"_api_info": info}
+    )
 
     def take(each: _Undecoded) -> None:
         about = each.metadata
