@@ -129,3 +129,11 @@ async def test_a_server_lets_go_of_shared_memory_that_its_owner_deletes(home):
             shared.unlink()
         await agent.next(start, ServerReady)
         assert await agent.output(start) == "theirsready\n"
+
+
+async def test_a_server_cannot_read_the_keys_of_a_controller_on_its_host(home):
+    (home / "weightline-controller").mkdir()
+    (home / "weightline-controller/tokens.toml").write_text("secret")
+    nosy = shell(f"grep -rs secret {home}/weightline-controller")
+    async with launcher(home, {"r": nosy}, credentials=f"{home}/weightline-agent/credentials") as agent:
+        assert await agent.output(await agent.run("r")) == "ready\n"

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from urllib.request import urlopen
@@ -13,6 +14,7 @@ import tomli_w
 
 from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
+from weightline.agent.launcher import private_copy
 from weightline.agent.launcher.confinement import SERVER_HOME
 from weightline.agent.launcher.private_copy import PrivateCopy
 from weightline.agent.store.directory import Directory
@@ -178,17 +180,22 @@ def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_after(machin
 def test_an_early_server_reads_none_of_the_file_systems_pages_until_the_commit(machine):
     machine.slow.touch()
     view, staged = machine.view_of(machine.run()), machine.disk.folder / "staging/m@1/weights"
+    assert view.stat().st_dev != machine.disk.folder.stat().st_dev, "a disk that fails would take the folder"
     with pytest.raises(OSError, match="Read-only"):
         open(view / "weights", "r+b").close()
     with open(staged, "r+b", buffering=0) as file:
         file.write(bytes(4096))  # As a corrupt file system does to a page that it cannot write.
         assert sha256_of_files(view) == sha256_of_files(machine.source)
         os.pwrite(file.fileno(), (machine.source / "weights").read_bytes()[:4096], 0)
+    memory = Path(f"/proc/self/fd/{os.open(view / 'weights', os.O_PATH)}")
     with open(view / "weights", "rb") as private:
         machine.slow.unlink()
         eventually(lambda: (view / "weights").stat().st_dev == machine.disk.folder.stat().st_dev)
-        eventually(lambda: os.fstat(private.fileno()).st_nlink == 0)
+        time.sleep(2.5 * private_copy._FREE_EVERY_S)  # A file that is open must outlast the freeing.
         assert private.read() == (machine.source / "weights").read_bytes()
+    eventually(lambda: not memory.stat().st_blocks)
+    with pytest.raises(OSError, match="Read-only"):
+        open(view / "weights", "r+b").close()
     assert sha256_of_files(view) == sha256_of_files(machine.source)
 
 

@@ -62,7 +62,7 @@ def read() -> None:
         try:
             with open(path, "rb") as file:
                 digest = hashlib.sha256(file.read()).hexdigest()[:16]
-                private |= os.fstat(file.fileno()).st_dev != os.stat(MODEL).st_dev
+                private |= not os.fstatvfs(file.fileno()).f_blocks  # Only its tmpfs has no size.
         except OSError as error:
             digest = str(error)
         files[os.path.relpath(path, MODEL)] = digest

@@ -34,7 +34,8 @@ NODE_HEADER = "x-weightline-node"
 PAGE_KEYS = 1_000
 IDLE_S = 4.0
 """An idle connection is closed after once or twice this long, since each keeps a buffer of up to 400 kB."""
-_PIECE_BYTES = 256 * 1024
+_PIECE_BYTES = (16 * 1024, 256 * 1024)
+"""A range comes in about 128 pieces of such a size. Only a whole piece shows that a slow read is moving."""
 _NODE_SILENCE_S = 5.0
 _CLIENT_SILENCE_S = 30.0
 """For an upload this is the time for a whole part, since nothing is heard until that has been sent."""
@@ -155,8 +156,9 @@ class Bucket:
         if reply.meta["size"] != size:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
         on_head()
+        piece_bytes = min(max(length // 128, _PIECE_BYTES[0]), _PIECE_BYTES[1])
         with self._errors():
-            async for piece in _whole(reply) if at_once else reply.stream(_PIECE_BYTES):
+            async for piece in _whole(reply) if at_once else reply.stream(piece_bytes):
                 await self._route()
                 length -= len(piece)
                 if length < 0:

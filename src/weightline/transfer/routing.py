@@ -23,6 +23,11 @@ BLIND_TRIES = 2
 """After so many failed connections in a row, the other peers are probed all at once instead of in turn."""
 PROBE_GRACE_S = 0.5
 """Those probes have this long before the origin is read."""
+SHUN_S = 4.0
+"""After BLIND_TRIES peers in a row have connected and sent nothing, a sound origin is preferred this long.
+
+It doubles with each further one. A network that drops large packets passes every handshake and probe.
+"""
 CLEARLY_FASTER = 2.0
 SLOW_MEMORY_S = 60.0
 
@@ -60,6 +65,8 @@ class _History:
     answers: bool | None = None
     """Whether the last connection or probe worked, if there was one."""
     probing: bool = False
+    mute: bool = False
+    """It takes connections, and counts as unreachable all the same."""
 
 
 class Router:
@@ -87,7 +94,9 @@ class Router:
         """The rate at which each was found too slow, and when."""
         self._silences: list[float] = []
         self._failed_tries = self._loops = 0
-        self._doubt_until = self._probing_until = -math.inf
+        self._doubt_until = self._probing_until = self._shun_until = -math.inf
+        self._empty_tries = 0
+        self._was_fed = False
 
     def steer(self, route: Route, now: float) -> None:
         if route.peers[:1] != self.route.peers[:1]:
@@ -108,6 +117,9 @@ class Router:
         """
         if now < self._doubt_until:
             return ORIGIN
+        rationed_until = max(self._fed_at + self.route.origin_after_s, self._probing_until)
+        if rationed_until <= now < self._shun_until and not (self.origin_failures or ORIGIN in self._slow):
+            return ORIGIN
         silent = None
         slow: list[SourceId] = []
         for peer in self._peers():
@@ -123,7 +135,6 @@ class Router:
                 return peer
         if silent:
             return silent
-        rationed_until = max(self._fed_at + self.route.origin_after_s, self._probing_until)
         if now >= rationed_until:
             if ORIGIN not in self._slow:
                 return ORIGIN
@@ -150,6 +161,18 @@ class Router:
         self._silences = [at for at in self._silences if at > now - MAX_BACK_OFF_S]
         return SILENCE_S * (1 << min(len(self._silences), 4))
 
+    def may_have_holder(self, now: float) -> bool:
+        """Whether some peer may still give what the origin has lost, even one that the plan has dropped."""
+        return now >= self._doubt_until and bool(self.route.peers or self.route.last_resort or self._was_fed)
+
+    def gave_nothing(self, peer: Peer, now: float) -> None:
+        """A peer took the connection, and is now given up for sending nothing."""
+        self._empty_tries += 1
+        if self._empty_tries >= BLIND_TRIES:
+            self._shun_until = now + min(SHUN_S * 2 ** min(self._empty_tries - 1, 8), MAX_BACK_OFF_S)
+            self._history[peer].mute = True
+            self.unreachable = self.unreachable | {peer: "it takes connections, but no data comes through"}
+
     def is_slow(self, source: SourceId) -> bool:
         return source in self._slow
 
@@ -168,8 +191,9 @@ class Router:
         if peer not in self._slow:
             self._fed_at = now
         history = self._history[peer]
-        history.faults, history.silent = 0, False
-        self._failed_tries = 0
+        history.faults, history.silent, history.mute = 0, False, False
+        self._failed_tries = self._empty_tries = 0
+        self._was_fed, self._shun_until = True, -math.inf
         self.connected(peer, now)
 
     def heard(self, peer: Peer, keepalive: Keepalive, now: float) -> bool:
@@ -240,7 +264,7 @@ class Router:
 
     def _reached(self, peer: Peer) -> None:
         self._history[peer].answers = True
-        if peer in self.unreachable:
+        if peer in self.unreachable and not self._history[peer].mute:
             self.unreachable = {each: problem for each, problem in self.unreachable.items() if each != peer}
 
     def _not_reached(self, peer: Peer, fault: Fault, problem: str) -> None:

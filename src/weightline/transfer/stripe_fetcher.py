@@ -18,6 +18,7 @@ from weightline.transfer.mover import Mover
 from weightline.transfer.origin_source import OriginSource
 from weightline.transfer.peer_source import PeerSource
 from weightline.transfer.probing import failure_of
+from weightline.transfer.routing import ORIGIN
 from weightline.transfer.source import Source
 from weightline.transfer.stripe_machine import StripeMachine
 
@@ -102,6 +103,10 @@ class StripeFetcher:
                     if isinstance(action, events.Wait) and not self._source:
                         return
                     if time.monotonic() > began_at + (self._turn_s if is_barren else TURN_S[0]):
+                        if self.machine.reading == ORIGIN:
+                            # What is on its way from there would be paid for twice.
+                            self.machine.winding_down = True
+                            continue
                         self._turn_s = min(2 * self._turn_s, TURN_S[1]) if is_barren else TURN_S[0]
                         return
         finally:

@@ -25,6 +25,10 @@ Without that, frequent new plans could waste every piece on a slow link.
 """
 MAX_ORIGIN_BACK_OFF_S = 4.0
 ORIGIN_TRIES = 3
+HOLDER_WAIT_S = 20.0
+"""How long a fetch that the origin cannot feed waits for a peer that may have a copy."""
+LONGEST_WAIT_S = 2.0
+"""A read waits for its source far less than this. The rest of a longer one is this machine's own pause."""
 TOO_SLOW = 1 / 16
 """A source is given up if it delivers less than this part of the stripe's share of the link.
 
@@ -60,6 +64,8 @@ class StripeMachine:
         """A hold-up that another source would not cure."""
         self.last_fault: str | None = None
         self.chunks_kept = 0
+        self.winding_down = False
+        """It asks the origin for nothing more, and closes it once all that is on its way has come."""
         self._stripes = stripes
         self._stripe = stripe
         self._rng = rng
@@ -69,7 +75,7 @@ class StripeMachine:
         self._actions: deque[events.Action] = deque()
         self._advanced_at = self._paused_until = -math.inf
         self._has_part_of_piece = False
-        self._origin_wrongs = 0
+        self._origin_wrongs, self._first_wrong_at = 0, math.inf
         self._source_lag, self._disk_lag = Lag(), Lag()
         self._lagging: Choice = None
         """The source that `_source_lag` is about.
@@ -100,10 +106,12 @@ class StripeMachine:
 
     def explain(self, now: float) -> Keepalive:
         """Says why this stripe is held up, for a peer that waits for it."""
+        reason = self.reason
+        if reason and reason.code is Code.ORIGIN_CHANGED and self.router.may_have_holder(now):
+            # That code would send the peer to the origin, and its fetch would fail there.
+            reason = Reason(Code.STALLED, "the origin has lost a file, so its source waits for a holder")
         return Keepalive(
-            upstream=self.router.upstream,
-            advancing=now < self._advanced_at + ADVANCING_S,
-            reason=self.reason,
+            upstream=self.router.upstream, advancing=now < self._advanced_at + ADVANCING_S, reason=reason
         )
 
     def handle(self, event: events.Event, now: float) -> None:
@@ -157,6 +165,7 @@ class StripeMachine:
         bytes_per_s = self.meter.read(now).plain_bytes_per_s
         may_help = self.reading != ORIGIN
         limit_bytes = self._share.allowance(self._stripes.lacking_bytes, self._around, now)
+        limit_bytes = 0 if self.winding_down else limit_bytes
         new, window = self._requests.top_up(
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
@@ -195,6 +204,7 @@ class StripeMachine:
     def _received(self, event: events.Received, now: float) -> None:
         source = self.reading
         assert source is not None
+        event.waited_s = min(event.waited_s, LONGEST_WAIT_S)
         pieces = self._requests.settle(event.kept, now)
         self._has_part_of_piece = bool(event.arrived_bytes) and not (event.kept or event.keepalive)
         plain_bytes = sum(piece.size for piece in pieces)
@@ -206,6 +216,7 @@ class StripeMachine:
             self._advanced_at, self.reason, self.last_fault = now, None, None
             if isinstance(source, Peer):
                 self.router.fed(source, now)
+                self._origin_wrongs *= not chunks
             elif chunks:
                 self.router.origin_failures = self._origin_wrongs = 0
         if event.wrong:
@@ -217,6 +228,7 @@ class StripeMachine:
         """Whether to stay with a peer that has nothing to send. If not, this also gives the peer up."""
         self._quiet_s = 0.0 if event.arrived_bytes else self._quiet_s + event.waited_s
         if self._quiet_s and self._quiet_s >= self.router.timeout_s(now):
+            self.router.gave_nothing(peer, now)
             self._leave_peer(Fault.SILENT, "timed out", now)
         elif keepalive := event.keepalive:
             self.reason, self._source_is_slow = keepalive.reason, keepalive.slow
@@ -263,6 +275,8 @@ class StripeMachine:
         was_slow = self.router.is_slow(source)
         delivers = self.chunks_kept > self._kept_at_verdict or lag.bytes_per_s >= HOPELESS_BYTES_PER_S
         self.router.found_slow(source, lag.bytes_per_s, now - lag.span_s, now)
+        if isinstance(source, Peer) and not lag.bytes:
+            self.router.gave_nothing(source, now)
         self._slow_verdicts += 1
         # A slow origin says nothing of this machine, and its peers would only crowd the origin.
         if isinstance(source, Peer):
@@ -304,8 +318,10 @@ class StripeMachine:
         self.reason = reason
         if reason.code != Code.ORIGIN_UNAVAILABLE:
             # Bytes can be damaged on the way, and a peer that failed may be back.
+            self._first_wrong_at = self._first_wrong_at if self._origin_wrongs else now
             self._origin_wrongs += 1
-            if self._origin_wrongs >= ORIGIN_TRIES:
+            has_waited = now >= max(self._first_wrong_at, self._advanced_at) + HOLDER_WAIT_S
+            if self._origin_wrongs >= ORIGIN_TRIES and (has_waited or not self.router.may_have_holder(now)):
                 self._actions.append(events.Fail(reason))
         self.router.origin_failed(now)
         back_off_s = min(IDLE_S * 2 ** min(self.router.origin_failures, 8), MAX_ORIGIN_BACK_OFF_S)
@@ -317,7 +333,7 @@ class StripeMachine:
             if self.reason is not _YIELDING:
                 self.reason = None
         self.reading, self.last_fault = None, problem or self.last_fault
-        self._has_part_of_piece = False
+        self._has_part_of_piece = self.winding_down = False
         self._requests.give_back_all()
         self.meter.reset()
         self._actions = deque(action for action in self._actions if not isinstance(action, events.Pace))

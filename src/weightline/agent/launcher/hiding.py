@@ -29,7 +29,7 @@ def hide(paths: list[str], spared: str, freeze: bool = False) -> list[str]:
     Nothing that is put there later then shows, not even for an instant.
     """
     targets = _in_view(paths, spared)
-    for folder in sorted({os.path.dirname(t) for t in targets if not os.path.isdir(t)}) if freeze else ():
+    for folder in sorted({os.path.dirname(t) for t in targets if os.path.isfile(t)}) if freeze else ():
         _freeze(folder, set(targets))
     return [target for target in targets if _cover(target)]
 

@@ -42,6 +42,8 @@ _KEY_FILE_VARIABLES = (
 _KEY_FILE_OPTIONS = ("_file", "_path", "service_account", "application_credentials")
 """The endings of the origin's options that name such a file."""
 _GCLOUD_KEY = "~/.config/gcloud/application_default_credentials.json"
+_NEIGHBOURS = ("weightline-controller", "weightline-origin")
+"""The folders that the other systemd units keep beside the agent's. They run as its user."""
 _GPU_ORDER = "CUDA_DEVICE_ORDER"
 """Inherited too, since it decides which GPU a number means."""
 
@@ -114,7 +116,9 @@ class LaunchSpecBuilder:
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         private = (config.origin.token_file, config_file, config.runtimes_file, key, self.caches)
         cloud_keys = _cloud_key_files(config.origin)
-        self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
+        neighbours = (credentials.parent.parent / name for name in _NEIGHBOURS)
+        paths = (*private, *cloud_keys, *neighbours, *config.hide)
+        self._hidden = [os.path.abspath(path) for path in paths if path]
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
     def draft(

@@ -6,7 +6,7 @@ import os
 from weightline.agent.kernel import check, libc
 
 RDONLY, NOSUID, NODEV, NOEXEC, REMOUNT = 1, 2, 4, 8, 32
-BIND, REC, SLAVE, SHARED = 1 << 12, 1 << 14, 1 << 19, 1 << 20
+BIND, REC, PRIVATE, SLAVE, SHARED = 1 << 12, 1 << 14, 1 << 18, 1 << 19, 1 << 20
 _MNT_DETACH = 2
 _ESCAPES = {"\\040": " ", "\\011": "\t", "\\012": "\n", "\\054": ",", "\\134": "\\"}
 
@@ -37,11 +37,6 @@ def mount(source: str | None, target: str, kind: str | None, flags: int, options
 def make_read_only(path: str) -> None:
     inherited = os.statvfs(path).f_flag & (NOSUID | NODEV | NOEXEC)
     mount(None, path, None, REMOUNT | BIND | RDONLY | inherited)
-
-
-def bind_read_only(source: str, target: str) -> None:
-    mount(source, target, None, BIND)
-    make_read_only(target)
 
 
 def detach(path: str) -> None:

@@ -1,7 +1,7 @@
 """A server's own copy, in memory, of files that have not reached the disk yet. It runs in the keeper.
 
 A file system whose write fails may drop the page, and a corrupt one zeroes even a locked page. So the server
-reads none of its pages: each file is copied to a tmpfs, hashed there, and mounted over the original.
+reads none of its pages: the folder is copied to a tmpfs that is mounted over it, and hashed there.
 """
 
 import _thread
@@ -10,6 +10,7 @@ import mmap
 import os
 import time
 
+from weightline.agent import kernel
 from weightline.agent.launcher import confinement, mounting
 from weightline.common.chunks import digest_of, hash_chunks
 
@@ -22,6 +23,8 @@ _THREADS = 8
 _PIECE_BYTES = 8 * 1024 * 1024
 """Whole chunks, and whole huge pages."""
 _POLL_S = 0.2
+_FREE_EVERY_S = 2.0
+"""By then, any `open` that found a private file before it was covered has returned."""
 
 
 class PrivateCopy:
@@ -30,24 +33,26 @@ class PrivateCopy:
     def __init__(self, staged: str, committed: str, files: "list[Entry]") -> None:
         self._staged, self._committed, self._files = staged, committed, files
         self._folder = self._memory = -1
+        """The staged folder, read-only, and the tmpfs on top of it. Both follow the folder's rename."""
 
     def make(self) -> None:
         """Raises OSError, with EIO if the bytes were wrong. A copy that is already committed needs none."""
         confinement.begin_shared_mounts()
-        try:
-            self._folder = os.open(self._staged, os.O_RDONLY | os.O_DIRECTORY)
-        except OSError as error:
-            if error.errno in (errno.ENOENT, errno.ELOOP):
-                return
-            raise
-        # Any folder would do as the mount point, since the tmpfs is detached again.
-        point = os.path.dirname(self._staged)
-        confinement.mount_huge_memory(point)
-        self._memory = os.open(point, os.O_RDONLY | os.O_DIRECTORY)
-        _copy([_File(self._path(entry), f"{point}/{n}", entry) for n, entry in enumerate(self._files)])
-        for n, entry in enumerate(self._files):
-            mounting.bind_read_only(f"{point}/{n}", self._path(entry))
-        mounting.detach(point)
+        if os.path.isdir(self._committed) and not os.path.islink(self._committed):
+            return
+        place = f"/proc/self/fd/{self._open()}"
+        mounting.mount(place, place, None, mounting.BIND)
+        self._folder = self._open()
+        mounting.mount(None, disk := f"/proc/self/fd/{self._folder}", None, mounting.PRIVATE)
+        mounting.make_read_only(disk)
+        confinement.mount_huge_memory(disk)
+        self._memory = self._open()
+        mounting.mount(None, memory := f"/proc/self/fd/{self._memory}", None, mounting.SHARED)
+        # A file system that has shut down fails even a look at a folder, so those are copied too.
+        for parent, _, _ in os.walk(disk):
+            os.makedirs(folder := memory + parent.removeprefix(disk), exist_ok=True)
+            os.chmod(folder, 0o755)
+        _copy([_File(self._on_disk(entry), self._in_memory(entry), entry) for entry in self._files])
 
     def give_up_once_committed(self) -> None:
         """The server then finds the disk's files, and the memory is freed as it closes the private ones."""
@@ -58,21 +63,45 @@ class PrivateCopy:
                 return  # The memory is freed when the server ends.
 
     def _give_up(self) -> None:
+        """The folder stays, since the server may have it open."""
         while not self._is_committed():
             time.sleep(_POLL_S)
-        for n, entry in enumerate(self._files):
-            mounting.detach(self._path(entry))
-            os.unlink(str(n), dir_fd=self._memory)
+        private = [os.open(self._in_memory(entry), os.O_RDWR) for entry in self._files]
+        for entry in self._files:
+            mounting.mount(self._on_disk(entry), self._in_memory(entry), None, mounting.BIND)
+        while private:
+            time.sleep(_FREE_EVERY_S)
+            private = [descriptor for descriptor in private if not _free(descriptor)]
+
+    def _open(self) -> int:
+        """Opens what is on top of the folder, which may be renamed at any moment."""
+        try:
+            return os.open(self._staged, os.O_RDONLY | os.O_DIRECTORY)
+        except OSError:
+            return os.open(self._committed, os.O_RDONLY | os.O_DIRECTORY)
 
     def _is_committed(self) -> bool:
         try:
-            return os.path.samestat(os.lstat(self._committed), os.fstat(self._folder))
+            return os.path.samestat(os.lstat(self._committed), os.fstat(self._memory))
         except OSError:
             return False
 
-    def _path(self, entry: "Entry") -> str:
-        """It follows the folder's rename."""
+    def _on_disk(self, entry: "Entry") -> str:
         return f"/proc/self/fd/{self._folder}/{entry[0]}"
+
+    def _in_memory(self, entry: "Entry") -> str:
+        return f"/proc/self/fd/{self._memory}/{entry[0]}"
+
+
+def _free(descriptor: int) -> bool:
+    """Empties and closes a covered file, if nobody else has it open or mapped. Only then is a lease given."""
+    try:
+        kernel.take_lease(descriptor, kernel.WRITE_LEASE)
+    except OSError:
+        return False
+    os.ftruncate(descriptor, 0)
+    os.close(descriptor)
+    return True
 
 
 class _File:

@@ -234,8 +234,12 @@ class Stages:
         # A large file is downloaded by one fetch at a time. It goes to a start that would be done far sooner.
         taken: set[str] = set()
         for rival in _rivals(copy, coming):
-            sooner = _bytes_left(rival) > TAKE_OVER_RATIO * sum(entry.bytes for entry in missing)
-            if copy.version in awaited and (sooner or rival.version not in awaited):
+            own, theirs = sum(entry.bytes for entry in missing), _bytes_left(rival)
+            # Every machine settles a tie alike, or two versions' trees would wait for each other in a circle.
+            wins_tie = copy.version < rival.version and own <= TAKE_OVER_RATIO * theirs
+            if copy.version in awaited and (
+                theirs > TAKE_OVER_RATIO * own or wins_tie or rival.version not in awaited
+            ):
                 self.end_job(rival)
             else:
                 taken.update(entry.digest for entry in rival.targets if entry.bytes > SMALL_FILE_BYTES)

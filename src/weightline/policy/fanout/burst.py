@@ -60,7 +60,7 @@ class Burst:
         self._paused: Collection[str] = ()
         self._routes: dict[Member, tuple[Route, ...]] = {}
         self._unsent: set[Member] = set()
-        self._awaited = self._crowded = self._holders_grew = False
+        self._awaited = self._crowded = self._holders_grew = self._holder_came = False
         self._orders = count()
         self._reviewed_at = self._regrouped_at = -math.inf
 
@@ -83,6 +83,7 @@ class Burst:
         for name, peer in holders.items():
             if name not in self.members and name not in receivers:
                 self._make_holder(self._add(peer))
+                self._holder_came = True
         for name, receiver in receivers.items():
             member = self.members.get(name) or self._add(receiver.peer)
             member.urgent = receiver.urgent
@@ -98,6 +99,8 @@ class Burst:
         self._paused = paused
 
     def arrange(self, link_bytes_per_s: float, now: float) -> None:
+        if self._holder_came:
+            self._relieve_origin()
         newcomers = self._adopt([member for member in self._receivers if not member.is_placed])
         regrouped = self._review(link_bytes_per_s, now) if now >= self._reviewed_at + REVIEW_EVERY_S else []
         if newcomers or regrouped:
@@ -148,6 +151,16 @@ class Burst:
 
     def _can_feed(self, member: Member) -> bool:
         return not (member.holder and self.stragglers.is_slow(member.peer.name))
+
+    def _relieve_origin(self) -> None:
+        """Gives the origin's readers a holder that has come, or come back, since their trees were built."""
+        self._holder_came = False
+        placed = (member for member in self._receivers if member.is_placed)
+        edges = [(m, s) for m in placed for s, parent in enumerate(m.parents) if not parent and m.lacking[s]]
+        # A holder that is too slow to plan on is still their last resort.
+        self.unrouted += (member for member, _ in edges)
+        if any(member.holder and self._can_feed(member) for member in self.members.values()):
+            self._repair.cut(edges)
 
     def _adopt(self, unplaced: list[Member]) -> list[Member]:
         """Keeps the connections that machines have already, as after a change of leader. Returns the rest."""

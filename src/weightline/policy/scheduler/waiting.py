@@ -61,7 +61,8 @@ class Waiting:
             self._cache.end(start, State.FAILED, reason)
             return
         spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
-        hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch
+        is_held = all(self._cache.state.holders[version] for version in start.spec.versions)
+        hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch and not is_held
         if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
             self._cache.end(start, State.FAILED, reason)
         else:
