@@ -171,8 +171,10 @@ class Lane:
         await stubborn.reopen_full(self.local, self.load, self._majority_with(forgetful))
 
     async def sever_and_depose(self, node: str) -> None:
-        leader = await self._leader()
-        pair = self.rng.sample([other for other in self.nodes if other != leader], 2)
+        # One that lost etcd's leader would only answer 503. The pair are standbys if there are enough.
+        spared = self.local.etcd_leader(), await self._leader()
+        others = [other for other in self.rng.sample(self.nodes, len(self.nodes)) if other != spared[0]]
+        pair = sorted(others, key=lambda other: other == spared[1])[:2]
         await stubborn.sever_and_depose(self.local, self.load, pair, lambda: self.depose(node))
 
     async def restart_on_hung_disk(self, node: str) -> None:

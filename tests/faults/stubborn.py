@@ -69,7 +69,7 @@ async def reopen_full(local: Local, load: Load, majority: list[str]) -> None:
 async def sever_and_depose(
     local: Local, load: Load, pair: list[str], depose: Callable[[], Awaitable[None]]
 ) -> None:
-    """Two standbys lose each other for longer than any machine may be silent, and then the lead changes."""
+    """Two controllers lose each other for longer than a machine may be silent, and then the lead changes."""
     with load.caller.recorder.fault("sever", *pair) as facts:
         await local.act("sever", *pair)
         facts["in_effect"] = time.time()
