@@ -10,4 +10,4 @@
 
 **Test.** `tests/origin/test_departures.py`.
 
-**Cost.** Both wait for a holder's disk or for the origin, and do not end while the origin is away and a version has no other holder. A program that calls `forget` may get 503 and must repeat it. `drain --wait` needs upgraded controllers, since it uses a new call.
+**Cost.** Both wait for a holder's disk or for the origin, and do not end while the origin is away and a version has no other holder. A program that calls `forget` may get 409 and must repeat it. `drain --wait` needs upgraded controllers, since it uses a new call.

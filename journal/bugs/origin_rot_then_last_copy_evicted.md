@@ -10,6 +10,6 @@
 
 **Test.** `test_rot_that_keeps_size_and_date_costs_no_last_copy` in `tests/origin/test_departures.py`, and `test_a_long_read_shows_as_progress_and_begins_no_read_of_another_last_copy` in `tests/agent/test_last_copies.py`.
 
-**Cost.** Evicting a version's only copy reads the whole version from the origin, as one more fetch would. A start that has no other room waits for that. Rot that comes after the read still loses the version.
+**Cost.** Evicting a version's only copy reads the whole version from the origin, as one more fetch would. A start that has no other room waits for that. In one run on a busy host, with versions of 200 MB and an origin of 100 MB/s, a cold start took 2.2 s and 200 MB from the origin both on an empty disk and when a holder vouched for the victim. It took 4.2 s and 400 MB when the victim was an only copy. Rot that comes after the read still loses the version.
 
 **Not used.** Reading every machine's next victim ahead on a timer would cost traffic without end, and each such read is as stale as it is early.

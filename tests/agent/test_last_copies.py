@@ -218,3 +218,14 @@ def test_two_holders_do_not_rely_on_each_other(scene, asked):
     assert vouches(scene, OLD, asker=lowest)
     answer(scene, "old:1", holder=lowest)
     assert (asked, scene.inventory) == (["old:1", "old:1"], ("newer:1", "old:1"))
+
+
+def test_victims_that_are_confirmed_one_after_another_all_go(asked):
+    scene = Scene()
+    scene.cache(*(manifest_of(f"small{n}:1", **{f"w{n}": 90 * MB}) for n in range(10)))
+    scene.agent.look_elsewhere = asked.append
+    start = scene.queue(manifest_of("large:1", large=900 * MB))
+    for _ in range(10):
+        answer(scene, asked.pop(0))
+        pass_time(scene, 3)
+    assert scene.phase(start) is Phase.PINNED

@@ -81,7 +81,9 @@ async def test_a_look_that_is_unfinished_or_fails_has_not_passed(fleet, monkeypa
     answer = asyncio.get_running_loop().create_future()
     with monkeypatch.context() as slow:
         slow.setattr(fleet.examiner, "damage_in", lambda *_, **__: answer)
-        assert (await fleet.refusal("m0")).cause == "last_copy_unchecked"
+        unfinished = await fleet.refusal("m0")
+        # A client takes a conflict for final, and so sets no other controller to reading.
+        assert (unfinished.code, unfinished.cause) == (Code.CONFLICT, "last_copy_unchecked")
         monkeypatch.setattr("weightline.controller.departures.WAIT_S", 60.0)
         answer.set_exception(WeightlineError(Code.ORIGIN_UNAVAILABLE, "it answered 403"))
         assert "403" in (await fleet.refusal("m0")).message

@@ -160,7 +160,13 @@ def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
     def confirm() -> None:
         for name in names:
             _require_draining(client.get_machine(name))
-        _post(client, "confirm-copies", names)
+        try:
+            _post(client, "confirm-copies", names)
+        except WeightlineError as error:
+            if error.reason.code is not Code.NOT_FOUND:
+                raise
+            message = "drained, but the controllers cannot check for last copies until they are upgraded"
+            raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
 
     _until_confirmed(confirm, ("last_copy", "last_copy_unchecked"))
 

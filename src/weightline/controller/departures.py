@@ -18,6 +18,7 @@ from weightline.records.versions import Version
 
 WAIT_S = 3.0
 COUNTS_FOR_S = 10.0
+ABANDONED_S = 30.0
 VERSIONS_AT_ONCE = 16
 
 _Verdict = str | WeightlineError | None
@@ -30,6 +31,7 @@ class _Departure:
 
     prover: Prover
     round: asyncio.Task[list[_Verdict]] | None = None
+    abandon: asyncio.TimerHandle | None = None
     idle_since: float = math.inf
     unsettled: dict[str, str] = field(default_factory=dict)
     """The versions that are being checked, each with a machine that has it."""
@@ -62,20 +64,26 @@ class Departures:
         # What has been read counts for as long as somebody keeps asking.
         departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, reads_age=False)))
         if departure.round is None:
-            departure.round, departure.idle_since = (
-                asyncio.create_task(self._check(leaving, departure)),
-                math.inf,
-            )
-        await asyncio.wait([running := departure.round], timeout=WAIT_S)
-        if not running.done():
+            departure.round = asyncio.create_task(self._check(leaving, departure))
+            departure.idle_since = math.inf
+        if departure.abandon:
+            departure.abandon.cancel()
+        running = departure.round
+        departure.abandon = asyncio.get_running_loop().call_later(WAIT_S + ABANDONED_S, running.cancel)
+        await asyncio.wait([running], timeout=WAIT_S)
+        if running.cancelled():
+            departure.round = None
+        if running.cancelled() or not running.done():
             version, machine = next(iter(departure.unsettled.items()), ("a version", min(leaving)))
             message = f"{machine} may have the last copy of {version}, which is still being checked"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy_unchecked")
+            # Not a 503, on which clients would have every other controller read the origin too.
+            raise WeightlineError(Code.CONFLICT, message, "last_copy_unchecked")
         if departure.round is running:
             departure.round = None
         risks = [verdict for verdict in running.result() if isinstance(verdict, WeightlineError)]
         if risks:
-            raise min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
+            worst = min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
+            raise WeightlineError(Code.CONFLICT, str(worst), "last_copy")
         return tuple(sorted({verdict for verdict in running.result() if isinstance(verdict, str)}))
 
     async def _check(self, leaving: frozenset[str], departure: _Departure) -> list[_Verdict]:

@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, nullcontext
 
 from weightline.origin.examiner import Examiner, Unfinished
 from weightline.records.manifests import FileEntry
@@ -11,16 +12,17 @@ from weightline.records.versions import Damage
 
 REREAD_BYTES_PER_S = 10_000_000
 """A read counts for a second for each so many bytes of it, which is four hours for 140 GB."""
+SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
 
 
 class Prover:
-    """Reads every byte at the origin, since rot shows in no other way. One read runs at a time."""
+    """Reads every byte at the origin, since rot shows in no other way. One large read runs at a time."""
 
     def __init__(self, examiner: Examiner, reads_age: bool = True) -> None:
         self._examiner = examiner
         self._reads_age = reads_age
-        self._turn = asyncio.Lock()
+        self._reading = asyncio.Lock()
         self._counts_until: dict[str, float] = {}
         """By SHA-256."""
 
@@ -30,24 +32,32 @@ class Prover:
 
     async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
-        asked_at = time.monotonic()
-        if all(asked_at < self._counts_until.get(file.sha256, 0.0) for file in files):
+        asked_at, size = time.monotonic(), sum(file.bytes for file in files)
+        if not self._unread(files):
             return await self.look(files)
-        async with self._turn:
-            began_at = time.monotonic()
-            lasting = {sha256: at for sha256, at in self._counts_until.items() if began_at < at}
-            unread = {file.sha256 for file in files} - lasting.keys()
-            try:
-                damage = await self._damage_in(files, unread)
-            finally:
-                # Reads do not age during others, or several slow ones could never all count at once.
-                ended_at = time.monotonic()
-                self._counts_until = {sha256: at + ended_at - began_at for sha256, at in lasting.items()}
-            if damage:
+        async with self._turn() if size > SMALL_BYTES else nullcontext():
+            unread = self._unread(files)
+            if damage := await self._damage_in(files, unread):
                 return damage
-            counts_s = sum(file.bytes for file in files) / REREAD_BYTES_PER_S if self._reads_age else math.inf
-            self._counts_until |= dict.fromkeys(unread, ended_at + counts_s)
+        ended_at = time.monotonic()
+        counts_s = size / REREAD_BYTES_PER_S if self._reads_age else math.inf
+        self._counts_until |= dict.fromkeys(unread, ended_at + counts_s)
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
+
+    def _unread(self, files: Sequence[FileEntry]) -> set[str]:
+        now = time.monotonic()
+        return {file.sha256 for file in files if self._counts_until.get(file.sha256, -math.inf) <= now}
+
+    @asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        """Reads do not age during others, so that one which ended early is still of use."""
+        async with self._reading:
+            began_at = time.monotonic()
+            try:
+                yield
+            finally:
+                took_s, earlier = time.monotonic() - began_at, self._counts_until.items()
+                self._counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
 
     async def _damage_in(self, files: Sequence[FileEntry], read: set[str]) -> list[Damage]:
         try:

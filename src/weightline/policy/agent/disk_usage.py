@@ -1,7 +1,7 @@
 """What the store holds or has reserved, and what giving some of it up would free."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
@@ -188,10 +188,11 @@ class Eviction(NamedTuple):
     leftovers: list[str]
     copies: list[Copy]
 
-    def sparing(self, versions: Collection[str]) -> "Eviction":
+    def where(self, goes: Callable[[str], bool]) -> "Eviction":
+        """The part of it whose versions pass that test."""
         return Eviction(
-            [name for name in self.leftovers if layout.version_in(name) not in versions],
-            [copy for copy in self.copies if copy.version not in versions],
+            [name for name in self.leftovers if goes(layout.version_in(name))],
+            [copy for copy in self.copies if goes(copy.version)],
         )
 
 

@@ -111,6 +111,11 @@ class LastCopies:
         """Only some, since a controller that hears of one looks at the whole version."""
         return tuple(self._lost_files)[-MAX_DAMAGE:]
 
+    def is_ripe(self, version: str, now: float) -> bool:
+        """Whether it is confirmed, and half of the time for which that counts has passed."""
+        check = self._checks.get(version)
+        return check is not None and check.confirmed and now >= check.answered_at + CONFIRMED_FOR_S / 2
+
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
 

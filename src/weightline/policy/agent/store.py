@@ -408,7 +408,10 @@ class Store:
         if eviction := self._plan_eviction(newcomers, needs, urgent, lack, now):
             doubtful = self.usage.at_stake(eviction)
             if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
+                freed = self._evict_ripe(eviction, needs, now)
                 for attempt in attempts:
+                    if attempt.lack:
+                        attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)
                     if work := self.last_copies.wait_for(unconfirmed, attempt.manifest, now):
                         self._held_up[work.version] = work
             elif needs.guided or not (eviction.copies or doubtful):
@@ -474,13 +477,22 @@ class Store:
             doubtful = self.usage.at_stake(chosen)
             unconfirmed = self.last_copies.unconfirmed(doubtful, now)
             if not (eviction and unconfirmed) and (needs.guided or not doubtful):
-                self._release(chosen := chosen.sparing(unconfirmed), needs)
+                self._release(chosen := chosen.where(lambda version: version not in unconfirmed), needs)
                 self._stages.evict(chosen)
                 self._launch_job = max(self._stages.removals) if lack else self._launch_job
             elif lack and (self.last_copies.late(now) or not needs.guided):
                 self._cramped_until = now + RETRY_FETCH_S
-            else:
+            elif lack:
                 self._launch_lack = lack
+            else:
+                self._evict_ripe(chosen, needs, now)
+
+    def _evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
+        """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
+        ripe = eviction.where(lambda version: needs.guided and self.last_copies.is_ripe(version, now))
+        self._release(ripe, needs)
+        self._stages.evict(ripe)
+        return total_of(copy.own for copy in ripe.copies)
 
     def _kept_leftovers(self, needs: Needs) -> set[str]:
         """The leftovers that must stay: stuck, protected, or the last of what the origin has lost."""

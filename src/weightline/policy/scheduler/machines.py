@@ -85,7 +85,7 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
     leaving = set(command.machines)
     if gone := [name for name in command.relying_on if not stays(state, name)]:
         message = f"{gone[0]} was to keep copies that these machines have, but is leaving too; try again"
-        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy_unchecked")
+        raise WeightlineError(Code.CONFLICT, message, "last_copy_unchecked")
     for name in command.machines:
         alive = name in state.machines and not state.machines[name].dead
         for held in state.inventories[name].versions if alive and name in state.inventories else ():
