@@ -1,6 +1,7 @@
 """What is hidden stays so through other mounts and through renames, for a root agent and an ordinary one."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -11,7 +12,7 @@ import pytest
 from tests.agent.test_launcher import shell
 from tests.support.launcher import kill_servers, launcher, until
 from tests.support.loop_disk import can_mount
-from weightline.policy.agent.events import ServerReady
+from weightline.policy.agent.events import ServerExited, ServerReady
 
 NOBODY = 65534
 SERVER_OF = """
@@ -137,3 +138,47 @@ async def test_a_server_cannot_read_the_keys_of_a_controller_on_its_host(home):
     nosy = shell(f"grep -rs secret {home}/weightline-controller")
     async with launcher(home, {"r": nosy}, credentials=f"{home}/weightline-agent/credentials") as agent:
         assert await agent.output(await agent.run("r")) == "ready\n"
+
+
+@needs_root
+@either_user
+def test_a_secret_that_is_a_mount_of_a_replaced_file_is_hidden(home, user):
+    (home / "etc").chmod(0o777)
+    mounts = "echo secret > source; mount --bind source etc/key; rm source"
+    assert confined(home, user, "cat etc/key etc/public", mounts).communicate()[0] == "open\n"
+
+
+@needs_root
+def test_a_store_on_a_disk_that_is_mounted_above_its_cover_is_hidden_too(home):
+    program = f"""
+import os
+from weightline.agent.launcher import hiding, mounting
+hiding.hide(["{home}/disk/store"], "/nowhere")
+mounting.mount("later", "{home}/disk", "tmpfs", 0)
+os.makedirs("{home}/disk/store/other")
+hiding.hide(["{home}/disk/store"], "/nowhere")
+print(os.listdir("{home}/disk/store"))
+"""
+    assert subprocess.check_output(["unshare", "--mount", sys.executable, "-c", program]) == b"[]\n"
+
+
+async def test_a_server_outlives_any_change_to_what_is_hidden_from_it(home):
+    key, folder = Path("/dev/shm", f"weightline-key-{os.getpid()}"), home / "etc"
+    key.write_text("secret")
+    wait = f"touch {home}/begun; until [ -e {home}/go ]; do sleep 0.01; done"
+    script = f"{wait}; while [ -s {key} -o -e {folder}/last ]; do sleep 0.01; done"
+    async with launcher(home, {"r": shell(script)}, hide=[str(key), str(folder)]) as agent:
+        try:
+            start = agent.launch("r")
+            await until((home / "begun").exists)
+            key.with_suffix(".new").write_text("new secret")
+            key.with_suffix(".new").replace(key)
+            for _ in range(300):
+                shutil.rmtree(folder)
+                folder.mkdir()
+            (folder / "last").touch()
+            (home / "go").touch()
+            await until(lambda: agent.seen(start, ServerReady) or agent.seen(start, ServerExited))
+            assert not agent.seen(start, ServerExited)
+        finally:
+            key.unlink()

@@ -7,6 +7,7 @@ own /proc, since it could otherwise read other servers' files through /proc/PID/
 
 import ctypes
 import os
+import time
 
 from weightline.agent.kernel import check, libc
 from weightline.agent.launcher import hiding, mounting
@@ -54,6 +55,7 @@ _BYTES_PER_FILE = 16 * 1024
 Each file costs the kernel about 1 kB that tmpfs does not count.
 """
 _FEWEST_FILES = 256
+_PATIENCE_S, _RETRY_S = 10.0, 0.01
 
 
 def prctl(option: int, value: int) -> None:
@@ -100,7 +102,7 @@ def confine(
     mask = os.umask(0o022)  # A server that gives up root must still reach its folders.
     _layer_shared_memory()
     hiding.hide(hiding.disk_devices(), SERVER_HOME)
-    covers = hiding.hide(hidden, SERVER_HOME, freeze=True)
+    covers = hiding.hide(hidden, SERVER_HOME, freeze=True, points=tuple(target for _, target, _ in binds))
     for source, (paths, target, writable) in zip(sources, binds, strict=True):
         os.makedirs(target, exist_ok=True)
         # The files of a staged copy are mounts themselves.
@@ -120,10 +122,18 @@ def confine(
 def keep_hidden(store: str, hidden: list[str]) -> None:
     """Covers what takes the place of anything that `confine` hid. It ends only by raising OSError."""
     changes = hiding.Changes(paths := [store, *hidden])
+    give_up_at = None
     while True:
         changes.watch()
-        for path in hiding.hide(paths, SERVER_HOME):
-            make_read_only(path)
+        try:
+            hiding.hide(paths, SERVER_HOME)
+            give_up_at = None
+        except OSError:
+            # Whoever is changing those files may not be done yet.
+            if time.monotonic() >= (give_up_at := give_up_at or time.monotonic() + _PATIENCE_S):
+                raise
+            time.sleep(_RETRY_S)
+            continue
         _drop_deleted_shared_memory()
         changes.wait()
 

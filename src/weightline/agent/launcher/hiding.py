@@ -16,22 +16,28 @@ _COVER = "weightline-hidden"
 """The source of each tmpfs that covers a folder."""
 _MOST_FROZEN_ENTRIES = 64
 """Each takes a mount. A larger folder, such as /etc, is also one whose later entries servers need."""
+_TRIES = 20
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
 """The character devices with these names take commands for a disk."""
 
 
-def hide(paths: list[str], spared: str, freeze: bool = False) -> list[str]:
-    """Covers whatever of these is in view, but nothing under `spared`. Returns the folders, still writable.
+def hide(paths: list[str], spared: str, freeze: bool = False, points: "tuple[str, ...]" = ()) -> list[str]:
+    """Covers whatever of these is in view, but nothing under `spared`. Raises OSError.
 
+    Returns the covers that are left writable, since some of the mount `points` must be made in them.
     With `freeze`, a file's folder stops following the machine's, if the server could not add to it anyway.
     Nothing that is put there later then shows, not even for an instant.
     """
     targets = _in_view(paths, spared)
     for folder in sorted({os.path.dirname(t) for t in targets if os.path.isfile(t)}) if freeze else ():
-        _freeze(folder, set(targets))
-    return [target for target in targets if _cover(target)]
+        is_settled = not os.access(folder, os.W_OK) and os.access(folder, os.R_OK | os.X_OK)
+        if is_settled and folder != "/" and len(os.listdir(folder)) <= _MOST_FROZEN_ENTRIES:
+            _freeze(folder, {target for target in targets if not os.path.isdir(target)})
+            mounting.make_read_only(folder)
+    unsealed = {target for target in targets if any(_within(point, target) for point in points)}
+    return [target for target in targets if _cover(target, target not in unsealed) and target in unsealed]
 
 
 def disk_devices() -> list[str]:
@@ -77,7 +83,9 @@ class Changes:
 def _in_view(paths: list[str], spared: str) -> list[str]:
     """Every path to these or to a part of them, parents first, that no cover is on yet."""
     table = mounting.mounts()
-    covered = [spared, *(mount.point for mount in table if mount.source == _COVER)]
+    # A disk that is mounted above a cover takes it out of sight.
+    covers = (mount for mount in table if mount.source == _COVER and _mount_of(mount.point, table) is mount)
+    covered = [spared, *(mount.point for mount in covers)]
     ours = {mount.id for mount in table if mount.source == _COVER or _within(mount.point, spared)}
     while inner := {mount.id for mount in table if mount.parent in ours} - ours:
         ours |= inner
@@ -127,21 +135,19 @@ def _moved(path: str, folder: str, to: str) -> str:
 
 
 def _freeze(folder: str, hidden: set[str]) -> None:
-    if folder == "/" or os.access(folder, os.W_OK) or not os.access(folder, os.R_OK | os.X_OK):
-        return
+    """Puts a folder in its place that has the same entries, but empty files for those in `hidden`."""
     below = os.open(folder, os.O_RDONLY)
-    names = os.listdir(below)
-    if len(names) <= _MOST_FROZEN_ENTRIES:
-        files = {path for name in names if (path := f"{folder}/{name}") in hidden and not os.path.isdir(path)}
+    try:
+        files = {f"{folder}/{name}" for name in os.listdir(below)} & hidden
         mounting.mount("frozen", folder, "tmpfs", mounting.NOSUID | mounting.NODEV, "size=1m,mode=755")
         mounting.bind_entries(below, folder, files)
         for path in files:
             os.mknod(path)
-        mounting.make_read_only(folder)
-    os.close(below)
+    finally:
+        os.close(below)
 
 
-def _cover(path: str) -> bool:
+def _cover(path: str, sealed: bool, tries: int = _TRIES) -> bool:
     """Says whether it was a folder."""
     try:
         status = os.stat(path)
@@ -149,10 +155,19 @@ def _cover(path: str) -> bool:
         return False  # It is not there, or the server cannot reach it either.
     try:
         if stat.S_ISDIR(status.st_mode):
-            mounting.mount(_COVER, path, "tmpfs", mounting.NOSUID | mounting.NODEV, "size=4k,mode=755")
+            flags = mounting.NOSUID | mounting.NODEV | mounting.RDONLY * sealed
+            mounting.mount(_COVER, path, "tmpfs", flags, "size=4k,mode=755")
             return True
         if not os.path.samestat(status, os.stat(os.devnull)):
             mounting.mount(os.devnull, path, None, mounting.BIND)
-    except FileNotFoundError:
-        return _cover(path)  # It was replaced or deleted just now.
-    return False
+        return False
+    except (FileNotFoundError, NotADirectoryError):
+        # It was replaced just now, or it is a mount of something deleted, on which nothing can be mounted.
+        if not tries:
+            raise
+    if (top := _mount_of(path, mounting.mounts())) and top.point == path and top.root.endswith("//deleted"):
+        try:
+            mounting.detach(path)
+        except OSError:  # Without root, a mount that came from the machine is locked in place.
+            _freeze(os.path.dirname(path), {path})
+    return _cover(path, sealed, tries - 1)
