@@ -6,7 +6,7 @@ from typing import Any, cast
 
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.demand import Demand
-from weightline.records.deployments import Deployment
+from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.starts import Start
@@ -46,6 +46,7 @@ class CatalogState:
         self.enrolments: dict[str, Enrolment] = {}
         self.starts: dict[str, Start] = {}
         self.deployments: dict[str, Deployment] = {}
+        self._deleted_deployments: dict[str, DeletedDeployments] = {}
         self.demand: dict[str, Demand] = {}
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
@@ -56,6 +57,7 @@ class CatalogState:
             Enrolment: self.enrolments,
             Start: self.starts,
             Deployment: self.deployments,
+            DeletedDeployments: self._deleted_deployments,
             Demand: self.demand,
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
@@ -70,6 +72,10 @@ class CatalogState:
     @property
     def pod_access(self) -> PodAccess:
         return next(iter(self._pod_access.values()), PodAccess())
+
+    @property
+    def deleted_deployments(self) -> DeletedDeployments:
+        return next(iter(self._deleted_deployments.values()), DeletedDeployments())
 
     def count_copies(self, version: str) -> int:
         """Dead machines have none."""

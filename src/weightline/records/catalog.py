@@ -2,7 +2,7 @@
 
 from weightline.records.base import Data
 from weightline.records.demand import Demand
-from weightline.records.deployments import Deployment
+from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
@@ -40,7 +40,16 @@ class Expiry(Data, tag="expiry"):
 
 
 MirroredRecord = (
-    Version | Machine | Inventory | Enrolment | Start | Deployment | Demand | PodAccess | PodGroup
+    Version
+    | Machine
+    | Inventory
+    | Enrolment
+    | Start
+    | Deployment
+    | DeletedDeployments
+    | Demand
+    | PodAccess
+    | PodGroup
 )
 Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
 

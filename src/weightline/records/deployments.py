@@ -87,6 +87,18 @@ class Deployment(Data, tag="deployment"):
         return hashlib.blake2b(desired, digest_size=8).hexdigest()
 
 
+class DeletedDeployments(Data, tag="deleted_deployments"):
+    """The latest deletions. After a restore, replicas of these may yet be found running, and must stop."""
+
+    generation: int = 0
+    """Earlier deletions do not count, since the name may have been used again in a write that was lost."""
+    names: tuple[str, ...] = ()
+    name: str = "latest"
+
+    def in_generation(self, generation: int) -> tuple[str, ...]:
+        return self.names if generation == self.generation else ()
+
+
 class DeploymentChanges(Data):
     """A partial update, with the rules of JSON Merge Patch: what is unset stays, and None is the default."""
 

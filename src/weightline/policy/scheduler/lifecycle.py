@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import serves_an_outside_server
-from weightline.policy.scheduler.deployments.desired import adopt_replica
+from weightline.policy.scheduler.deployments.desired import adopt_replica, was_deleted
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
@@ -101,7 +101,9 @@ class Lifecycle:
                     owner=held.owner,
                 )
             )
-            if held.deployment:
+            if held.deployment and was_deleted(cache, held.deployment):
+                self._starts.stop(cache.state.starts[held.start_id])
+            elif held.deployment:
                 adopt_replica(cache, held.deployment, held.spec)
 
     def _follow_queued(self, machine: Machine, start: Start, holding: Holding, busy_gpus: set[int]) -> None:

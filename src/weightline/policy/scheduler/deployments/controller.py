@@ -69,6 +69,7 @@ class Deployments:
         replicas = list(self._cache.state.starts_of_deployment[command.name].values())
         stopped = [self._context.starts.stop(start) for start in replicas]
         self._cache.write(Deletion(Deployment, command.name))
+        desired.note_deletion(self._cache, command.name)
         self._drop(command.name)
         self._context.starts.claims.set(command.name, {})
         return stopped

@@ -3,9 +3,17 @@
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
+from weightline.records.deployments import (
+    CRASH_LOOP,
+    DeletedDeployments,
+    Deployment,
+    DeploymentChanges,
+    RollLimits,
+)
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
+
+DELETIONS_KEPT = 1_000
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
@@ -42,6 +50,18 @@ def updated(
     updated_at = cache.now if changed else known.updated_at
     known = replace(known, standing=min(replicas, known.standing), restored=False, adopted=False)
     return replace(known, replicas=replicas, limits=limits, updated_at=updated_at)
+
+
+def note_deletion(cache: SchedulerCache, name: str) -> None:
+    earlier = [
+        each for each in cache.state.deleted_deployments.in_generation(cache.generation) if each != name
+    ]
+    cache.write(DeletedDeployments(cache.generation, (*earlier, name)[-DELETIONS_KEPT:]))
+
+
+def was_deleted(cache: SchedulerCache, name: str) -> bool:
+    deleted = cache.state.deleted_deployments.in_generation(cache.generation)
+    return name in deleted and name not in cache.state.deployments
 
 
 def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
