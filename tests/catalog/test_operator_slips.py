@@ -145,8 +145,12 @@ def test_a_new_controller_gets_the_settings_that_the_cluster_runs_with() -> None
 def test_a_replacement_that_was_cut_short_is_finished_by_repeating_it() -> None:
     with real_cluster(controllers=1) as real:
         file, words = real.setup / "cluster.json", ("catalog", "replace", "c0", real.host("c1"), "--json")
-        before = shutil.copy(file, real.root / "before.json")
+        before = shutil.copy(file, real.setup / "before.json")
         first = real.run(*words, "--dir", real.setup)
         shutil.copy(before, file)
         assert real.run(*words, "--dir", real.setup) == first
+        mistyped = weightline(
+            "catalog", "replace", "cO", real.host("c1"), "--dir", real.setup, "--cluster", before
+        )
+        assert "no controller is called 'cO'" in mistyped.stderr
         assert json.loads(file.read_text())["api"] == [f"https://{real.host('c1')}:7401"]

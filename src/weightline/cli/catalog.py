@@ -161,7 +161,7 @@ def _introduce(
     """Makes a new controller's folder, and tells the catalog to expect it, in place of `old` if given."""
     from weightline.install.addresses import CONTROLLER_PORT, Site
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import FILES_TO_COPY, members_of, update_cluster_file
+    from weightline.install.replacement import FILES_TO_COPY, members_of, update_cluster_file, was_made_for
 
     dir, site = dir.expanduser(), Site.parse("HOST", host, CONTROLLER_PORT)
     client = _connect(cluster or str(dir))
@@ -169,7 +169,9 @@ def _introduce(
     members = members_of(replica for replica in replicas if not replica.leaving)
     # An earlier run may have been cut short after the catalog had taken the change.
     awaited = {
-        replica.name for replica in replicas if replica.state == "down" and (dir / replica.name).is_dir()
+        replica.name
+        for replica in replicas
+        if replica.state == "down" and was_made_for(dir / replica.name, old)
     }
     new = next(
         (each for each in members if each.name in awaited and each == member_at(name or each.name, site)),
@@ -201,7 +203,7 @@ def _expect(
     from msgspec.structs import asdict
 
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import add_replacement, members_of
+    from weightline.install.replacement import add_replacement, members_of, note_purpose
     from weightline.records.names import check_name
     from weightline.records.replicas import ReplacementBody
 
@@ -229,6 +231,7 @@ def _expect(
             file=sys.stderr,
         )
     home = add_replacement(dir, members, new.name, site, settings)
+    note_purpose(home, old)
     try:
         body = ReplacementBody(**asdict(new))
         if old:

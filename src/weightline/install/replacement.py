@@ -17,6 +17,7 @@ from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import ReplicaView, SharedSettings
 
+_REPLACES = "replaces"
 NEXT_AUTHORITIES = "authorities/next"
 FILES_TO_COPY = "tokens.toml and any origin-*.token"
 """From a running controller. Copies kept since `init` could bring a withdrawn token back."""
@@ -65,6 +66,15 @@ def add_replacement(
     certify_controller(home, controller.member, nodes, etcd)
     config.save(home / CONFIG_NAME, controller)
     return home
+
+
+def note_purpose(home: Path, old: str | None) -> None:
+    write_secret(home / _REPLACES, (old or "").encode())
+
+
+def was_made_for(home: Path, old: str | None) -> bool:
+    """Whether an earlier run made this folder to replace that controller, or with None to add one."""
+    return (home / _REPLACES).is_file() and (home / _REPLACES).read_text() == (old or "")
 
 
 def update_cluster_file(folder: Path, members: Sequence[MemberConfig]) -> None:

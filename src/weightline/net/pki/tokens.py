@@ -18,8 +18,9 @@ TokenRole = Literal["metrics", "read", "start", "admin", "gate", "join"]
 Stamp = tuple[int, int, int]
 _ROLES: tuple[TokenRole, ...] = ("admin", "start", "gate", "read", "metrics", "join")
 _COMMENT = re.compile(r"(?<!\S)(?:#|//|;|--).*")
-_COMMENT_IN_TOML = re.compile(r"#.*|//.*")
-_KEY = re.compile(rf"""^\s*["']?(\w+(?=["']?\s*[=:\[])|(?:{"|".join(_ROLES)})(?=\s))""", re.MULTILINE)
+_COMMENT_IN_TOML = re.compile(r"#.*|//.*|;.*|(?<!\S)--.*")
+_KEY = re.compile(r"""\s*("[^"]*"|'[^']*'|[^"'=:\[]+?)\s*[=:\[]""")
+_TABLE = re.compile(r"^\s*\[+[\w. -]+\]", re.MULTILINE)
 _WORD = re.compile(rf"[!-~]{{{MIN_TOKEN_LENGTH},}}")
 _SECRET = re.compile(rf"""[^\s"'`,\[\]=]{{{MIN_TOKEN_LENGTH},}}""")
 
@@ -110,12 +111,14 @@ def _text_of(path: str) -> str:
 
 
 def _still_listed(tokens: Tokens, text: str) -> Tokens:
-    _, *parts = _KEY.split(_COMMENT_IN_TOML.sub("", text))
-    listed = {
-        (key, word)
-        for key, values in zip(parts[::2], parts[1::2], strict=True)
-        for word in re.split(r"""[\s"'“”‘’,\[\]]+""", values)  # noqa: RUF001
-    }
+    """Counts only what stands between a role's name and the end of its list, above any table."""
+    listed, key = set[tuple[str, str]](), ""
+    for line in _TABLE.split(_COMMENT_IN_TOML.sub("", text))[0].splitlines():
+        if found := _KEY.match(line):
+            key = found[1].strip("\"'")
+        values, closed, _ = line.partition("]")
+        listed.update((key, word) for word in re.split(r"""[\s"'“”‘’,\[]+""", values))  # noqa: RUF001
+        key = "" if closed else key
     return Tokens(
         **{role: tuple(each for each in getattr(tokens, role) if (role, each) in listed) for role in _ROLES}
     )
