@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Iterator
 
 import pytest
@@ -104,6 +105,20 @@ def test_a_pod_with_a_volume_that_no_container_uses_is_adopted(site: Installatio
     site.node.box.run("rm", "-r", f"{STORE}/pins")
     kill(site, "node-agent")
     eventually(lambda: site.pins("ok/used:1") not in (pins, []), 30)
+
+
+@pytest.mark.xfail(strict=True, reason="container_restarts_unchecked: no new mount, so no new check")
+def test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount(site: Installation) -> None:
+    hashes = run_pod(site, "restarted")
+    rot(site, "restarted")
+    (shell,) = site.node.processes("restarted")
+    shell.kill()
+    eventually(
+        lambda: (
+            site.node.container_logs("restarted_").count("checked") == 2 or not site.pins("ok/restarted:1")
+        )
+    )
+    assert set(re.findall(r"(\w{64})  ./v0/", site.node.container_logs("restarted_"))) <= set(hashes.values())
 
 
 def test_the_store_cannot_be_moved_from_under_a_running_pod(site: Installation) -> None:
