@@ -7,14 +7,16 @@ import shutil
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import codec
+from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import ReplicaPhase
-from weightline.etcd.supervisor import disk_watch, progress, wal
+from weightline.etcd.supervisor import disk_watch, member, progress, wal
 from weightline.etcd.supervisor.disk import ReplicaDisk
 from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
 from weightline.records.catalog import Deletion
@@ -217,3 +219,30 @@ async def test_a_disk_that_does_not_say_which_etcd_wrote_it_is_not_given_up(repl
         assert not await replica._can_run_afresh(binary, listen_urls(replica.config))
     finally:
         replica.disk.close()
+
+
+async def test_a_founder_with_a_damaged_revision_is_passed_over(replicas: Replicas) -> None:
+    revision = await replicas.write(note("w"))
+    # etcd stores the key, the revision that created it, and the one that last changed it.
+    stored = b"demand/w\x10%c\x18%c" % (revision, revision)
+    await until(lambda: stored in database(replicas, "c2").read_bytes())
+    await replicas.kill(*replicas.names)
+    wal.commit_tail(wal.read_tail(database(replicas, "c2").parents[2]), 1_000)
+    path = database(replicas, "c2")
+    path.write_bytes(path.read_bytes().replace(stored, stored[:-1] + bytes([revision ^ 64])))
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c2") == {"w"}
+
+
+async def test_a_check_that_cannot_be_finished_is_named(
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(member, "_TELL_AFTER_S", 0.0)
+        patch.setattr(member, "check_history", AsyncMock(side_effect=UnavailableError("no answer in time")))
+        follower = next(name for name in replicas.names if name != replicas.raft_leader())
+        await replicas.kill(follower)
+        replicas.start(follower)
+        await until(lambda: "cannot finish checking its copy" in notices(replicas, follower))
+    await replicas.settled()
+    await until(lambda: "cannot" not in notices(replicas, follower))

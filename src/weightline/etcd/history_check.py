@@ -11,7 +11,7 @@ from aetcd import rpc
 
 from weightline.etcd import codec
 from weightline.etcd.client import SLOW_CALL_S, Etcd, slices
-from weightline.etcd.watch import CompactedError, watch
+from weightline.etcd.watch import CompactedError, GapError, watch
 
 _EMPTY_REVISION = 1
 _PATIENCE_S = 60.0
@@ -21,9 +21,22 @@ async def check_history(etcd: Etcd) -> None:
     """Raises DamagedError, and notes it in `etcd`. etcd does not let a learner do this."""
     with etcd.noting_damage():
         try:
-            await _check_since(etcd, _EMPTY_REVISION)
-        except CompactedError as compacted:
-            await _check_since(etcd, compacted.revision)
+            await _check(etcd)
+        except GapError as first:
+            # etcd may skip a revision by mistake, but skips the same again only if its number is damaged.
+            try:
+                await _check(etcd)
+            except GapError as second:
+                if second.gap == first.gap:
+                    raise codec.DamagedError(b"the history after revision %d" % first.gap[0]) from None
+                raise
+
+
+async def _check(etcd: Etcd) -> None:
+    try:
+        await _check_since(etcd, _EMPTY_REVISION)
+    except CompactedError as compacted:
+        await _check_since(etcd, compacted.revision)
 
 
 async def _check_since(etcd: Etcd, oldest: int) -> None:

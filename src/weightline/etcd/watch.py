@@ -20,6 +20,12 @@ class CompactedError(UnavailableError):
         self.revision = revision
 
 
+class GapError(UnavailableError):
+    def __init__(self, after: int, revision: int) -> None:
+        super().__init__(f"the watch went from revision {after} to {revision}")
+        self.gap = after, revision
+
+
 async def watch(
     etcd: Etcd, after: int, patience_s: float = 3.0
 ) -> AsyncGenerator[tuple[int, list[Any]], None]:
@@ -55,7 +61,7 @@ async def watch(
             unfinished = groups.pop()[1] if reply.fragment else []
             for revision, events in groups:
                 if revision != after + 1:
-                    raise UnavailableError(f"the watch went from revision {after} to {revision}")
+                    raise GapError(after, revision)
                 after = revision
                 yield revision, events
                 await asyncio.sleep(0)

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic
 from typing import Any
@@ -28,6 +28,7 @@ _POLL_S = 0.02
 _IDLE_POLL_S = 0.1
 _COMPARE_S = 1.0
 """A resumed member waits this long for the others' hashes to match its own, and then checks every value."""
+_TELL_AFTER_S = 10.0
 _REST_S = 0.5
 """While nothing changes, the catalog's header and etcd's members are read only this often."""
 log = logging.getLogger(__name__)
@@ -74,6 +75,8 @@ class MemberSupervisor:
         self.outvoted = False
         self._compare_until = math.inf
         self._answered = False
+        self._failing: tuple[float, str] | None = None
+        """Since when its checks have not finished, and why the last did not."""
         self._vouched: dict[str, bool] = {}
         """The runs that may be invited, and whether every value was checked since each has stopped."""
 
@@ -109,8 +112,10 @@ class MemberSupervisor:
             else:
                 due = not self.trusted and self._answered
             if due or waiting.keys() - self._vouched.keys():
-                with suppress(UnavailableError, codec.DamagedError):
+                with suppress(UnavailableError, codec.DamagedError), self.checking():
                     await self._check(waiting)
+            elif self._rejoin.own.phase != ReplicaPhase.FOUNDING:
+                self._failing = None
 
     async def _check(self, waiting: dict[str, ReplicaNews]) -> None:
         """A learner can check its values itself, but not the marks of deletions."""
@@ -122,6 +127,23 @@ class MemberSupervisor:
                 pass
             self._unchecked, self.trusted = False, not self.differs
         self.vouch(waiting, whole)
+
+    @contextmanager
+    def checking(self) -> Iterator[None]:
+        """Notes why a check could not be made, once etcd answers at all."""
+        try:
+            yield
+        except UnavailableError as error:
+            if self.etcd.revision:
+                self._failing = self._failing[0] if self._failing else monotonic(), str(error)
+            raise
+        self._failing = None
+
+    @property
+    def problem(self) -> str:
+        if self._failing and monotonic() - self._failing[0] > _TELL_AFTER_S * self._rejoin.stretch:
+            return f"it cannot finish checking its copy ({self._failing[1]}); if that lasts, restart it"
+        return ""
 
     def stopped_runs(self) -> dict[str, ReplicaNews]:
         heard = self._rejoin.recent(monotonic()).values()

@@ -505,7 +505,8 @@ class Replica:
             try:
                 if founding:
                     waiting = member.stopped_runs()
-                    await check_history(member.etcd)
+                    with member.checking():
+                        await check_history(member.etcd)
                     await found(member.etcd, self.rejoin, founding, restoration, facts)
                     member.vouch(waiting, whole=True)
                     founding = None
@@ -525,9 +526,11 @@ class Replica:
                         return "it made no progress, and gave its turn to another"
             except WrongMemberError:
                 return "etcd took another member's id"
-            if member.opened:
+            if member.opened and not member.problem:
                 await self._note_success()
                 patience_s = _SILENCE_S
+            if member.problem:
+                self.rejoin.update(problem=member.problem)
             if member.etcd.damaged:
                 return "its copy is damaged"
             if member.differs:
