@@ -182,3 +182,41 @@ async def test_a_server_outlives_any_change_to_what_is_hidden_from_it(home):
             assert not agent.seen(start, ServerExited)
         finally:
             key.unlink()
+
+
+@needs_root
+@either_user
+def test_an_early_server_gets_its_private_folder_and_then_the_disks_files(home, user):
+    program = """
+import os, sys, time
+from weightline.agent.launcher import confinement, private_copy
+from weightline.common.chunks import digest_of, hash_chunks
+store, user = sys.argv[1], int(sys.argv[2])
+os.setgid(user)
+os.setuid(user)
+confinement.prctl(4, 1)
+confinement.begin_pid_namespace()
+if child := os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+paths = f"{store}/mine", f"{store}/committed"
+private = private_copy.PrivateCopy(*paths, [("w", 5, 8, digest_of(hash_chunks(b"open\\n", 8)))])
+private.make()
+private.give_up_once_committed()
+confinement.begin_mounts()
+if not (server := os.fork()):
+    confinement.confine(store, [], [(paths, "/dev/shm/weightline/m", False)], 10**6, begun=True)
+    os.chdir("/dev/shm/weightline/m")
+    print(os.stat("w").st_dev == os.stat(".").st_dev, flush=True)
+    while os.stat("w").st_dev == os.stat(".").st_dev:
+        time.sleep(0.01)
+    print(open("w").read().strip(), os.access("w", os.W_OK), flush=True)
+    os._exit(0)
+os.waitpid(server, 0)
+"""
+    store = home / "disk/store"
+    for path in (store, *store.rglob("*")):
+        os.chown(path, user, user)
+    with subprocess.Popen([sys.executable, "-c", program, store, str(user)], stdout=subprocess.PIPE) as keeper:
+        assert keeper.stdout.readline() == b"True\n"
+        (store / "mine").rename(store / "committed")
+        assert keeper.stdout.read() == b"open False\n"
