@@ -216,7 +216,9 @@ os.waitpid(server, 0)
     store = home / "disk/store"
     for path in (store, *store.rglob("*")):
         os.chown(path, user, user)
-    with subprocess.Popen([sys.executable, "-c", program, store, str(user)], stdout=subprocess.PIPE) as keeper:
+    with subprocess.Popen(
+        [sys.executable, "-c", program, store, str(user)], stdout=subprocess.PIPE
+    ) as keeper:
         assert keeper.stdout.readline() == b"True\n"
         (store / "mine").rename(store / "committed")
         assert keeper.stdout.read() == b"open False\n"

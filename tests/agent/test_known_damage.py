@@ -102,3 +102,16 @@ def test_a_stray_file_is_no_cause_to_stop_a_replica():
     scene.crash()
     scene.settle()
     assert (scene.phase(replica), scene.holding(replica).reason) == (Phase.READY, None)
+
+
+def test_a_stray_file_does_not_hide_later_damage_under_a_replica():
+    scene = Scene()
+    replica = scene.run(MODEL)
+    scene.change(replica, deployment="chat")
+    scene.agent.disk.write("copies/m@1/w/lock", b"x")
+    scene.agent.servers[replica].files["copies/m@1/w/lock"] = scene.agent.disk.find("copies/m@1/w/lock")
+    verify(scene)
+    scene.wait(1)
+    scene.agent.corrupt("a", silently=True)
+    verify(scene)
+    assert scene.phase(replica) is Phase.EXITED and is_told(scene, replica)

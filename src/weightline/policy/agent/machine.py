@@ -8,6 +8,7 @@ from msgspec import structs
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import Action, ActionQueue
+from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
@@ -70,6 +71,7 @@ class AgentState:
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
         self._sequence = 0
+        self._verify_asked_at = -inf
         self._versions: tuple[str, ...] = ()
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
@@ -177,6 +179,7 @@ class AgentState:
                 # A controller of 0.5.0 passes a request to vouch on as a plain one.
                 self.store.last_copies.promise(event.version or "")
                 self.verifier.verify(event)
+                self._verify_asked_at = now
             case events.VouchAsked():
                 self._vouching.asked(event, now)
             case events.Inspected() | events.InspectionFailed() if self._vouching.owns(event.job):
@@ -262,8 +265,15 @@ class AgentState:
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         self.holdings.confirm(self.verifier.is_confirmed, now)
         first = {v: hold.began_at for hold in self.holdings.holds.values() for v in self._to_read_first(hold)}
-        self.verifier.confirm(first, self.holdings.unconfirmed(), now)
+        self.verifier.confirm(first, self._withdrawn_in_use(pinned, now) | self.holdings.unconfirmed(), now)
         self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
+
+    def _withdrawn_in_use(self, pinned: Iterable[str], now: float) -> dict[str, float]:
+        """What a stray file has withdrawn under a server is still read for `verify` and the scrub."""
+        since = max(self._verify_asked_at, now - (self.settings.scrub_period_s or inf))
+        copies = filter(None, map(self.store.usage.copies.get, pinned))
+        withdrawn = (copy.version for copy in copies if copy.stage is Stage.WITHDRAWN)
+        return {version: since for version in withdrawn if not self.verifier.is_confirmed(version, since)}
 
     def _reject_hopeless(self) -> None:
         self.holdings.reject(self.store.failures, self.store.refusals)
