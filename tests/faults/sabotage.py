@@ -80,7 +80,7 @@ SAFEGUARDS = {
     ),
     "stand-ins": Sabotage(
         "policy/scheduler/deployments/rollout.py",
-        {"if good and good != self.target and self._cache": "if False and self._cache"},
+        {"if (good := self._stand_in) and count > 0:": "if (good := None):"},
         ["stutter"],
         {"count_not_kept"},
         seconds=120,
@@ -95,7 +95,7 @@ SAFEGUARDS = {
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",
-        {"Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged))": "Lasting(cluster)"},
+        {"Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), ": "Lasting(cluster, "},
         ["restore"],
         {"retirement_ignored", "revocation_undone"},
         ("--hosts", "--disasters"),
