@@ -4,6 +4,7 @@ The storms of `rollouts.py` seldom stay still for long enough to show that somet
 faults strike one roll, at any of its steps, and the fleet is then left alone until it must have settled.
 """
 
+import re
 from collections import Counter
 from random import Random
 
@@ -120,10 +121,7 @@ class SmallRoll:
 
     def play(self) -> Counter[str]:
         fleet, rng = self.fleet, self.rng
-        self._fill()
-        if fleet.roomy and rng.random() < 0.3:
-            idle = [name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]]
-            fleet.broken_machine = rng.choice(idle)
+        self._fill(rng.random() < 0.3)
         self._roll()
         faults = [self._fail_over, self._fail_over, self._crash, self._crash_in_failover, self._stop]
         faults += [self._hang, self._drain, self._roll]
@@ -137,7 +135,7 @@ class SmallRoll:
         self._check_end()
         return fleet.counts
 
-    def _fill(self) -> None:
+    def _fill(self, with_broken_machine: bool) -> None:
         fleet = self.fleet
         fleet.publish("good:0", "other:0")
         # A leader takes the deployments in the order of their creation.
@@ -145,7 +143,12 @@ class SmallRoll:
             self._set(name, 0)
         self._set("chat", self.count)
         fleet.run(5)
-        self._set("batch", 0 if fleet.roomy else self._spare + 2)
+        idle = [name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]]
+        if with_broken_machine and idle:
+            # With no rival, since on a small fleet it is the only room that the roll has.
+            fleet.broken_machine, self._room_lost = self.rng.choice(idle), True
+        elif not fleet.roomy:
+            self._set("batch", self._spare + 2)
         fleet.run(5)
 
     def _set(self, name: str, replicas: int) -> None:
@@ -201,7 +204,7 @@ class SmallRoll:
         live = [start for start in fleet.replicas if start.name not in fleet.hung]
         if not fleet.roomy:
             if len(live) < self.count and kind_of(deployment.target) == "good":
-                assert "GPU" in deployment.reason.message, "the reason hides the lack of room"
+                assert re.search("free GPU|is taking work", deployment.reason.message), "no word of room"
             if self._room_lost or kind in ("broken", "crashing") or not self.limits.max_unavailable:
                 return
         if kind in ("broken", "crashing") and kind_of(deployment.last_good) != "crashing":

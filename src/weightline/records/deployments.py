@@ -68,12 +68,20 @@ class Deployment(Data, tag="deployment"):
     failed_on: dict[str, int] = {}
     """`failures` and `crashes` by machine, for the first few machines."""
     rollback: Reason | None = None
-    """Why it is `halted`. `reason` repeats this, and adds what is wrong now."""
+    """Why it is `halted`, or will be after a `trial`. `reason` repeats this, and adds what is wrong now."""
+    trial: str | None = None
+    """The only machine on which `spec` has failed. The roll waits to see whether `last_good` fails there."""
 
     @property
     def target(self) -> StartSpec:
         """The release that all replicas should run."""
         return self.last_good if self.halted and self.last_good else self.spec
+
+    @property
+    def most_replicas(self) -> int:
+        """The count with its surge."""
+        surge = self.limits.max_surge
+        return self.replicas + (-(-self.replicas // 4) if surge is None else surge)
 
     @property
     def needs_operator(self) -> bool:

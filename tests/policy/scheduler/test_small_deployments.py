@@ -82,6 +82,21 @@ def test_one_broken_machine_rolls_no_release_back(load_s, once_ready):
     assert len(fleet.running("a:2")) == 3
 
 
+@pytest.mark.parametrize("unavailable", [0, 1])
+@pytest.mark.parametrize("at_fault", ["machine", "release"])
+def test_the_good_release_shows_whether_the_only_free_machine_is_broken(at_fault, unavailable):
+    fleet = deployed(4, 3, max_unavailable=unavailable)
+    (free,) = [name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]]
+    fleet.breaks = lambda s: s.machine == free if at_fault == "machine" else s.spec.version == "a:2"
+    change(fleet, version="a:2")
+    fleet.run(90)
+    assert (chat(fleet).halted, len(fleet.running())) == (at_fault == "release", 3)
+    assert bool(fleet.catalog.machines[free].set_aside_until) == (at_fault == "machine")
+    assert (free in " ".join(fleet.scheduler.notices(fleet.now))) == (at_fault == "machine")
+    if at_fault == "machine":
+        assert len(fleet.running("a:2")) == 3 if unavailable else "no room" in chat(fleet).reason.message
+
+
 def test_no_rollback_goes_to_a_release_whose_runtime_is_gone():
     fleet = deployed(1, 1, gpus=2)
     fleet.spec = replace(fleet.spec, runtimes={"checksum": (), "new": ()})

@@ -62,7 +62,16 @@ class FaultyMachines:
             blamed = sum(self._works_elsewhere(release, name) for release in strikes)
             if blamed >= STRIKES and len(self._set_aside) < most:
                 del self._strikes[name]
-                cache.write(replace(machines[name], set_aside_until=cache.now + SET_ASIDE_S))
+                set_aside(cache, name)
+
+    def notices(self) -> list[str]:
+        if not (names := sorted(self._set_aside)):
+            return []
+        named = ", ".join(names[:10]) + (" and more" if names[10:] else "")
+        return [
+            f"no starts go to {named} for ten minutes, since servers that run elsewhere fail there; "
+            "see why with `weightline starts`, and end this sooner with `weightline uncordon`"
+        ]
 
     def _works_elsewhere(self, release: Release, machine: str) -> bool:
         record = self._releases.get(release)
@@ -90,6 +99,10 @@ class FaultyMachines:
             self._set_aside.pop(old.name, None)
             if not new or new.dead:
                 self._strikes.pop(old.name, None)
+
+
+def set_aside(cache: SchedulerCache, machine: str) -> None:
+    cache.write(replace(cache.state.machines[machine], set_aside_until=cache.now + SET_ASIDE_S))
 
 
 def _release(spec: StartSpec) -> Release:

@@ -197,7 +197,8 @@ class Scheduler:
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
-        return self._registrations.notices() + self.liveness.notices() + self.planner.notices(now)
+        of_machines = self._registrations.notices() + self.liveness.notices() + self._faulty.notices()
+        return of_machines + self.planner.notices(now)
 
     def _shunned_by(self, start: Start) -> list[str]:
         reserved = self._starts.claims.against(start.deployment)

@@ -2,7 +2,7 @@
 
 `desired` applies requests, `census` sorts the replicas, `stuck` finds those that will not end, `rollout` is
 the state machine and states its invariants, `room` keeps the room that it frees, `failures` judges a release
-by how its servers end, and `controller` says when each runs.
+by how its servers end, `trial` clears it of a machine's faults, and `controller` says when each runs.
 """
 
 from weightline.policy.scheduler.deployments.context import Context

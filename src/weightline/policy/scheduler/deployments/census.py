@@ -109,6 +109,9 @@ class Census:
         silent = self._liveness.is_silent(start.machine or "")
         return self.condition(start) is Condition.UNREACHABLE and not silent
 
+    def starting(self, starts: list[Start]) -> list[Start]:
+        return [start for start in starts if self.condition(start) in (Condition.LOADING, Condition.QUEUED)]
+
     @property
     def proven(self) -> int:
         return sum(self.condition(start) is Condition.PROVEN for start in self.current)

@@ -2,9 +2,8 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import desired
+from weightline.policy.scheduler.deployments import desired, trial
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.policy.scheduler.deployments.failures import afresh
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
 from weightline.policy.scheduler.deployments.room import Room
 from weightline.policy.scheduler.deployments.stuck import Stuck
@@ -112,6 +111,8 @@ class Deployments:
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
         before, deployment = len(replicas), self._without_retired_fallback(self._with_stuck(known))
+        if deployment.trial:
+            deployment = trial.conduct(self._context, deployment)
         rollout = self._rollout(deployment)
         deployment = rollout.advance(deployment)
         if deployment != known:
@@ -181,7 +182,7 @@ class Deployments:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(afresh(deployment), halted=False, last_good=None, reason=None, rollback=None)
+        return replace(trial.afresh(deployment), halted=False, last_good=None, reason=None, rollback=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.deployments import trial
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
@@ -44,10 +45,6 @@ def _pause_s(rounds: int) -> float:
     return min(MAX_PAUSE_S, 0.5 * 2.0 ** min(rounds, 10))
 
 
-def afresh(deployment: Deployment) -> Deployment:
-    return replace(deployment, failures=0, crashes=0, rounds=0, failed_on={})
-
-
 def suspects(deployment: Deployment) -> list[str]:
     """Machines to try last, so that it shows whether the fault is theirs or the release's."""
     return [machine for machine, count in deployment.failed_on.items() if count > 1]
@@ -58,7 +55,7 @@ class Failures:
 
     def __init__(self, context: Context, deployment: Deployment) -> None:
         cache = self._cache = context.cache
-        self._planner = context.planner
+        self._context = context
         self.of_target, self.of_stand_ins = BackOff(deployment.rounds), BackOff()
         if deployment.failures:
             self.of_target.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
@@ -75,6 +72,11 @@ class Failures:
         since_s = running_since.get(start.name, now_s)
         if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
             return deployment
+        if trial.is_on_trial(deployment, start):
+            if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
+                return trial.rolled_back(deployment)
+            self.of_target, self.reason = BackOff(), None
+            return trial.machine_failed(self._context, deployment)
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = [
             running_since[name]
@@ -128,6 +130,7 @@ class Failures:
             rounds=self.of_target.rounds,
             failed_on=deployment.failed_on if crashes else {},
             standing=deployment.replicas,
+            trial=None,
         )
 
     def _has_none_come_up(self, healthy_since: list[float]) -> bool:
@@ -174,7 +177,9 @@ class Failures:
         """A release that can no longer be placed is worth going back to only while some of it runs."""
         if self._cache.retirement(fallback):
             return False
-        return self._planner.could_ever_place(fallback) is None or bool(self._live(deployment, fallback))
+        return self._context.planner.could_ever_place(fallback) is None or bool(
+            self._live(deployment, fallback)
+        )
 
     def _judge(self, deployment: Deployment, start: Start, reason: Reason, limit: float) -> Deployment:
         rolling = deployment.last_good != deployment.spec
@@ -195,7 +200,7 @@ class Failures:
             f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
             f"{reason.message}"
         )
-        why = Reason(Code.BAD_RELEASE, message)
-        return replace(
-            afresh(deployment), halted=True, last_good=fallback, previous=None, reason=why, rollback=why
-        )
+        deployment = replace(deployment, last_good=fallback, rollback=Reason(Code.BAD_RELEASE, message))
+        if rolling and (machine := trial.doubted_machine(self._context, deployment)):
+            return replace(deployment, trial=machine)
+        return trial.rolled_back(deployment)

@@ -25,6 +25,7 @@ from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import Failures, suspects
 from weightline.policy.scheduler.deployments.room import Room, by_machine
+from weightline.policy.scheduler.deployments.trial import is_on_trial
 from weightline.policy.telemetry import work_on
 from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
@@ -116,8 +117,7 @@ class Rollout:
                 )
             surplus, census.current = census.current[keep:], census.current[:keep]
             # A replica that is starting may be the replacement of one that does not answer.
-            starting = [s for s in surplus if census.condition(s) in (Condition.LOADING, Condition.QUEUED)]
-            for start in starting[:unsure]:
+            for start in census.starting(surplus)[:unsure]:
                 surplus.remove(start)
                 census.current.append(start)
             for start in list(surplus):
@@ -143,7 +143,7 @@ class Rollout:
                 short -= useful
             else:
                 useful = True
-            if not useful:
+            if not (useful or is_on_trial(deployment, start)):
                 self._stop(start, census.old)
         for start in list(census.absent) if replaced else ():
             if not census.is_wanted(start) or not (deployment.replicas or census.is_spared(start)):
@@ -180,13 +180,12 @@ class Rollout:
 
     @property
     def _paused(self) -> bool:
-        return self._cache.working_s < self.failures.of_target.until_s
+        return bool(self._deployment.trial) or self._cache.working_s < self.failures.of_target.until_s
 
     def _headroom(self, after_drains: bool = False) -> int:
         """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count."""
-        census, count, surge = self._census, self._deployment.replicas, self._deployment.limits.max_surge
+        census, allowed = self._census, self._deployment.most_replicas
         draining = sum(start.spec != self.target or bool(census.old) for start in census.leaving)
-        allowed = count + (-(-count // 4) if surge is None else surge)
         return allowed - len(census.current) - len(census.old) - (0 if after_drains else draining)
 
     def _start_missing(self) -> Reason | None:
@@ -208,11 +207,8 @@ class Rollout:
             # A deployment that wakes from 0 waits for room instead of bringing an old release back.
             fills = refusal is not None and (deployment.standing > 0 or refusal.cause == UNPLACEABLE)
             goal = deployment.replicas if fills else deployment.standing
-            coming = (
-                sum(len(claim.leaving) for claim in self._room.clearing.values())
-                if _is_placeable(refusal)
-                else 0
-            )
+            claims = self._room.clearing.values() if _is_placeable(refusal) else ()
+            coming = sum(len(claim.leaving) for claim in claims)
             self._start_stand_ins(goal - len(census.current) - len(census.staying_old) - coming)
         return refusal
 
@@ -246,10 +242,7 @@ class Rollout:
         if good is None or stand_ins <= 0 or excess <= 0:
             return
         if not isinstance(self._context.starts.find_spot(good, deployment=self._deployment.name), Reason):
-            starting = (Condition.LOADING, Condition.QUEUED)
-            for start in [s for s in census.current_by_worth()[1:] if census.condition(s) in starting][
-                -excess:
-            ]:
+            for start in census.starting(census.current_by_worth()[1:])[-excess:]:
                 self._stop(start, census.current)
 
     def _start(
