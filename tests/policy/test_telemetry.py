@@ -57,3 +57,14 @@ def test_a_start_that_stands_still_gets_a_reason_even_if_reports_keep_coming():
     assert (progress.done_bytes, progress.eta_s, reason) == (50, 5, None)
     telemetry.hear(fetching(2, 50), 27)
     assert telemetry.progress(start, 100, 28)[1].code is Code.STALLED
+
+
+def test_an_agent_that_is_hung_up_on_just_after_an_outage_has_the_longer_time_to_return():
+    telemetry = connected()
+    telemetry.set_deaf(True, 10)
+    telemetry.set_deaf(False, 10.1)
+    telemetry.release("c0", ["m0"], silent_at=10.1 + RECONNECT_S)
+    telemetry.tick(10 + FAILOVER_S - 0.1)
+    assert telemetry.presence("m0") is Presence.UNKNOWN
+    telemetry.tick(10 + FAILOVER_S)
+    assert telemetry.presence("m0") is Presence.SILENT

@@ -51,6 +51,7 @@ class Telemetry:
         """Not heard while it was deaf, nor for long enough since to be called silent."""
         self._on_presence = on_presence
         self._awake_s = 0.0
+        self._judges_from_s = 0.0
         self._revived_at: dict[str, float] = {}
         self._reachability = Reachability()
         self._claimed: dict[str, dict[str, None]] = {}
@@ -87,10 +88,12 @@ class Telemetry:
     def set_deaf(self, deaf: bool, awake_s: float) -> None:
         """Call it before each `tick`. Once the deafness ends, machines have the usual time to show up."""
         self.deaf = deaf
+        if deaf:
+            self._judges_from_s = awake_s + FAILOVER_S
         for machine, presence in list(self._presence.items()) if deaf else ():
             if presence is not Presence.HEARD:
                 self._set(machine, Presence.UNKNOWN)
-                self._silent_at[machine] = awake_s + FAILOVER_S
+                self._silent_at[machine] = self._judges_from_s
                 self.unsure.add(machine)
 
     def claim(self, controller: str, machines: Iterable[str]) -> None:
@@ -224,7 +227,7 @@ class Telemetry:
     def _doubt(self, machine: str, silent_at: float) -> None:
         if self.presence(machine) is Presence.HEARD and not self.homes(machine):
             self._set(machine, Presence.UNKNOWN)
-            self._silent_at[machine] = silent_at
+            self._silent_at[machine] = max(silent_at, self._judges_from_s)
 
     def _set(self, machine: str, presence: Presence) -> None:
         self._silent_at.pop(machine, None)
