@@ -49,7 +49,7 @@ async def test_a_backup_that_is_not_read_is_given_up(monkeypatch):
     monkeypatch.setattr(catalog.operations, "back_up", AsyncMock(return_value=blocks()))
     monkeypatch.setattr(catalog.web, "StreamResponse", lambda **_: response)
     with pytest.raises(ConnectionAbortedError):
-        await asyncio.wait_for(catalog.back_up_catalog(AsyncMock(), Mock()), 10)
+        await asyncio.wait_for(catalog.back_up_catalog(AsyncMock(role_of=lambda _: "admin"), Mock()), 10)
 
 
 async def test_a_scheduler_that_cannot_be_rebuilt_neither_ends_the_controller_nor_leads(monkeypatch):
