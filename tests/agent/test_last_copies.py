@@ -229,3 +229,20 @@ def test_victims_that_are_confirmed_one_after_another_all_go(asked):
         answer(scene, asked.pop(0))
         pass_time(scene, 3)
     assert scene.phase(start) is Phase.PINNED
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_leftovers_that_wait_are_reported_with_their_shared_file_once(asked, restart):
+    scene = Scene()
+    scene.cache(*(manifest_of(f"{name}:1", base=600 * MB, **{name: 50 * MB}) for name in "abc"))
+    scene.agent.look_elsewhere, scene.agent.fetch_error = (
+        asked.append,
+        Reason(Code.ORIGIN_UNAVAILABLE, "away"),
+    )
+    scene.agent.corrupt("base")
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.settle()
+    if restart:
+        scene.crash()
+        scene.settle()
+    assert asked and scene.agent.disk.used_bytes() <= scene.report.used_bytes < 760 * MB

@@ -19,7 +19,7 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     work = Counter(work.phase for work in (*state.store.work(), *state.verifier.work()))
     yield "connected", "Whether a controller has accepted this agent", connected
     yield "disk_cap_bytes", "The cap on the agent's directory", state.settings.disk_cap_bytes
-    yield "disk_used_bytes", "Held or reserved by the store", state.store.usage.used_bytes
+    yield "disk_used_bytes", "Held or reserved by the store", state.store.usage.taken_bytes
     yield "disk_slow", "Whether small disk operations have lately been slow", state.store.health.slow
     yield "copies", "Whole, verified copies", len(state.store.listed_copies())
     yield "memory_cap_bytes", "The most of the page cache that is counted on", state.memory.capacity_bytes

@@ -196,6 +196,10 @@ class Eviction(NamedTuple):
         )
 
 
+Links = dict[HeldFile | int, int]
+"""The sizes of a leftover's files that other folders may have too. One that no copy has goes by its inode."""
+
+
 class Remains(NamedTuple):
     """What is known of a leftover whose copy this process has abandoned."""
 
@@ -213,6 +217,7 @@ class DiskUsage:
         self.copies: dict[str, Copy] = {}
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
+        self._links: dict[str, Links] = {}
         self.remains: dict[str, Remains] = {}
         """By name. Any other leftover may hold anything of its version."""
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
@@ -266,15 +271,24 @@ class DiskUsage:
                 if not self.by_digest[file.entry.digest]:
                     del self.by_digest[file.entry.digest]
         self.used_bytes -= copy.own.bytes + sum(file.room.bytes for file in copy.shared if not file.holders)
-        self.add_leftover(copy_folder(copy.version), copy.room)
+        self.add_leftover(copy_folder(copy.version), copy.room, {f: f.room.bytes for f in copy.shared})
 
-    def add_leftover(self, name: str, room: Room) -> None:
+    def add_leftover(self, name: str, room: Room, links: Links | None = None) -> None:
+        self._links[name] = links or {}
         self.leftovers[name] = room.plus(self.leftovers.get(name, Room()))
         self.used_bytes += room.bytes
 
     def drop_leftover(self, name: str) -> None:
         self.used_bytes -= self.leftovers.pop(name, Room()).bytes
         self.remains.pop(name, None)
+        self._links.pop(name, None)
+
+    @property
+    def taken_bytes(self) -> int:
+        """`used_bytes`, with each file counted once although leftovers link to it."""
+        links = [link for each in self._links.values() for link in each.items()]
+        unheld = {file: size for file, size in links if isinstance(file, int) or not file.holders}
+        return self.used_bytes - sum(size for _, size in links) + sum(unheld.values())
 
     def is_precious(self, name: str) -> bool:
         """Whether there is a leftover of this name that may have a whole file of some version."""

@@ -114,7 +114,7 @@ class AgentState:
             resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
             caches=self._caches,
             protected=self._guidance.wants.protect,
-            used_bytes=self.store.usage.used_bytes,
+            used_bytes=self.store.usage.taken_bytes,
             fetched_bytes=self._fetched_bytes,
             wire_bytes=self.wire_bytes,
             read_bytes_per_s=self.verifier.read_bytes_per_s,

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import Remove, Step, Sync
-from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile, Stage
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile, Links, Stage
 from weightline.policy.agent.events import DiskScanned, Stamp, Stamps
 from weightline.policy.footprint import (
     BLOCK_BYTES,
@@ -102,9 +102,9 @@ def recover(
             usage.used_bytes += _room(files.values()).bytes
             steps.append(Remove(f"{layout.STAGING}/{name}"))
         else:
-            usage.add_leftover(name, _room(files.values()))
+            usage.add_leftover(name, _room(files.values()), _links(files, inodes))
     for name in sorted(folders.keys() - names):
-        usage.add_leftover(name, _room(folders[name].values()))
+        usage.add_leftover(name, _room(folders[name].values()), _links(folders[name], inodes))
         steps += durable.uncommit(name)
     if any(tree.values()):
         # The first also covers a commit that the last process did not live to sync.
@@ -158,6 +158,10 @@ def _strand(usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, Held
 
 def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:
     return {file.digest for manifest in manifests for file in manifest.files if stored_list_bytes(file)}
+
+
+def _links(folder: Stamps, inodes: dict[int, HeldFile]) -> Links:
+    return {inodes.get(s.inode, s.inode): in_blocks(s.bytes) for s in folder.values() if s.links > 1}
 
 
 def _room(stamps: Iterable[Stamp]) -> Room:
