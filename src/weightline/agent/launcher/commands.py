@@ -7,6 +7,7 @@ from itertools import pairwise
 
 _SHELL = re.compile(r"(r?ba|da|a|m?k|z|ya|po|t?c)?sh([\d.]*|\.\w+)")
 _PYTHON = re.compile(r"(python|pypy)[\d.]*[a-z]?")
+_SCRIPT_OPTION = r"-[A-Za-z]*c$"
 _CODE_OPTIONS = (
     (r"perl[\d.]*|ruby[\d.]*", r"-\w*[eE]"),
     (r"node(js)?", r"-p?e|-p|--eval|--print"),
@@ -23,19 +24,21 @@ def code_in(command: Sequence[str], params: re.Pattern[str]) -> Iterator[str]:
     """The words that some interpreter in the command may run. `params` finds what a client can set."""
     script_name_at = None
     for at, word in enumerate(command):
-        if at == script_name_at:
-            continue
         program, rest = os.path.basename(word.removeprefix("--entrypoint=")), command[at + 1 :]
         read = _shell_code if _SHELL.fullmatch(program) else _PYTHON.fullmatch(program) and _python_code
+        if at == script_name_at:
+            yield from _after(_SCRIPT_OPTION, rest) if read else ()
+            continue
         if read:
             # An entry point's arguments follow the image, and only the client knows which word that is.
             is_entry_point = word.startswith("--entrypoint=") or command[at - 1] == "--entrypoint"
             options = [i for i, each in enumerate(rest) if is_entry_point and each.startswith(("-", "+"))]
             found = [code for first in (0, *options) for code in read(rest[first:], params)]
-            if read is _shell_code and (script := read(rest, params)):
-                script_name_at = at + len(script) + 1  # As in `sh -c SCRIPT sh ARGUMENT`.
+            script = read(rest, params) if read is _shell_code else ()
+            if script and not re.search(r"\$\{?0|ARGV0|argv\[0", script[-1]):
+                script_name_at = at + len(script) + 1  # As in `sh -c SCRIPT sh ARGUMENT`, it is not run.
             # A script in a file may hand its arguments on to the same kind of interpreter.
-            yield from found or _after(r"-[A-Za-z]*c$", rest)
+            yield from found or _after(_SCRIPT_OPTION, rest)
         for programs, option in _CODE_OPTIONS:
             if re.fullmatch(programs, program):
                 yield from _after(option, rest)
