@@ -12,4 +12,6 @@
 
 **Cost.** A new optional field. On a full fleet, the room of a lost old replica now goes to the old release, so it no longer moves a waiting roll on.
 
+**Tried.** The first form of the fix also made replicas give way after a restore, so a backup from the middle of a roll could stop servers as they were adopted. Its author found that by reading; `test_a_backup_from_the_middle_of_a_roll_stops_no_replica_that_is_being_adopted` shows it. A restored deployment is now left out.
+
 **Scripts.** `lone_replica_not_replaced_in_a_roll`, `failover_forgets_a_lost_replica`

@@ -10,7 +10,7 @@ from weightline.records import commands
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start, StartSpec, State
 
 
@@ -77,8 +77,10 @@ def test_one_broken_machine_rolls_no_release_back(load_s, once_ready):
     fleet.breaks = lambda s: s.machine == broken and (s.state is State.RUNNING or not once_ready)
     fleet.loads = lambda start: start.machine != broken and fleet.age_s(start) < load_s
     change(fleet, version="a:2")
-    fleet.run(300)
+    reasons = []
+    fleet.run(300, lambda: reasons.append(chat(fleet).reason))
     assert not chat(fleet).halted
+    assert not {reason.cause for reason in reasons if reason} & {"keeps_failing", "crash_loop"}
     assert len(fleet.running("a:2")) == 3
 
 
@@ -314,3 +316,18 @@ def test_a_new_leader_keeps_the_loading_replacement_of_a_silent_replica():
     fleet.fail_over()
     fleet.run(20)
     assert (set(fleet.catalog.starts), len(before)) == (before, 2)
+
+
+def test_a_backup_from_the_middle_of_a_roll_stops_no_replica_that_is_being_adopted():
+    fleet = Fleet(8)
+    fleet.publish("a:1", "a:2")
+    spec, good = StartSpec("a:2", 1), StartSpec("a:1", 1)
+    fleet.catalog.apply(Deployment("chat", spec, 3, RollLimits(), fleet.now, good, restored=True, standing=3))
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    for machine in list(fleet.catalog.machines)[:4]:
+        held = Holding(f"s-{machine}", 1, spec, (0,), Phase.STARTING, deployment="chat")
+        fleet.scheduler.submit(commands.AdoptServers(machine, (held,)), fleet.now)
+    fleet.commit()
+    fleet.run(10)
+    assert len(fleet.running("a:2")) == len(fleet.catalog.starts) == 4

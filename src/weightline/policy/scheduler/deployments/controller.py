@@ -12,8 +12,8 @@ from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Machine
-from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 from weightline.records.versions import Version
 
 _NO_ROOM = (Code.NO_CAPACITY, Code.NO_DISK_SPACE)
@@ -166,8 +166,10 @@ class Deployments:
         deployment = replace(deployment, stuck=stuck)
         for start, reason in newly:
             if start.state is not State.STOPPING:
-                failed = replace(start, reason=Reason(Code.SERVER_EXITED, reason.message, reason.cause))
-                deployment = self._failed(deployment, failed)
+                ended = (
+                    replace(reason, code=Code.SERVER_EXITED) if reason.cause in LEFTOVER_CAUSES else reason
+                )
+                deployment = self._failed(deployment, replace(start, reason=ended))
         return deployment
 
     def _failed(self, deployment: Deployment, start: Start) -> Deployment:

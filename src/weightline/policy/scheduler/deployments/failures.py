@@ -78,13 +78,13 @@ class Failures:
             self.of_target, self.reason = BackOff(), None
             return trial.machine_failed(self._context, deployment)
         others = cache.state.starts_of_deployment[deployment.name]
-        healthy_since = [
-            running_since[name]
+        healthy_since = {
+            name: running_since[name]
             for name, other in others.items()
             if other.spec == start.spec
             and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
             and name not in deployment.stuck
-        ]
+        }
         healthy = len(healthy_since)
         # The time that it ran counts towards the pause, which only has to prevent a busy loop.
         back_off = self.of_target if start.spec == deployment.target else self.of_stand_ins
@@ -96,7 +96,7 @@ class Failures:
         deployment = replace(deployment, rounds=back_off.rounds)
         if not self._shows_crash_loop:
             self.reason = reason
-            if back_off.rounds >= ROUNDS_TO_SAY_SO and self._has_none_come_up(healthy_since):
+            if back_off.rounds >= ROUNDS_TO_SAY_SO and self._can_none_come_up(deployment, healthy_since):
                 message = f"its replicas keep failing: {reason.message}"
                 self.reason = Reason(reason.code, message, KEEPS_FAILING)
         if reason.code not in _SERVER_FAULTS:
@@ -133,11 +133,16 @@ class Failures:
             trial=None,
         )
 
-    def _has_none_come_up(self, healthy_since: list[float]) -> bool:
+    def _can_none_come_up(self, deployment: Deployment, healthy_since: dict[str, float]) -> bool:
         """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
+        failed_on = deployment.failed_on
+        starting = [s for s in self._live(deployment, deployment.target) if s.name not in healthy_since]
+        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(s.machine not in failed_on for s in starting):
+            # Only those machines may be at fault.
+            return False
         if not healthy_since:
             return True
-        return len(self._rounds_s) == ROUNDS_TO_SAY_SO and max(healthy_since) < self._rounds_s[0]
+        return len(self._rounds_s) == ROUNDS_TO_SAY_SO and max(healthy_since.values()) < self._rounds_s[0]
 
     @property
     def _shows_crash_loop(self) -> bool:

@@ -191,7 +191,7 @@ class Rollout:
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the target."""
         census, deployment = self._census, self._deployment
-        if self._stand_in and not census.target_serves:
+        if self._stand_in and not (census.target_serves or deployment.restored):
             # Until the target serves, losses are not entrusted to it. It may use `max_unavailable` to start.
             floor = min(deployment.standing, deployment.replicas - deployment.limits.max_unavailable)
             self._give_way(floor - len(census.old))
