@@ -45,10 +45,13 @@ def rot(site: Installation, name: str) -> None:
         file.write(b"rot")
 
 
-def deploy(site: Installation, name: str, gated: bool, unavailable: int) -> dict[str, str]:
+def deploy(site: Installation, name: str, gated: bool, unavailable: int, *more: str) -> dict[str, str]:
     """Three replicas, and a disruption budget."""
     hashes, labels, kubectl = site.publish(f"ok/{name}:1"), {"app": name}, site.plane.kubectl
-    template = {"metadata": {"labels": labels}, "spec": container_pod(name, f"ok/{name}:1", gated=gated)}
+    template = {
+        "metadata": {"labels": labels},
+        "spec": container_pod(name, f"ok/{name}:1", *more, gated=gated),
+    }
     spec = {"replicas": 3, "selector": {"matchLabels": labels}, "template": template}
     deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": name}, "spec": spec}
     kubectl("apply", "--filename=-", stdin=json.dumps(deployment))
@@ -82,6 +85,24 @@ def test_a_budget_that_allows_no_disruption_is_kept_and_the_pods_say_why(site: I
     for name in before:
         await_shown(site, name, "CopyDamaged .*disruption budget")
     assert len(site.node.processes("guarded")) == 3
+
+
+def test_a_pod_that_needs_no_damaged_version_breaks_no_budget(site: Installation) -> None:
+    """It has the same base, and fetches another adapter."""
+    site.publish("ok/base:1")
+    site.publish("ok/next:1", 150 * MB)
+    deploy(site, "adapted", False, 1, "ok/base:1")
+    site.create("newer", "ok/next:1", "ok/base:1", readinessGates=[{"conditionType": "never"}])
+    site.plane.kubectl("label", "pod", "newer", "app=adapted")
+    await_shown(site, "newer", "fetching")
+    site.plane.kubectl("cordon", NODE)
+    try:
+        rot(site, "adapted")
+        site.client.verify([NODE], version="ok/adapted:1")
+        assert site.checked("newer")
+        assert len(site.node.processes("adapted")) >= 2
+    finally:
+        site.plane.kubectl("uncordon", NODE)
 
 
 def test_a_waiting_pod_can_be_deleted_after_the_kubelet_has_restarted(site: Installation) -> None:

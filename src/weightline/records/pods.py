@@ -123,6 +123,7 @@ class KubernetesView(View):
     `unclaimed` lists the UIDs of Pods whose starts wait for them, and `damaged` the Pods on a damaged copy.
     `groups` has the digest of each group of Pods. `unregistered` lists the nodes that have a key but no
     machine. After a restore `confirmed` is false, and nothing is allowed until the allowances are set again.
+    `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -133,3 +134,4 @@ class KubernetesView(View):
     groups: dict[str, str]
     unregistered: tuple[str, ...] = ()
     confirmed: bool = True
+    unsound: dict[str, tuple[str, ...]] = {}

@@ -42,19 +42,21 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
     state, presence = api.state, api.core.telemetry.presence
     nodes = {name: machine.node for name, machine in state.machines.items() if machine.spec.kubernetes}
     starts, confirmed = state.start_of_pod, state.pod_access.is_confirmed(api.core.catalog.generation)
+    damaged = {
+        start.owner: tuple(each for each in start.spec.versions if start.machine not in state.holders[each])
+        for start in starts.values()
+        if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
+    }
     return pods.KubernetesView(
         allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
         silent=tuple(name for name in nodes if presence(name) is Presence.SILENT),
         unclaimed=tuple(uid for uid, start in starts.items() if is_steered(start)),
-        damaged=tuple(
-            start.owner
-            for start in starts.values()
-            if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
-        ),
+        damaged=tuple(damaged),
         groups={name: group.digest for name, group in state.pod_groups.items()},
         unregistered=tuple(name for name in state.enrolments if _is_unregistered(api, name)),
         confirmed=confirmed,
+        unsound={owner.uid: versions for owner, versions in damaged.items()},
     )
 
 

@@ -4,8 +4,11 @@ A restarted container would load the damaged copy again, since it gets no new mo
 only once no Pod on its node has it mounted.
 """
 
+import asyncio
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 
 from httpx2 import HTTPError
 from lightkube import ApiError, AsyncClient
@@ -13,14 +16,21 @@ from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
 from lightkube.resources import core_v1
 from lightkube.resources.policy_v1 import PodDisruptionBudget
 
+from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.events import Notice
 from weightline.kubernetes.gate.constraints import selects
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import VERSION, owner_of, sources_of
-from weightline.records.starts import Owner
+from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Phase
+from weightline.records.starts import Owner, State
+from weightline.records.views import StartView
 
+CIRCLE_S = 5.0
+"""How long a budget and a repair must wait for each other. A new Pod asks for its copy sooner."""
 _HELD_BY_A_BUDGET = 429
 
 log = logging.getLogger(__name__)
@@ -32,12 +42,16 @@ class Evictions:
     `refused_by` gives, for the UID of a gated Pod, the machine whose disk last failed it.
     """
 
-    def __init__(self, connection: Connection, refused_by: Callable[[str], str | None]) -> None:
+    def __init__(
+        self, connection: Connection, calls: KubernetesCalls, refused_by: Callable[[str], str | None]
+    ) -> None:
         self.notices: dict[Owner, Notice] = {}
         """For the Pods whose eviction was last refused."""
         self._connection = connection
         self._kube: AsyncClient = connection.client
+        self._calls = calls
         self._refused_by = refused_by
+        self._circling_since: dict[str, float] = {}
         self._pods: dict[str, Pod] = {}
         """By UID: those that have Weightline volumes, have not ended, and are not being deleted."""
 
@@ -51,20 +65,20 @@ class Evictions:
     def remove_pod(self, uid: str) -> None:
         self._pods.pop(uid, None)
 
-    async def evict(self, damaged: Sequence[Owner]) -> None:
-        notices, uids = {}, {owner.uid for owner in damaged}
-        for owner in damaged:
+    async def evict(self, view: KubernetesView) -> None:
+        notices, before, self._circling_since = {}, self._circling_since, {}
+        for owner in view.damaged:
             try:
                 if pod := self._pods.get(owner.uid):
-                    await self._evict(pod, uids)
-            except HTTPError as error:
+                    await self._evict(pod, view, before.get(owner.uid, time.monotonic()))
+            except (HTTPError, WeightlineError) as error:
                 if owner not in self.notices:
                     log.warning("cannot evict Pod %s/%s yet: %s", owner.namespace, owner.name, error)
                 message = f"its copy is damaged, and is repaired once this Pod can be evicted: {error}"
                 notices[owner] = Notice("Warning", "CopyDamaged", message)
         self.notices = notices
 
-    async def _evict(self, pod: Pod, damaged: set[str]) -> None:
+    async def _evict(self, pod: Pod, view: KubernetesView, circling_since: float) -> None:
         owner = owner_of(pod)
         options = DeleteOptions(preconditions=Preconditions(uid=owner.uid))
         about = ObjectMeta(name=owner.name, namespace=owner.namespace)
@@ -72,32 +86,47 @@ class Evictions:
             eviction = core_v1.Pod.Eviction(metadata=about, deleteOptions=options)
             await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
         except ApiError as error:
-            if error.status.code != _HELD_BY_A_BUDGET or not await self._is_deadlocked(pod, damaged):
+            if error.status.code != _HELD_BY_A_BUDGET or not await self._is_circling(pod, view):
+                raise
+            self._circling_since[owner.uid] = circling_since
+            if time.monotonic() < circling_since + CIRCLE_S:
                 raise
             await self._connection.delete_pod(owner)
             log.warning("the budget of Pod %s/%s waits for its copy's repair", owner.namespace, owner.name)
         log.warning("evicted Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
 
-    async def _is_deadlocked(self, pod: Pod, damaged: set[str]) -> bool:
+    async def _is_circling(self, pod: Pod, view: KubernetesView) -> bool:
         """Whether the Pod's budget allows disruptions, but counts on a Pod that waits for this repair."""
-        if not (waiting := list(self._waiting_behind(pod, damaged))):
+        if not (needing := dict(islice(self._needing_the_same(pod, view), MAX_PODS_A_CALL))):
             return False
+        # If the copy is only missing, they can fetch it.
+        starts = (await asyncio.to_thread(self._calls.progress, uids=list(needing))).starts
+        waiting = [other for uid, other in needing.items() if not _is_under_way(starts.get(uid))]
         budgets = self._kube.list(PodDisruptionBudget, namespace=owner_of(pod).namespace)
         own = [budget async for budget in budgets if _covers(budget, [pod])]
         return bool(own) and all(_allows_some(budget) and _covers(budget, waiting) for budget in own)
 
-    def _waiting_behind(self, pod: Pod, damaged: set[str]) -> Iterator[Pod]:
-        """The Pods that need one of its versions on its node, and can start nowhere else."""
-        node, versions = pod.spec.nodeName or "", _versions(pod)
+    def _needing_the_same(self, pod: Pod, view: KubernetesView) -> Iterator[tuple[str, Pod]]:
+        """The Pods that have yet to mount its damaged version on its node, and can start nowhere else."""
+        node, versions = pod.spec.nodeName or "", view.unsound.get(owner_of(pod).uid, ())
         for uid, other in self._pods.items():
             if (
                 _phase(other) == "Pending"
-                and uid not in damaged
+                and uid not in view.unsound
                 and other.metadata.namespace == pod.metadata.namespace
                 and (other.spec.nodeName == node or self._refused_by(uid) == machine_name(node))
-                and _versions(other) & versions
+                and not _versions(other).isdisjoint(versions)
             ):
-                yield other
+                yield uid, other
+
+
+def _is_under_way(start: StartView | None) -> bool:
+    """A start that must wait for a repair is turned down before it has fetched a byte."""
+    if start is None:
+        return False
+    return start.state is not State.QUEUED or bool(
+        start.progress and start.progress.phase is not Phase.WAITING
+    )
 
 
 def _phase(pod: Pod) -> str | None:

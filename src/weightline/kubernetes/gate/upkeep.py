@@ -120,7 +120,7 @@ class Upkeep:
             tainted = any(taint.key == NOT_READY_TAINT for taint in node.taints)
             if tainted and MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent:
                 await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
-        await self._evictions.evict(view.damaged)
+        await self._evictions.evict(view)
 
     async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
         """A `stale` view was read while Nodes were being described, so it may lack those changes."""
