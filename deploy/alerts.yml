@@ -104,4 +104,4 @@ groups:
         expr: increase(weightline_agent_damaged_files_total[1d]) > 2
         labels: {severity: ticket}
         annotations:
-          summary: "Files keep going bad on {{ $labels.instance }}. They were repaired, but the disk may be failing."
+          summary: "Files keep going bad on {{ $labels.instance }}. Each is repaired once no server uses it, but the disk may be failing."
