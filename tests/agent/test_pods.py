@@ -295,3 +295,13 @@ def test_a_copy_that_is_fetched_anew_does_not_vouch_for_a_mount_of_another_disk(
     scene.crash()
     scene.settle()
     assert scene.holding("old").reason.cause == COPY_DAMAGED
+
+
+def test_a_pods_start_that_was_told_to_stop_says_what_it_waits_for() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.change(name, state=State.STOPPING)
+    assert "delete the Pod" in scene.holding(name).reason.message
+    scene.agent.unmount("pod/0")
+    scene.settle()
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.EXITED, None)

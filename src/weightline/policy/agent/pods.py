@@ -40,6 +40,7 @@ _DAMAGE = Reason(
     "its copy was found damaged or missing; it is repaired once no Pod on this node has it mounted",
     COPY_DAMAGED,
 )
+_UNSTOPPABLE = Reason(Code.CONFLICT, "its Pod still has the copy mounted; delete the Pod to end it")
 _IN_USE = (Phase.STARTING, Phase.READY)
 
 
@@ -114,6 +115,10 @@ class Pods:
         ordered, lost = {start.name: start for start in orders.starts}, orders.machine.lost
         self._objections = {name: orders.unmountable.get(name) for name in ordered}
         for name, hold in list(self._holds.items()):
+            if self._holder(hold):
+                hold.trouble = (
+                    _UNSTOPPABLE if name in ordered and ordered[name].state is State.STOPPING else None
+                )
             rolled_back = name in ordered and ordered[name].state is State.QUEUED
             if hold.phase in ALIVE and hold.start.owner and (name in lost or rolled_back):
                 if pod := self._holder(hold):
@@ -169,7 +174,7 @@ class Pods:
         """Follows a granted hold: reports damage to its copies, and ends it once its mounts have gone."""
         hold.due = self.awaits(hold)
         if hold.phase is Phase.STOPPING:
-            hold.damage = None
+            hold.damage = hold.trouble = None
             if self._unpinned_mounts().isdisjoint(hold.pin.versions):
                 self.end(hold, None)
         elif not sound or hold.damage:
@@ -187,7 +192,8 @@ class Pods:
             self._doubt(hold.pin.versions)
         if pod := self._holder(hold):
             pod.granted = None
-        hold.phase, hold.reason, hold.damage, hold.due = Phase.EXITED, reason, None, False
+        hold.phase, hold.reason, hold.due = Phase.EXITED, reason, False
+        hold.damage = hold.trouble = None
         if hold.start.owner and not ((successor := self._pod_of(hold)) and successor.granted):
             self._actions_due.add(SavePodPin(hold.start.owner.uid, None))
 
