@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.small_rolls import LINGERING, RivalledFleet
+from tests.simulation.small_rolls import LINGERING, RivalledFleet, simulate_small_roll
 from tests.support.scheduling import Fleet, holding
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.records import commands
@@ -331,3 +331,20 @@ def test_a_backup_from_the_middle_of_a_roll_stops_no_replica_that_is_being_adopt
     fleet.commit()
     fleet.run(10)
     assert len(fleet.running("a:2")) == len(fleet.catalog.starts) == 4
+
+
+def test_a_roll_on_a_machine_where_no_release_starts_keeps_failing_and_is_not_rolled_back():
+    fleet = deployed(1, 1, max_unavailable=1)
+    fleet.breaks = lambda start: start.state is State.PLACED
+    change(fleet, version="a:2")
+    fleet.run(120)
+    assert (chat(fleet).halted, chat(fleet).reason.cause) == (False, "keeps_failing")
+    fleet.breaks = lambda _: False
+    fleet.run(150)
+    assert fleet.running("a:2")
+
+
+@pytest.mark.parametrize("seed", [787, 808, 1512, 1543])
+def test_rare_runs_of_the_simulation(seed):
+    """A failure hid the lack of room, a stand-in crowded a machine, and a broken machine halted a roll."""
+    assert simulate_small_roll(seed)

@@ -75,8 +75,10 @@ class Failures:
         if trial.is_on_trial(deployment, start):
             if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
                 return trial.rolled_back(deployment)
-            self.of_target, self.reason = BackOff(), None
-            return trial.machine_failed(self._context, deployment)
+            deployment = trial.machine_failed(self._context, deployment)
+            if not deployment.rounds:
+                self.of_target, self.reason = BackOff(), None
+            return deployment
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = {
             name: running_since[name]

@@ -27,7 +27,7 @@ from weightline.policy.scheduler.deployments.failures import Failures, suspects
 from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.policy.scheduler.deployments.trial import is_on_trial
 from weightline.policy.telemetry import work_on
-from weightline.records.deployments import UNPLACEABLE, Deployment
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -232,7 +232,11 @@ class Rollout:
             old, before = self._census.old, len(self._census.old)
             # Room that is only partly free is being cleared for a larger replica.
             clearing = [machine for machine, claim in self._room.clearing.items() if not claim.due]
-            self._start(good, count, old, clearing)
+            # The planner spreads each release apart, and the old replicas may be of several.
+            groups = by_machine(self._census.staying_old).items()
+            if crowded := [name for name, group in groups if 2 * len(group) >= self._deployment.replicas]:
+                self._start(good, count, old, clearing + crowded)
+            self._start(good, count - (len(old) - before), old, clearing)
             self._lacking_stand_ins = count - (len(old) - before)
 
     def _give_way(self, stand_ins: int) -> None:
@@ -362,8 +366,9 @@ class Rollout:
             return Reason(retired.code, message, refusal.cause if refusal else None)
         if refusal and (refusal.cause == UNPLACEABLE or not census.old):
             return refusal
-        if self.failures.reason:
-            return self.failures.reason
+        failure, blocked = self.failures.reason, refusal is not None and not self._is_under_way()
+        if failure and (failure.cause in (KEEPS_FAILING, CRASH_LOOP) or not blocked):
+            return failure
         replicas = (*census.current, *census.old)
         if census.proven < self._deployment.replicas:
             replicas += tuple(census.absent)
@@ -372,7 +377,7 @@ class Rollout:
             message = f"{len(troubled)} of its replicas do not count as serving: {first.message}"
             no_room = f"; and there is no room for more: {refusal.message}" if refusal else ""
             return Reason(first.code, message + no_room, first.cause)
-        if refusal and not self._is_under_way():
+        if refusal and blocked:
             message = (
                 f"no room for a replacement beside the old replicas ({refusal.message}); "
                 "raise max_unavailable so that enough of them can be stopped first"

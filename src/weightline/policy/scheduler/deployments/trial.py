@@ -1,7 +1,7 @@
 """Tells a bad release from a broken machine when the release could be tried on that one machine alone.
 
-The last good release is started there. If it gets ready, the roll halts. If it fails too, the machine is set
-aside. Where it cannot be tried, the release takes the blame.
+The last good release is started there. If it gets ready, the roll halts. If it fails too, the failures do not
+count. Where it cannot be tried, the release takes the blame.
 """
 
 from msgspec.structs import replace
@@ -28,12 +28,12 @@ def is_on_trial(deployment: Deployment, start: Start) -> bool:
 
 
 def doubted_machine(context: Context, deployment: Deployment) -> str | None:
-    """The one machine on which the release never got ready, if the good release serves only on others."""
+    """The one machine on which the release never got ready, unless the good release serves there."""
     if deployment.crashes or len(deployment.failed_on) != 1:
         return None
     (machine,) = deployment.failed_on
     sound = {start.machine for start in _sound_replicas(context, deployment)}
-    return machine if sound and machine not in sound else None
+    return None if machine in sound else machine
 
 
 def conduct(context: Context, deployment: Deployment) -> Deployment:
@@ -62,6 +62,9 @@ def conduct(context: Context, deployment: Deployment) -> Deployment:
 
 def machine_failed(context: Context, deployment: Deployment) -> Deployment:
     """The deployment after the good release has failed there too."""
+    if not _sound_replicas(context, deployment):
+        # It may fail everywhere, so the machine stays in use and the pauses go on growing.
+        return replace(_acquitted(deployment), rounds=deployment.rounds)
     set_aside(context.cache, deployment.trial or "")
     return _acquitted(deployment)
 
