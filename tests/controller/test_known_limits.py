@@ -1,13 +1,28 @@
 """Known issues of the controllers."""
 
 from contextlib import ExitStack
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import psutil
 import pytest
+from aetcd import rpc
 from msgspec.structs import replace
 
+from tests.catalog.test_resumption import disk
+from tests.controller.test_history import Store
+from tests.support.api import Http
+from tests.support.catalog import running_replicas
+from tests.support.clusters import publish
 from tests.support.scheduling import Fleet
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter
+from weightline.controller.clock import TICK_S, Clock
+from weightline.controller.sessions.agents import SILENT_AFTER_S
+from weightline.etcd import codec, staging
+from weightline.etcd.gossip import EMPTY
+from weightline.etcd.supervisor.resumption import choose_resumers
 from weightline.records import commands
+from weightline.records.starts import Request
 
 
 @pytest.mark.xfail(
@@ -33,3 +48,60 @@ def test_a_modest_program_passes_a_flood_that_poses_as_many():
             if limiter.has_room_for(caller := Caller("host", f"flood {number}")):
                 calls.enter_context(limiter.held_by(caller))
         assert limiter.has_room_for(Caller("host", "modest"))
+
+
+@pytest.mark.xfail(strict=True, reason="a starved controller's time limits stretch up to tenfold")
+def test_a_starved_controller_notices_a_silent_machine_within_five_seconds():
+    host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
+    clock = Clock(lambda: 0.98 * host.now, host)
+    while host.now < 5:
+        host.now += TICK_S
+        clock.tick()
+    assert clock.awake_s > SILENT_AFTER_S
+
+
+@pytest.mark.xfail(strict=True, reason="with a needed disk empty, the catalog reopens the slow way")
+def test_a_quorum_resumes_although_one_of_the_freshest_disks_is_empty():
+    heard = {"c0": disk(900), "c1": replace(disk(900), position=EMPTY, member=None), "c2": disk(12)}
+    assert choose_resumers(heard, 3, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 cannot take the lead inside a staged commit")
+async def test_a_controller_that_compares_only_the_fence_can_lead_after_a_staged_commit_broke_off(
+    tmp_path, monkeypatch
+):
+    async with running_replicas(tmp_path, 1) as replicas:
+        await replicas.write()
+        etcd = replicas.catalogs["c0"].connection()
+        fence = await etcd.get(codec.FENCE_KEY)
+        monkeypatch.setattr(staging, "finish", AsyncMock())
+        await staging.commit(etcd, fence, [(codec.FENCE_KEY, fence)])
+        campaign = rpc.TxnRequest(compare=staging.guarded(fence).compare[:1])
+        assert (await etcd.call(etcd.kv.Txn, campaign, 10)).succeeded
+
+
+@pytest.mark.xfail(
+    strict=True, reason="key_gets_410_within_minutes: a flood of bytes still expires keys early"
+)
+async def test_an_idempotency_key_outlasts_any_flood_for_a_day():
+    store = Store()
+    history = await store.new_term(uptime_s=0)
+    await store.write(history, [Request("once/first", "", ())])
+    for batch in range(3):
+        await store.commit(history, after_s=2)
+        await store.write(history, [Request(f"once/{batch}-{n}", "", ()) for n in range(1_000)])
+    assert "once/first" in store.tables[Request]
+
+
+@pytest.mark.xfail(reason="each reply that is not read stays in the controller's memory")
+def test_callers_that_do_not_read_a_long_list_hold_little_memory(up):
+    cluster = up(machines=0, controllers=1)
+    publish(cluster, "m:1")
+    http, process = Http(cluster), psutil.Process(cluster.processes().own("c0").pid)
+    http("POST", "/v1/starts", {"version": "m:1", "replicas": 2_500, "labels": {"k": "x" * 1_500}})
+    size = int(http("GET", "/v1/starts").headers["Content-Length"])
+    before = process.memory_info().rss
+    with ExitStack() as readers:
+        for _ in range(30):
+            readers.enter_context(http.open("GET", "/v1/starts"))
+        assert process.memory_info().rss - before < 5 * size

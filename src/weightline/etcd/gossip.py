@@ -154,6 +154,8 @@ class ReplicaNews(Data, tag="replica"):
     """Its log can be read, but no member could run on its disk just now. Known along with `position`."""
     last_entries: tuple[bytes, ...] = ()
     """The end of an unusable disk's log, for the replica that founds in its place."""
+    led: bool = False
+    """Its member knows of a leader, whose own news may not reach everyone."""
     sidelined: bool = False
     """Its disk hangs or cannot be read. Nobody knows what it holds, so the replica counts as absent."""
 

@@ -178,8 +178,9 @@ class MemberSupervisor:
         try:
             status = await self.etcd.status()
         except UnavailableError:
-            rejoin.update(lead=None)
+            rejoin.update(lead=None, led=False)
             raise
+        rejoin.update(led=self.opened and bool(status.leader))
         rejoin.update(reading=min(filter(None, self.etcd.being_read), default=0))
         own_id = status.header.member_id
         if rejoin.own.member_id not in (0, own_id):

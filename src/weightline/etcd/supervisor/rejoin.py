@@ -153,6 +153,7 @@ class Rejoin:
             position=None,
             ballot=None,
             lead=None,
+            led=False,
         )
         self.update(member=None, copy_hash=(), reading=0, lag_s=0.0, unusable=False, last_entries=())
         self.seats, self._backed_another, self._has_backed = (), False, False

@@ -14,10 +14,9 @@ from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
-from weightline.etcd.gossip import EMPTY, ReplicaNews, ReplicaPhase
+from weightline.etcd.gossip import ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
 from weightline.etcd.supervisor import remembered, repair, revocation, wal
-from weightline.etcd.supervisor.binary import mismatch
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
 from weightline.etcd.supervisor.disk_watch import DiskWatch
 from weightline.etcd.supervisor.founding import Restoration, found
@@ -37,6 +36,7 @@ from weightline.etcd.supervisor.rejoin import (
     Survey,
 )
 from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
+from weightline.etcd.supervisor.surveyor import REVIEW_S, Surveyor
 from weightline.etcd.supervisor.upkeep import Limits, keep_up
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
@@ -46,10 +46,6 @@ _TICK_S = 0.1
 _BUSY_TICK_S = 0.02
 _SILENCE_S = 30.0
 """An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
-_DISTRUST_S = 30.0
-_GIVE_WAY_S = 10.0
-"""After foundings that came to nothing, as when its port is taken, another may found in its place."""
-_REVIEW_S = 2.0
 _ROTATE_S = 2.0
 Start = Join | Resume | Bootstrap
 log = logging.getLogger(__name__)
@@ -108,6 +104,7 @@ class Replica:
         self.member: MemberSupervisor | None = None
         self.process: EtcdProcess | None = None
         self._programs = Programs(config.etcd_binary)
+        self._surveyor = Surveyor(self.disk, self._watch, self.rejoin, self._programs)
         self._revoked: set[str] | None = None
         self._told = self.rejoin.own
         self._wake = asyncio.Event()
@@ -115,10 +112,6 @@ class Replica:
         self._failures = 0
         """Starts in a row that came to nothing."""
         self._failed_foundings = 0
-        self._distrusted_until = 0.0
-        self._give_way_until = 0.0
-        self._unreadable = False
-        self._review_at = 0.0
         self._content_at = monotonic()
 
     def describe(self) -> ReplicaNews:
@@ -256,72 +249,29 @@ class Replica:
             while True:
                 match action := self._step():
                     case Survey():
-                        await self._survey()
+                        await self._surveyor.survey()
+                        if self._surveyor.unreadable:
+                            await self._pause(REVIEW_S)
                     case Promise(ballot):
                         await self._promise()
                         rejoin.update(ballot=ballot)
                     case Join() | Resume() | Bootstrap():
                         await self._run_member(action)
                     case _:
-                        await self._review_disk()
+                        await self._surveyor.review()
                         await self._pause(_TICK_S)
         finally:
             self.disk.close()
 
     def _step(self) -> Action | None:
         now = monotonic()
-        if self._distrusted_until and now > self._distrusted_until and self.rejoin.lost_disks:
-            # Nobody else could found either, so the cause may not have been this disk.
-            self._distrusted_until = 0.0
-            self.rejoin.stopped()
+        self._surveyor.reconsider()
         self.rejoin.update(etcd_series=self._programs.newest_series, etcd_used=self._programs.used_series)
         action = self.rejoin.step(now, time())
-        if not self.rejoin.waiting_for:
+        if not self.rejoin.waiting_for or any(news.led for news in self.rejoin.recent(now).values()):
             self._content_at = now
         self._tell()
         return action
-
-    async def _survey(self) -> None:
-        """Only a log that is gone, or a copy that has proved damaged, counts as empty."""
-        rejoin = self.rejoin
-        try:
-            position, member = (
-                (EMPTY, None) if self._distrusted_until else await self._on_disk(self.disk.survey)
-            )
-            obstacle = await self._obstacle()
-            entries = await self._on_disk(self.disk.last_entries) if obstacle and position != EMPTY else ()
-        except OSError as error:
-            self._unreadable = True
-            rejoin.update(sidelined=True, problem=f"it cannot read its log: {error}")
-            return await self._pause(_REVIEW_S)
-        if self._unreadable:
-            self._unreadable = False
-            rejoin.update(sidelined=False, problem="")
-        if obstacle:
-            rejoin.update(problem=obstacle)
-            return rejoin.surveyed_unusable(position, entries)
-        binary, written_by = self._programs.newest, self.disk.written_by
-        resumable = binary and written_by and not mismatch(binary, written_by)
-        return rejoin.surveyed(position, member if resumable else None)
-
-    async def _obstacle(self) -> str | None:
-        giving_way = monotonic() < self._give_way_until
-        return await self._watch.obstacle() or (self.rejoin.own.problem if giving_way else None)
-
-    async def _review_disk(self) -> None:
-        """While the catalog is closed, looks again at a disk that could not be read or used."""
-        rejoin = self.rejoin
-        if any(news.lead for news in rejoin.recent(monotonic()).values()):
-            # The others have gone on, so its log is not needed, and it can copy theirs.
-            self._unreadable = False
-            rejoin.update(sidelined=False)
-        elif self._unreadable:
-            await self._survey()
-        elif rejoin.own.unusable and monotonic() > self._review_at:
-            self._review_at = monotonic() + _REVIEW_S
-            if not await self._obstacle():
-                rejoin.update(problem="")
-                rejoin.stopped()
 
     async def _promise(self) -> None:
         """One disk whose writes hang makes no promise, as one of the faulty minority."""
@@ -356,9 +306,9 @@ class Replica:
             elif cause is not _Cause.OTHER:
                 self._failed_foundings = 0
             elif self._failures > 2:
-                self._give_way_until = monotonic() + _GIVE_WAY_S
+                self._surveyor.give_way()
             if self._failed_foundings >= 2:
-                self._distrusted_until = monotonic() + _DISTRUST_S
+                self._surveyor.distrust()
         shortage = await self._on_disk(self.disk.shortage)
         if shortage or cause is not _Cause.OTHER or self._failures > 2:
             rejoin.update(problem=shortage or why)
@@ -445,7 +395,7 @@ class Replica:
                 self.rejoin.update(got_damage=True)
                 return self._blame_source(), _Cause.DAMAGE
             if member.outvoted:
-                self._distrusted_until = monotonic() + _DISTRUST_S
+                self._surveyor.distrust()
             exited = _Cause.EXIT if (process.exit_status or 0) > 0 else _Cause.OTHER
             return why, _Cause.DAMAGE if etcd.damaged else exited
         finally:
@@ -561,7 +511,8 @@ class Replica:
             self._revoked = serials
 
     async def _note_success(self) -> None:
-        self._failures, self._failed_foundings, self._distrusted_until = 0, 0, 0.0
+        self._failures = self._failed_foundings = 0
+        self._surveyor.trust()
         self.rejoin.update(problem="", got_damage=False)
         if self.rejoin.own.may_bootstrap:
             self.rejoin.update(may_bootstrap=False)
