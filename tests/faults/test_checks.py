@@ -416,3 +416,9 @@ def test_a_controller_that_is_cut_off_excuses_no_machine():
         for at in range(30)
     ]
     assert [(fault["action"], fault["nodes"]) for fault in witnessed_faults([], pulses)] == [("cut", ["c0"])]
+
+
+@pytest.mark.parametrize(("lost_at", "stuck"), [(145, True), (170, False), (190, True)])
+def test_a_start_is_stuck_only_within_one_generation(lost_at, stuck):
+    shown = [call(at, LIVE, start("stopping", id="t")) for at in (150, 180)]
+    assert ("stuck_start" in reported([*shown, loss(lost_at - 1, lost_at)])) == stuck

@@ -86,12 +86,16 @@ def _is_explained(history: History, sighting: Sighting) -> bool:
 
 def stuck_start(history: History) -> Iterator[Violation]:
     """While the catalog and its machine are well, a start's state keeps up with its server."""
+
+    def stage(one: Sighting) -> tuple[object, int]:
+        """A restore shows a start as the backup had it, although it may have moved on in between."""
+        losses_before = sum(loss["closed"] < one.sent for loss in history.of["loss"])
+        return not _is_explained(history, one) and one.state, losses_before
+
     unavailable = closed(history)
     for name, sightings in history.sightings.items():
         listed = [one for one in sightings if one.sent > 0]
-        for state, run in itertools.groupby(
-            listed, lambda one: not _is_explained(history, one) and one.state
-        ):
+        for (state, _), run in itertools.groupby(listed, stage):
             if state not in ("placed", "running", "stopping"):
                 continue
             shown = list(run)
