@@ -10,6 +10,8 @@
 
 **Test.** `tests/agent/test_host_as_user.py`.
 
-**Cost.** With the new unit a machine's hardware id changes once, so restart the agent before the next reboot.
+**Cost.** The hardware id has a second part for the board, which is compared only if both sides have it.
+
+**Tried.** The first fix mixed the UUID into the hardware id, so a machine that was upgraded and rebooted at once would have been taken for a clone.
 
 **Scripts.** `unit_cannot_read_the_boards_uuid`

@@ -28,9 +28,12 @@ def hardware_id(root: Path, classes: Path = Path("/sys/class")) -> str:
     A disk image keeps the store's inode number but runs on other hardware, and a copy of the files gets
     another number. A host that shows no hardware gets a new id at each boot, so it is never mistaken.
     """
-    board = _read(classes / "dmi/id/product_uuid") or _read(BOARD_FROM_UNIT)
-    hardware = board + _first_card(classes, _PERMANENT) or _first_card(classes, _SET)
-    return sha256(b"%s %d" % (hardware or BOOT_ID.read_bytes(), root.stat().st_ino)).hexdigest()[:16]
+    board = _read(BOARD_FROM_UNIT)
+    hardware = _read(classes / "dmi/id/product_uuid") + _first_card(classes, _PERMANENT)
+    hardware = hardware or _first_card(classes, _SET) or board or BOOT_ID.read_bytes()
+    first_part = sha256(b"%s %d" % (hardware, root.stat().st_ino)).hexdigest()[:16]
+    # Apart, so that a machine is still recognised when it first gets the unit's copy.
+    return f"{first_part}/{sha256(board).hexdigest()[:16]}" if board else first_part
 
 
 def _first_card(classes: Path, assigned: bytes) -> bytes:

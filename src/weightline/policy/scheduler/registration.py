@@ -140,7 +140,9 @@ def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:
 
 def _could_be_a_reboot(known: MachineSpec, new: MachineSpec) -> bool:
     """An agent of 0.4.0 states no hardware, so its successor is judged by the address alone."""
-    return new.peer_address == known.peer_address and known.hardware_id in ("", new.hardware_id)
+    # An id has a second part only where the agent was handed the board's UUID.
+    parts = zip(known.hardware_id.split("/"), new.hardware_id.split("/"), strict=False)
+    return new.peer_address == known.peer_address and all(old in ("", now) for old, now in parts)
 
 
 def _clash(machine: Machine, address: str) -> str:
