@@ -6,7 +6,7 @@
 
 **Cause.** `drain --wait` read a flag without waiting for the look that sets it, and counted draining and silent holders. `forget` looked for 2 s, and took a timeout or an error for a pass.
 
-**Fix.** Both use `controller/departures.py`. Each version on those machines, unlisted remains included, needs a holder that stays and vouches for it, or a full read of the origin. The check goes on between calls, and one that is unfinished or failed has not passed. `forget` commits only if the holders that it relies on are still staying, so two of them cannot rely on each other.
+**Fix.** Both use `controller/departures.py`. Each version on those machines, unlisted remains included, needs a holder that stays and vouches for it, or a full read of the origin. The check goes on between calls, and one that is unfinished or failed has not passed. `forget` commits only if the holders that it relies on are still staying.
 
 **Test.** `tests/origin/test_departures.py`.
 

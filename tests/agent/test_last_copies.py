@@ -246,3 +246,13 @@ def test_leftovers_that_wait_are_reported_with_their_shared_file_once(asked, res
         scene.crash()
         scene.settle()
     assert asked and scene.agent.disk.used_bytes() <= scene.report.used_bytes < 760 * MB
+
+
+@pytest.mark.parametrize(("first", "ended"), [("old:1", ["newer:1"]), ("newer:1", [])])
+def test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line(scene, asked, first, ended):
+    scene.queue(WANTED)
+    for version in ("old:1", "newer:1"):
+        scene.agent.tell(events.Confirming(version))
+        pass_time(scene, 2)
+    answer(scene, first)
+    assert (asked, scene.agent.called_off) == (["old:1", "newer:1"], ended)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import Answer, GivingUp, Needed, Vouched
-from weightline.records.commands import ForgetMachines
+from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.machines import Duty, Inventory, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence, Report
@@ -27,7 +28,9 @@ class Fleet(Controllers):
     def __init__(self, origin, folder) -> None:
         super().__init__(origin, folder)
         self.conditions: dict[str, str] = {}
-        self.catalog = SimpleNamespace(state=self.cache.state, loaded=True, recovering=False)
+        self.catalog = SimpleNamespace(
+            state=self.cache.state, loaded=True, recovering=False, barrier=AsyncMock()
+        )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
         self.holders = Holders(self.catalog, telemetry, self._ask)
         self.examiner = Examiner(origin.bucket, origin.copies)
@@ -49,6 +52,9 @@ class Fleet(Controllers):
             await asyncio.Event().wait()
         checked = (question.version,)
         return Answer(0, checked=checked, damaged=checked * (self.conditions[name] == "damaged"))
+
+    async def drain(self, names: tuple[str, ...]) -> None:
+        machines.set_duty(self.cache, SetDuty(names, Duty.DRAINING))
 
     async def refusal(self, *names: str):
         with pytest.raises(WeightlineError) as refused:
@@ -72,7 +78,7 @@ async def test_only_a_sound_holder_that_answers_and_stays_makes_up_for_rot(origi
     rot(origin.holding(WEIGHTS))
     assert (await fleet.refusal("m0")).code is Code.CONFLICT and fleet.damaged("m:1") == ["w"]
     fleet.add("m1", "m:1")
-    assert await fleet.departures.confirm(["m0"]) == ("m1",)
+    assert await fleet.departures.confirm(["m0"], fleet.drain) == ("m1",)
 
 
 async def test_a_look_that_is_unfinished_or_fails_has_not_passed(fleet, monkeypatch):
@@ -90,13 +96,15 @@ async def test_a_look_that_is_unfinished_or_fails_has_not_passed(fleet, monkeypa
     assert await fleet.departures.confirm(["m0"]) == ()
 
 
-async def test_two_machines_are_not_forgotten_on_the_strength_of_each_other(fleet):
+async def test_nobody_relies_on_a_machine_that_is_forgotten_on_the_strength_of_another(fleet):
     fleet.add("m0", "m:1")
     fleet.add("m1", "m:1")
-    first, second = [ForgetMachines((m,), await fleet.departures.confirm([m])) for m in ("m0", "m1")]
-    machines.forget(fleet.cache, first)
-    with pytest.raises(WeightlineError, match="m0 was to keep"):
-        machines.forget(fleet.cache, second)
+    assert "drain m0 first" in (await fleet.refusal("m0")).message
+    forgetting = ForgetMachines(("m0",), await fleet.departures.confirm(["m0"], fleet.drain))
+    assert await fleet.holders.find(fleet.cache.version("m:1"), ["m1"], asker="m1") is None
+    await fleet.drain(("m1",))
+    with pytest.raises(WeightlineError, match="m1 was to keep"):
+        machines.forget(fleet.cache, forgetting)
 
 
 async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_are_needed(fleet):

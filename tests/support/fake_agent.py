@@ -73,6 +73,7 @@ class FakeAgent:
     fetched: list[str] = field(default_factory=list)
     """Every file that was downloaded, in order."""
     hashed: list[str] = field(default_factory=list)
+    called_off: list[str] = field(default_factory=list)
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     rotten: set[File] = field(default_factory=set)
     """Files that are wrong on the disk, beneath pages that are right."""
@@ -163,6 +164,8 @@ class FakeAgent:
                     self.volume_answers[action.target] = action.refusal
                 case actions.ConfirmElsewhere():
                     doubtful.append(action.version)
+                case actions.CallOffConfirmation():
+                    self.called_off.append(action.version)
                 case actions.ScanMounts():
                     self._scans.append(action.job)
                 case _ if isinstance(action, actions.StoreAction):

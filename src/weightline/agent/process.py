@@ -189,6 +189,8 @@ class Agent:
         match action:
             case actions.ConfirmElsewhere():
                 self._tasks.create_task(self._confirmations.confirm(action))
+            case actions.CallOffConfirmation():
+                self._confirmations.call_off(action.version)
             case actions.SteerFetch():
                 self._storage.steer(action)
             case actions.Inspect():

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from weightline.catalog.catalog import Catalog
@@ -11,7 +11,7 @@ from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
-from weightline.policy.scheduler.machines import last_copy_refusal
+from weightline.policy.scheduler.machines import last_copy_refusal, stays
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.versions import Version
@@ -23,6 +23,9 @@ VERSIONS_AT_ONCE = 16
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
+_Round = tuple[list[_Verdict], bool]
+"""With whether the machines were draining before any holder was asked."""
+Drain = Callable[[tuple[str, ...]], Awaitable[object]]
 
 
 @dataclass
@@ -30,7 +33,7 @@ class _Departure:
     """The check of some machines. It goes on between calls, since reading can take hours."""
 
     prover: Prover
-    round: asyncio.Task[list[_Verdict]] | None = None
+    round: asyncio.Task[_Round] | None = None
     abandon: asyncio.TimerHandle | None = None
     idle_since: float = math.inf
     unsettled: dict[str, str] = field(default_factory=dict)
@@ -57,9 +60,27 @@ class Departures:
         self._monotonic = monotonic
         self._departures: dict[frozenset[str], _Departure] = {}
 
-    async def confirm(self, machines: Collection[str]) -> tuple[str, ...]:
-        """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe."""
-        leaving, stale = frozenset(machines), self._monotonic() - COUNTS_FOR_S
+    async def confirm(self, machines: Collection[str], drain: Drain | None = None) -> tuple[str, ...]:
+        """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe.
+
+        A holder's word counts only while these machines are draining, or it might evict its copy on theirs.
+        """
+        leaving, until = frozenset(machines), self._monotonic() + WAIT_S
+        while True:
+            relying_on, were_draining = await self._await_round(leaving, until)
+            if were_draining or not relying_on:
+                return relying_on
+            if staying := self._staying(leaving):
+                if drain is None:
+                    message = f"drain {staying[0]} first, or other holders may evict their copies for its own"
+                    raise WeightlineError(Code.CONFLICT, message)
+                await drain(staying)
+
+    def _staying(self, machines: Collection[str]) -> tuple[str, ...]:
+        return tuple(sorted(name for name in machines if stays(self._catalog.state, name)))
+
+    async def _await_round(self, leaving: frozenset[str], until: float) -> tuple[tuple[str, ...], bool]:
+        stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
         # What has been read counts for as long as somebody keeps asking.
         departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, reads_age=False)))
@@ -70,7 +91,7 @@ class Departures:
             departure.abandon.cancel()
         running = departure.round
         departure.abandon = asyncio.get_running_loop().call_later(WAIT_S + ABANDONED_S, running.cancel)
-        await asyncio.wait([running], timeout=WAIT_S)
+        await asyncio.wait([running], timeout=max(0.0, until - self._monotonic()))
         if running.cancelled():
             departure.round = None
         if running.cancelled() or not running.done():
@@ -80,13 +101,14 @@ class Departures:
             raise WeightlineError(Code.CONFLICT, message, "last_copy_unchecked")
         if departure.round is running:
             departure.round = None
-        risks = [verdict for verdict in running.result() if isinstance(verdict, WeightlineError)]
+        verdicts, were_draining = running.result()
+        risks = [verdict for verdict in verdicts if isinstance(verdict, WeightlineError)]
         if risks:
             worst = min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
             raise WeightlineError(Code.CONFLICT, str(worst), "last_copy")
-        return tuple(sorted({verdict for verdict in running.result() if isinstance(verdict, str)}))
+        return tuple(sorted({verdict for verdict in verdicts if isinstance(verdict, str)})), were_draining
 
-    async def _check(self, leaving: frozenset[str], departure: _Departure) -> list[_Verdict]:
+    async def _check(self, leaving: frozenset[str], departure: _Departure) -> _Round:
         async def check(name: str) -> _Verdict:
             try:
                 return await self._check_version(name, departure.unsettled[name], leaving, departure.prover)
@@ -97,14 +119,14 @@ class Departures:
             # After long reads the first answers are old. Getting them again is quick.
             for _ in range(2):
                 began_at, held = self._monotonic(), self._held_on(leaving)
-                departure.unsettled = dict(held)
+                departure.unsettled, were_draining = dict(held), not self._staying(leaving)
                 verdicts = await in_parallel(check, held, VERSIONS_AT_ONCE)
                 if (
                     self._monotonic() < began_at + COUNTS_FOR_S
                     and self._held_on(leaving).keys() <= held.keys()
                 ):
                     break
-            return verdicts
+            return verdicts, were_draining
         finally:
             departure.idle_since = self._monotonic()
 

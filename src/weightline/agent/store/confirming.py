@@ -48,6 +48,7 @@ class Confirmations:
         self._helped = False
         self._ids = itertools.count()
         self._asked: dict[int, _Asked] = {}
+        self._looking: dict[str, asyncio.Task[LookedElsewhere]] = {}
 
     def welcomed(self, helped: bool) -> None:
         """What an earlier controller was asked will not be answered."""
@@ -63,6 +64,21 @@ class Confirmations:
                 asked.needed.set_result(answer)
 
     async def confirm(self, order: ConfirmElsewhere) -> None:
+        looking = self._looking[order.version] = asyncio.create_task(self._ask_all(order))
+        try:
+            await asyncio.wait([looking])
+        finally:
+            looking.cancel()
+            del self._looking[order.version]
+        self._emit(
+            LookedElsewhere(order.version, called_off=True) if looking.cancelled() else looking.result()
+        )
+
+    def call_off(self, version: str) -> None:
+        if looking := self._looking.get(version):
+            looking.cancel()
+
+    async def _ask_all(self, order: ConfirmElsewhere) -> LookedElsewhere:
         number = next(self._ids)
         asked = self._asked[number] = _Asked()
         try:
@@ -70,10 +86,9 @@ class Confirmations:
                 hashes = tuple(file.sha256 for file in order.manifest.files) if order.manifest else None
                 self._send(GivingUp(number, order.version, hashes))
                 await _first_of(asked.needed, asked.holder, within_s=CONTROLLER_S)
-            answer = await self._look_elsewhere(order, asked)
+            return await self._look_elsewhere(order, asked)
         finally:
             del self._asked[number]
-        self._emit(answer)
 
     async def _look_elsewhere(self, order: ConfirmElsewhere, asked: _Asked) -> LookedElsewhere:
         version = order.version

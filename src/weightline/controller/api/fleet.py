@@ -81,7 +81,14 @@ async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineV
     await api.catch_up()
     async with final_under(api, key):
         check_idle(api.state, body.machines)
-    relying_on = await api.core.departures.confirm(body.machines)
+
+    async def drain_first(names: tuple[str, ...]) -> None:
+        # With an unknown machine among them, nothing may change.
+        for name in {*body.machines} - api.state.enrolments.keys():
+            api.machine(name)
+        await api.core.submit(SetDuty(names, Duty.DRAINING))
+
+    relying_on = await api.core.departures.confirm(body.machines, drain_first)
     return await _change(api, ForgetMachines(body.machines, relying_on), key)
 
 

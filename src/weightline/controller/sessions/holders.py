@@ -64,6 +64,8 @@ class Holders:
             with suppress(WeightlineError):
                 answer = await self._ask(machine, question)
                 if version.name in answer.checked and not answer.damaged:
+                    # It may have begun to drain, and be counting on the asker, before this mirror knows.
+                    await self._catalog.barrier()
                     return machine if stays(self._catalog.state, machine) else None
             return None
 

@@ -152,6 +152,12 @@ class Unmap(Data):
     """Also drop their pages from the page cache."""
 
 
+class CallOffConfirmation(Data):
+    """Has a ConfirmElsewhere answered at once."""
+
+    version: str
+
+
 class ConfirmElsewhere(Data):
     """Asks whether the origin or another holder has a version's files.
 
@@ -283,6 +289,7 @@ class Note(Data):
 Action = (
     StoreAction
     | ConfirmElsewhere
+    | CallOffConfirmation
     | SteerFetch
     | Inspect
     | CancelInspection

@@ -211,7 +211,7 @@ class Confirming(Data):
 
 
 class LookedElsewhere(Data):
-    """With neither `lost` nor `problem`, the copy may be given up."""
+    """With none of `lost`, `problem` and `called_off`, the copy may be given up."""
 
     version: str
     lost: tuple[str, ...] = ()
@@ -222,6 +222,8 @@ class LookedElsewhere(Data):
     """The machine that has vouched for its copy. Without one, the origin has all that is needed."""
     saved: Manifest | None = None
     """The catalog's, if the question had none."""
+    called_off: bool = False
+    """It says nothing."""
 
 
 class VouchAsked(Data):

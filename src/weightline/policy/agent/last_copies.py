@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Note
+from weightline.policy.agent.actions import ActionQueue, CallOffConfirmation, ConfirmElsewhere, Note
 from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.events import Confirming, LookedElsewhere
 from weightline.records.manifests import Manifest
@@ -31,6 +31,7 @@ class _Check:
     """Infinite while the question is out."""
     relied_on: bool = False
     """Another machine has been promised this copy since the question, so its promise would be circular."""
+    called_off: bool = False
 
     @property
     def lost(self) -> bool:
@@ -64,6 +65,7 @@ class LastCopies:
     def __init__(self, actions_due: ActionQueue) -> None:
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
+        self._awaited = False
         self._lost_files: dict[str, float] = {}
         """By SHA-256: when the origin was found to lack it."""
 
@@ -73,7 +75,7 @@ class LastCopies:
         if isinstance(news, Confirming):
             return
         check.answered_at = now
-        if news.holder and check.relied_on:
+        if news.called_off or (news.holder and check.relied_on):
             del self._checks[news.version]
         elif news.lost:
             self.found_lost(news.lost, now)
@@ -151,10 +153,26 @@ class LastCopies:
             check = self._checks.get(version)
             if not (check and check.confirmed):
                 waiting.append(version)
+                self._awaited = True
                 if check is None or now >= check.answered_at + RETRY_S:
                     self._checks[version] = _Check(now, check.news if check else None)
                     self._actions_due.add(ConfirmElsewhere(version, manifest))
         return waiting
+
+    def call_off_needless(self) -> None:
+        """Ends the open questions, unless an eviction has waited for one since the last call.
+
+        The oldest goes on if a later one has overtaken it, since its copy is first in line for the next.
+        """
+        awaited, self._awaited = self._awaited, False
+        by_age = sorted(self._checks.items(), key=lambda item: item[1].asked_at)
+        in_line = [
+            (version, check) for version, check in by_age if check.confirmed or check.answered_at == inf
+        ]
+        for version, check in () if awaited else in_line[1:]:
+            if check.answered_at == inf and not check.called_off:
+                check.called_off = True
+                self._actions_due.add(CallOffConfirmation(version))
 
     def wait_for(self, unconfirmed: Iterable[str], wanted: Manifest, now: float) -> CopyWork | None:
         """What to report of a fetch that needs their room. It is None until an answer is late."""

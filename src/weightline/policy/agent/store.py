@@ -296,6 +296,7 @@ class Store:
             self._review(needs)
             self._reserve_all(needs, now)
             self._shrink(needs, now)
+            self.last_copies.call_off_needless()
             self._stages.advance(needs.awaited, needs.plans, admit, now)
 
     def give_way(self, needs: Needs, now: float) -> None:

@@ -86,6 +86,8 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
     if gone := [name for name in command.relying_on if not stays(state, name)]:
         message = f"{gone[0]} was to keep copies that these machines have, but is leaving too; try again"
         raise WeightlineError(Code.CONFLICT, message, "last_copy_unchecked")
+    if command.relying_on and (back := [name for name in command.machines if stays(state, name)]):
+        raise WeightlineError(Code.CONFLICT, f"{back[0]} was put back to work while it was being forgotten")
     for name in command.machines:
         alive = name in state.machines and not state.machines[name].dead
         for held in state.inventories[name].versions if alive and name in state.inventories else ():
