@@ -213,3 +213,31 @@ async def test_a_folder_marker_does_not_replace_the_object_of_its_name(origin, b
 async def test_a_stump_or_an_archive_is_not_taken_for_weights(origin, tmp_path, name, content):
     with pytest.raises(WeightlineError, match=r"cut short|archive"):
         await upload(write_folder(tmp_path / "m", {name: content}), origin.writer())
+
+
+@pytest.mark.parametrize(
+    ("present", "size", "lock"),
+    [("training_args.bin", 500, False), ("2_Dense/model.bin", 10, False), ("onnx/model.bin", 1000, True)],
+)
+async def test_a_snapshot_whose_download_failed_is_refused(origin, tmp_path, present, size, lock):
+    tree = {"files": {"model.bin": {"size": 1000, "lfs_sha256": ETAG}, present: {"size": size}}}
+    files = {f"snapshots/abc/{present}": b"x", "trees/abc.json": json.dumps(tree).encode()}
+    model = write_folder(tmp_path / "models--org--m", files)
+    write_folder(tmp_path / ".locks/models--org--m", {f"{ETAG}.lock": b""} if lock else {})
+    with pytest.raises(WeightlineError, match=r"'model\.bin' is "):
+        await upload(f"{model}/snapshots/abc", origin.writer())
+    assert await published(origin, f"{model}/snapshots/abc", include=[present]) == {present: b"x"}
+
+
+@pytest.mark.parametrize("listed", [True, False])
+async def test_a_folder_whose_update_failed_is_refused(origin, tmp_path, listed):
+    tree = {"files": {name: {"lfs_sha256": f"new-{name}"} for name in ("a.bin", "b.bin")}}
+    files = {"a.bin": b"new", "b.bin": b"old"}
+    notes = {".cache/huggingface/trees/new.json": json.dumps(tree).encode()} if listed else {}
+    source = Path(write_folder(tmp_path / "m", files | notes))
+    write_download_metadata(source, "b.bin", "old", "old-b.bin")
+    write_download_metadata(source, "a.bin", "new", "new-a.bin")
+    with pytest.raises(WeightlineError, match=r"'b\.bin' is of the commit old"):
+        await upload(str(source), origin.writer())
+    write_download_metadata(source, "b.bin", "new", "new-b.bin")
+    assert await published(origin, str(source)) == files

@@ -7,19 +7,43 @@ cache's `snapshots`. A file gets its own name only when it is whole.
 import base64
 import hashlib
 import posixpath
+import re
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from weightline.publish.formats import WEIGHTS
 
 _UNFINISHED = "shows that a download from the hub is unfinished"
+_MISSING = "is missing, since its download from the hub has not finished"
+_TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
+_LEAST_SHARE = 1 / 20
+"""Of the largest weights. The smallest quantisation is more, and a pooling layer is less."""
+
+
+class _Listed(msgspec.Struct):
+    size: int = 0
+    blob_id: str | None = None
+    lfs_sha256: str | None = None
+
+    @property
+    def etags(self) -> set[str]:
+        return set(filter(None, (self.blob_id, self.lfs_sha256)))
 
 
 class _Tree(msgspec.Struct):
-    files: dict[str, msgspec.Raw]
+    files: dict[str, _Listed]
+
+
+class _Finished(NamedTuple):
+    """A file's last finished download."""
+
+    at: float
+    commit: str
+    etag: str
 
 
 def unfinished(
@@ -34,18 +58,47 @@ def unfinished(
     for folder in (root, *sorted(inner), *root.parents):
         # Other users' folders above this one may be unreadable.
         with suppress(OSError):
-            trees: list[Path] = []
             if (notes := folder / ".cache/huggingface").is_dir():
                 yield from _in_local_folder(folder, notes / "download", root, is_wanted)
-                trees = sorted(notes.glob("trees/*.json"), key=lambda tree: tree.stat().st_mtime)[-1:]
-            elif folder.parent.name == "snapshots" and (model := folder.parent.parent).name.startswith(
-                "models--"
-            ):
-                partial = model.glob("blobs/*.incomplete")
-                yield from ((str(p), _UNFINISHED) for p in partial if not p.with_name(_field(p, 0)).exists())
-                trees = list(model.glob(f"trees/{folder.name}.json"))
-            for tree in trees:
-                yield from _without_weights(folder, tree, is_wanted)
+                yield from _of_other_commits(folder, notes, is_wanted)
+                for tree in sorted(notes.glob("trees/*.json"), key=lambda tree: tree.stat().st_mtime)[-1:]:
+                    yield from _without_weights(folder, _listing(tree), is_wanted)
+            elif folder.parent.name == "snapshots" and folder.parent.parent.name.startswith("models--"):
+                yield from _in_snapshot(folder, folder.parent.parent, is_wanted)
+
+
+def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -> Iterator[tuple[str, str]]:
+    for partial in model.glob("blobs/*.incomplete"):
+        if not partial.with_name(_field(partial, 0)).exists():
+            yield str(partial), _UNFINISHED
+    listing = _listing(model / f"trees/{folder.name}.json")
+    # A download that fails deletes its part, but leaves its lock.
+    begun = {lock.stem for lock in (model.parent / ".locks" / model.name).glob("*.lock")}
+    begun -= {blob.name for blob in model.glob("blobs/*")}
+    for path, listed in sorted(listing.items()):
+        if listed.etags & begun and is_wanted(file := folder / path) and not file.exists():
+            yield str(file), _MISSING
+    yield from _without_weights(folder, listing, is_wanted)
+
+
+def _of_other_commits(
+    folder: Path, notes: Path, is_wanted: Callable[[Path], bool]
+) -> Iterator[tuple[str, str]]:
+    """An update that fails leaves some files of the new commit, and some of the old."""
+    finished = {
+        str(name.relative_to(notes / "download")): last
+        for name in (note.with_suffix("") for note in (notes / "download").rglob("*.metadata"))
+        if (last := _last_download(name))
+    }
+    if not finished:
+        return
+    commit = max(finished.values()).commit
+    listing = _listing(notes / f"trees/{commit}.json")
+    for path, last in sorted(finished.items()):
+        # Older downloaders keep no listing, by which to tell that a file has not changed.
+        differs = (path in listing and last.etag not in listing[path].etags) if listing else _is_weights(path)
+        if last.commit != commit and differs and is_wanted(file := folder / path) and file.exists():
+            yield str(file), f"is of the commit {last.commit[:7]}, and other files are of {commit[:7]}"
 
 
 def _in_local_folder(
@@ -62,37 +115,50 @@ def _in_local_folder(
             yield str(file), "is still being downloaded from the hub, or its download was interrupted"
     for name in sorted(names):
         if is_wanted(file := folder / name.relative_to(notes)) and not (file.exists() or _etag_of(name)):
-            yield str(file), "is missing, since its download from the hub has not finished"
+            yield str(file), _MISSING
 
 
 def _without_weights(
-    folder: Path, tree: Path, is_wanted: Callable[[Path], bool]
+    folder: Path, listing: dict[str, _Listed], is_wanted: Callable[[Path], bool]
 ) -> Iterator[tuple[str, str]]:
-    """Which files were asked for is not recorded. But a model, or a pipeline's part, needs some weights."""
-    try:
-        paths = msgspec.json.decode(tree.read_bytes(), type=_Tree).files
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return
-    weights = [path for path in sorted(paths) if path.endswith(WEIGHTS)]
+    """Which files were asked for is not recorded. But a model, or a pipeline's part, needs its weights."""
+    weights = list(filter(_is_weights, sorted(listing)))
     groups = [weights]
     if (folder / "model_index.json").exists():
         parts = {posixpath.dirname(path) for path in weights} - {""}
         configured = (part for part in sorted(parts) if (folder / part / "config.json").exists())
         groups += [[path for path in weights if posixpath.dirname(path) == part] for part in configured]
     for group in groups:
-        wanted = [folder / path for path in group if is_wanted(folder / path)]
-        if wanted and not any((folder / path).exists() for path in group):
-            yield (
-                str(wanted[0]),
-                "is in the hub's repository but has not been downloaded, nor have other weights",
-            )
+        if wanted := [path for path in group if is_wanted(folder / path)]:
+            largest = max(wanted, key=lambda path: listing[path].size)
+            present = [listing[path].size for path in group if (folder / path).exists()]
+            if not present or sum(present) < _LEAST_SHARE * listing[largest].size:
+                problem = (
+                    "is in the hub's repository, but neither it nor weights in its place were downloaded"
+                )
+                yield str(folder / largest), problem
+
+
+def _is_weights(path: str) -> bool:
+    return path.endswith(WEIGHTS) and not _TRAINERS_STATE.search(path)
+
+
+def _listing(tree: Path) -> dict[str, _Listed]:
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(tree.read_bytes(), type=_Tree).files
+    return {}
+
+
+def _last_download(name: Path) -> _Finished | None:
+    with suppress(OSError, ValueError):
+        commit, etag, at = name.with_name(f"{name.name}.metadata").read_text().split()
+        return _Finished(float(at), commit, etag)
+    return None
 
 
 def _etag_of(name: Path) -> str | None:
-    """Of the last download that was finished. A killed one leaves its part, even if a later one succeeds."""
-    with suppress(OSError, ValueError, IndexError):
-        return name.with_name(f"{name.name}.metadata").read_text().split()[1]
-    return None
+    """A download that is killed leaves its part, even if a later one succeeds."""
+    return last.etag if (last := _last_download(name)) else None
 
 
 def _field(partial: Path, number: int) -> str:
