@@ -1,5 +1,7 @@
 """A write's reply tells what that write did, and a copy of it that comes late changes nothing."""
 
+from unittest.mock import AsyncMock, Mock
+
 import msgspec
 import pytest
 
@@ -7,8 +9,9 @@ from tests.support.api import Http
 from tests.support.clusters import publish
 from weightline.client import Code, WeightlineError
 from weightline.client.controllers import Controllers
-from weightline.controller.api.fleet import SLICE
-from weightline.records.views import VersionBody, VersionView
+from weightline.controller.api.fleet import SLICE, forget
+from weightline.records.commands import StopStarts
+from weightline.records.views import MachinesBody, VersionBody, VersionView
 
 
 @pytest.fixture(scope="module")
@@ -96,3 +99,17 @@ def test_a_mistyped_field_saves_nothing_but_a_reply_can_be_put_back(http):
 def test_a_name_that_no_url_can_hold_is_refused_at_once(http):
     with http.cluster.client() as client, pytest.raises(WeightlineError, match="far too long"):
         client.retire("m" * 9000 + ":1")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_forget_that_the_check_of_copies_refuses_uses_up_its_key(is_late):
+    async def confirm(machines, drain_first):
+        if is_late:
+            await drain_first(machines)
+        raise WeightlineError(Code.CONFLICT, "still being checked", "last_copy_unchecked")
+
+    api = AsyncMock(machine=Mock(), state=Mock(starts_on={}, enrolments={}))
+    api.core.departures.confirm, api.core.catalog.read.return_value = confirm, {"key": "used"}
+    with pytest.raises(WeightlineError):
+        await forget(api, MachinesBody(("m0",)), "key")
+    api.core.submit.assert_called_once_with(StopStarts(), "key")

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
-from weightline.controller.api.refusals import final_under
+from weightline.controller.api.refusals import final_under, refuse_if_used
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.policy.scheduler.machines import check_idle
@@ -79,16 +79,18 @@ async def declare_dead(api: Api, body: MachinesBody, key: str | None) -> Page[Ma
 async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
     """Remove machines that have no live starts, and revoke their credentials."""
     await api.catch_up()
-    async with final_under(api, key):
-        check_idle(api.state, body.machines)
 
     async def drain_first(names: tuple[str, ...]) -> None:
+        await refuse_if_used(api, key)
         # With an unknown machine among them, nothing may change.
         for name in {*body.machines} - api.state.enrolments.keys():
             api.machine(name)
         await api.core.submit(SetDuty(names, Duty.DRAINING))
 
-    relying_on = await api.core.departures.confirm(body.machines, drain_first)
+    relying_on: tuple[str, ...] = ()
+    async with final_under(api, key):
+        check_idle(api.state, body.machines)
+        relying_on = await api.core.departures.confirm(body.machines, drain_first)
     return await _change(api, ForgetMachines(body.machines, relying_on), key)
 
 
