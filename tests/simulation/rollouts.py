@@ -101,7 +101,12 @@ class JudgedFleet(Fleet):
             assert live <= count + (-(-count // 4) if surge is None else surge), "surge"
         for start in created:
             assert not self.catalog.versions[start.spec.version].retired, "retirement"
-            assert start.spec in (deployment.spec, deployment.last_good), "a release that nobody asked for"
+            on_trial = (
+                deployment.previous if deployment.trial and deployment.trial.replica == start.name else None
+            )
+            assert start.spec in (deployment.spec, deployment.last_good, on_trial), (
+                "a release that nobody asked for"
+            )
             self.counts["stand-ins"] += start.spec != deployment.target
         if self._room_made_s is None:
             return

@@ -35,6 +35,13 @@ class RollLimits(Data):
             raise WeightlineError(Code.BAD_REQUEST, message)
 
 
+class Trial(Data):
+    """A roll waits to see whether the good release fails where the new one did."""
+
+    machine: str
+    replica: str | None = None
+
+
 class Deployment(Data, tag="deployment"):
     """What was asked for, and what the scheduler has learnt of it. A release is one value of `spec`."""
 
@@ -69,13 +76,19 @@ class Deployment(Data, tag="deployment"):
     """`failures` and `crashes` by machine, for the first few machines."""
     rollback: Reason | None = None
     """Why it is `halted`, or will be after a `trial`. `reason` repeats this, and adds what is wrong now."""
-    trial: str | None = None
-    """The only machine on which `spec` has failed. The roll waits to see whether `last_good` fails there."""
+    trial: Trial | None = None
+    has_served: bool = False
+    """A replica of `spec` has been relied on, so from then on `spec` replaces losses unless it fails."""
 
     @property
     def target(self) -> StartSpec:
         """The release that all replicas should run."""
         return self.last_good if self.halted and self.last_good else self.spec
+
+    @property
+    def fallback(self) -> StartSpec | None:
+        """The release that a halt would go back to."""
+        return self.previous if self.last_good == self.spec else self.last_good
 
     @property
     def most_replicas(self) -> int:

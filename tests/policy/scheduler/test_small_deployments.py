@@ -59,14 +59,69 @@ def test_a_release_that_dies_under_traffic_is_rolled_back(replicas, while_loadin
     assert len(fleet.running("a:1")) == replicas
 
 
-def test_a_release_whose_servers_have_just_ended_is_not_taken_for_the_last_good_one():
+@pytest.mark.parametrize(("keeps_dying", "good"), [(True, "a:1"), (False, "a:2")])
+def test_only_a_release_that_keeps_dying_loses_its_place_as_the_last_good_one(keeps_dying, good):
     fleet = deployed(4, 1)
     change(fleet, version="a:2")
     fleet.run(30)
-    fleet.breaks = lambda start: start.spec.version == "a:2"
-    fleet.run(0.25)
+    fleet.breaks = lambda start: start.spec.version == "a:2" and start.state is State.RUNNING
+    fleet.run(30 if keeps_dying else 0.25)
     change(fleet, version="a:3")
-    assert chat(fleet).last_good.version == "a:1"
+    assert chat(fleet).last_good.version == good
+
+
+@pytest.mark.parametrize(("machines", "gpus"), [(2, 2), (5, 1)])
+def test_no_release_is_rolled_back_when_every_free_gpu_is_broken(machines, gpus):
+    fleet = deployed(machines, 3, gpus)
+    sound = {(start.machine, start.gpus) for start in fleet.running()}
+    fleet.breaks = lambda start: (start.machine, start.gpus) not in sound
+    change(fleet, version="a:2")
+    fleet.run(300)
+    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (False, 3)
+
+
+def test_a_machine_that_breaks_after_a_roll_does_not_undo_it():
+    fleet = deployed(2, 1)
+    change(fleet, version="a:2")
+    fleet.run(30)
+    rival(fleet, 1)
+    fleet.breaks = lambda start: start.deployment == "chat"
+    fleet.run(15)
+    fleet.breaks = lambda _: False
+    fleet.run(40)
+    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (False, 1)
+
+
+@pytest.mark.parametrize(("gpus", "surge", "unavailable"), [(1, 1, 0), (1, 1, 1), (8, 0, 1)])
+def test_an_old_replica_that_hangs_while_loading_does_not_keep_the_next_release_out(gpus, surge, unavailable):
+    fleet = deployed(1, 1, gpus, max_surge=surge, max_unavailable=unavailable, drain_s=0)
+    fleet.loads = lambda start: start.spec.version == "a:1"
+    fleet.submit(commands.StopStarts((fleet.running()[0].name,)))
+    fleet.run(5)
+    change(fleet, version="a:2")
+    fleet.run(5)
+    assert fleet.running("a:2")
+
+
+def test_a_stand_in_that_hangs_while_loading_gives_way_within_max_unavailable():
+    fleet = deployed(1, 1, max_unavailable=1, drain_s=0)
+    fleet.loads = lambda start: start.spec.version == "a:1"
+    fleet.breaks = lambda start: start.spec.version == "a:2" and len(fleet.ended) < 2
+    change(fleet, version="a:2")
+    fleet.run(20)
+    assert fleet.running("a:2")
+
+
+def test_stopping_the_new_replicas_of_a_roll_brings_no_old_release_back():
+    fleet = deployed(2, 3, 4, max_surge=0, max_unavailable=1)
+    change(fleet, version="a:2")
+    while fleet.running("a:1"):
+        fleet.run(0.25)
+    fleet.submit(commands.StopStarts(tuple(start.name for start in fleet.running())))
+    assert len(fleet.catalog.starts) == 3
+    fleet.run(20)
+    assert len(fleet.running("a:2")) == 3
+    assert sum(start.spec.version == "a:1" for start in fleet.ended.values()) == 3
 
 
 @pytest.mark.parametrize("load_s", [2, 60])

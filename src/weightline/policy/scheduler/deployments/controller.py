@@ -12,7 +12,7 @@ from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Machine
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 from weightline.records.versions import Version
 
@@ -112,7 +112,7 @@ class Deployments:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
         before, deployment = len(replicas), self._without_retired_fallback(self._with_stuck(known))
         if deployment.trial:
-            deployment = trial.conduct(self._context, deployment)
+            deployment = trial.conduct(self._context, deployment, deployment.trial)
         rollout = self._rollout(deployment)
         deployment = rollout.advance(deployment)
         if deployment != known:
@@ -138,26 +138,36 @@ class Deployments:
         deployment = desired.updated(cache, name, spec, replicas, limits)
         cache.write(deployment)
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
-            self._stop_unready(deployment)
+            cache.write(deployment := self._stop_unready(deployment))
             if rollout := self._rollouts.get(name):
                 self._begin(deployment, rollout)
 
-    def _stop_unready(self, deployment: Deployment) -> None:
-        """Replicas that do not serve yet only hold the new release's room, unless they replace a loss."""
-        replicas = list(self._cache.state.starts_of_deployment[deployment.name].values())
-        lost = deployment.standing - sum(
-            start.state is State.RUNNING and start.name not in deployment.stuck for start in replicas
-        )
-        for start in replicas:
-            loading = start.state is State.PLACED and not self._context.liveness.is_silent(
-                start.machine or ""
-            )
-            if start.spec == deployment.spec or not (loading or start.state is State.QUEUED):
-                continue
-            if lost > 0 and start.spec == deployment.last_good:
-                lost -= 1
-            else:
-                self._context.starts.stop(start)
+    def _stop_unready(self, deployment: Deployment) -> Deployment:
+        """Stops replicas that do not serve yet, since the new release may as well load in their place.
+
+        Those that replace a loss stay, if the new release can start beside them.
+        """
+        context = self._context
+        live = self._cache.state.starts_of_deployment[deployment.name].values()
+        replicas = [start for start in live if start.name not in deployment.stuck]
+        running = sum(start.state is State.RUNNING for start in replicas)
+        loading = [
+            start
+            for start in replicas
+            if start.state is State.QUEUED
+            or (start.state is State.PLACED and not context.liveness.is_silent(start.machine or ""))
+        ]
+        unready = [start for start in loading if start.spec != deployment.spec]
+        kept = [start for start in unready if start.spec == deployment.last_good]
+        kept = kept[: max(0, min(deployment.standing, deployment.most_replicas - 1) - running)]
+        if len(kept) == len(unready) > 0 and isinstance(
+            context.starts.find_spot(deployment.spec, deployment=deployment.name), Reason
+        ):
+            kept, deployment = [], replace(deployment, standing=min(running, deployment.standing))
+        for start in unready:
+            if start not in kept:
+                context.starts.stop(start)
+        return deployment
 
     def _with_stuck(self, deployment: Deployment) -> Deployment:
         """Lists the replicas that will not end. One that nobody stopped counts as failed from now on."""

@@ -95,13 +95,10 @@ def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
 
 
 def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
-    """A release that has served at full count is not good if its servers have been ending since."""
-    running = [start.spec for start in _running(cache, known)]
     looping = known.reason is not None and known.reason.cause == CRASH_LOOP
-    down = known.crashes and known.last_good == known.spec and known.last_good not in running
-    if known.previous and (looping or down):
+    if known.previous and looping and not cache.retirement(known.previous):
         return known.previous
-    return known.last_good or next(iter(running), None)
+    return known.last_good or next((start.spec for start in _running(cache, known)), None)
 
 
 def _standing(cache: SchedulerCache, known: Deployment) -> int:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.deployments import trial
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment, Trial
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -75,10 +75,7 @@ class Failures:
         if trial.is_on_trial(deployment, start):
             if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
                 return trial.rolled_back(deployment)
-            deployment = trial.machine_failed(self._context, deployment)
-            if not deployment.rounds:
-                self.of_target, self.reason = BackOff(), None
-            return deployment
+            return trial.machine_failed(self._context, deployment, start)
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = {
             name: running_since[name]
@@ -200,14 +197,14 @@ class Failures:
             message = f"its servers keep ending soon after they are ready: {reason.message}"
             self.reason = Reason(reason.code, message, CRASH_LOOP)
         bad = looping or (rolling and (deployment.failures >= limit or repeats))
-        fallback = deployment.last_good if rolling else deployment.previous
+        fallback = deployment.fallback
         if not bad or deployment.halted or fallback is None or not self._can_go_back(deployment, fallback):
             return deployment
         message = (
             f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
             f"{reason.message}"
         )
-        deployment = replace(deployment, last_good=fallback, rollback=Reason(Code.BAD_RELEASE, message))
-        if rolling and (machine := trial.doubted_machine(self._context, deployment)):
-            return replace(deployment, trial=machine)
+        deployment = replace(deployment, rollback=Reason(Code.BAD_RELEASE, message))
+        if start.machine and start.running_at is None and len(deployment.failed_on) < HALT_AFTER_FAILURES:
+            return replace(deployment, trial=deployment.trial or Trial(start.machine))
         return trial.rolled_back(deployment)

@@ -18,6 +18,7 @@ No decision reads the wall clock. What is kept in memory only delays things, so 
 """
 
 import math
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -75,7 +76,10 @@ class Rollout:
         standing = max(
             deployment.standing, sum(s.state is State.RUNNING for s in (*census.old, *census.absent))
         )
-        self._deployment = replace(deployment, standing=min(deployment.replicas, standing))
+        has_served = deployment.has_served or census.proven > 0
+        self._deployment = replace(
+            deployment, standing=min(deployment.replicas, standing), has_served=has_served
+        )
 
         self.unfinished = False
         self._lacking_stand_ins = 0
@@ -182,16 +186,19 @@ class Rollout:
     def _paused(self) -> bool:
         return bool(self._deployment.trial) or self._cache.working_s < self.failures.of_target.until_s
 
-    def _headroom(self, after_drains: bool = False) -> int:
+    def _headroom(self, spec: StartSpec, after_drains: bool = False) -> int:
         """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count."""
         census, allowed = self._census, self._deployment.most_replicas
-        draining = sum(start.spec != self.target or bool(census.old) for start in census.leaving)
+        rolling = (
+            spec != self.target or census.old or any(start.spec != self.target for start in census.leaving)
+        )
+        draining = len(census.leaving) if rolling else 0
         return allowed - len(census.current) - len(census.old) - (0 if after_drains else draining)
 
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the target."""
         census, deployment = self._census, self._deployment
-        if self._stand_in and not (census.target_serves or deployment.restored):
+        if self._stand_in and not (census.target_serves or deployment.has_served or deployment.restored):
             # Until the target serves, losses are not entrusted to it. It may use `max_unavailable` to start.
             floor = min(deployment.standing, deployment.replicas - deployment.limits.max_unavailable)
             self._give_way(floor - len(census.old))
@@ -242,8 +249,11 @@ class Rollout:
     def _give_way(self, stand_ins: int) -> None:
         """Stops starting replicas that leave stand-ins no place under `max_surge`, as after a scale-down."""
         census, good = self._census, self._stand_in
-        excess = stand_ins - self._headroom(after_drains=True)
-        if good is None or stand_ins <= 0 or excess <= 0:
+        if (
+            good is None
+            or stand_ins <= 0
+            or (excess := stand_ins - self._headroom(good, after_drains=True)) <= 0
+        ):
             return
         if not isinstance(self._context.starts.find_spot(good, deployment=self._deployment.name), Reason):
             for start in census.starting(census.current_by_worth()[1:])[-excess:]:
@@ -255,7 +265,7 @@ class Rollout:
         context, name = self._context, self._deployment.name
         if count <= 0:
             return None
-        if (count := min(count, self._headroom())) <= 0:
+        if (count := min(count, self._headroom(spec))) <= 0:
             spot = context.starts.find_spot(spec, deployment=name)
             return spot if isinstance(spot, Reason) else None
         admitted, refusal = context.starts.admit(spec, min(count, STARTS_PER_STEP), name, avoid or ())
@@ -279,25 +289,37 @@ class Rollout:
             return
         if refusal:
             self._shorten_drains()
-        if budget <= 0 or not census.old or self._headroom(after_drains=True) < 0:
+        if not census.old or self._headroom(self.target, after_drains=True) < 0:
             return
-        leaving, gain_of = by_machine(census.leaving), self._room.gain
+        # Stand-ins that have yet to serve go first, since that costs nothing.
+        starting = census.starting(census.staying_old)
+        if starting:
+            self._clear(by_machine(starting).values(), budget + len(starting))
+        if any(start.state is State.QUEUED and start not in census.old for start in starting):
+            self._start_target()
+        if budget > 0:
+            budget = self._clear(self._serving_old_by_machine(), budget)
+        if refusal is None and budget > 0 and not self._is_under_way() and census.serving_old:
+            # Only `max_surge` is in the way, so stopping any replica lets a new one start elsewhere.
+            self._stop(self._serving_old_by_machine()[0][0], census.old)
+
+    def _clear(self, groups: Iterable[list[Start]], budget: int) -> int:
+        """Stops old replicas, one machine's after another's. Returns what is left of the budget."""
+        leaving, gain_of = by_machine(self._census.leaving), self._room.gain
         wanted = self._missing - sum(
             gain_of(self.target, name, [], starts) for name, starts in leaving.items()
         )
-        for group in self._serving_old_by_machine():
+        for group in groups:
             machine = group[0].machine or ""
             while group and budget > 0 and wanted > 0:
                 victims, gain = self._victims(machine, leaving[machine], group[:budget])
                 if not victims:
                     break
                 for start in victims:
-                    self._stop(start, census.old)
+                    self._stop(start, self._census.old)
                 leaving[machine] += victims
                 group, budget, wanted = group[len(victims) :], budget - len(victims), wanted - gain
-        if refusal is None and budget > 0 and not self._is_under_way() and census.serving_old:
-            # Only `max_surge` is in the way, so stopping any replica lets a new one start elsewhere.
-            self._stop(self._serving_old_by_machine()[0][0], census.old)
+        return budget
 
     def _victims(
         self, machine: str, leaving: list[Start], candidates: list[Start]
@@ -305,7 +327,7 @@ class Rollout:
         """The fewest candidates whose end is of use, and how many new replicas that stands for."""
         if self._census.is_evicted(candidates[0]):
             return candidates[:1], 1
-        if self._is_warm(candidates[0]):
+        if candidates[0].state is not State.RUNNING or self._is_warm(candidates[0]):
             for count in range(1, len(candidates) + 1):
                 if gain := self._room.gain(self.target, machine, leaving, candidates[:count]):
                     return candidates[:count], gain
