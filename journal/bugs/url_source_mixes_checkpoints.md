@@ -17,7 +17,6 @@ its chunks' hashes are compared.
 **Test.** `tests/publish/test_one_state.py`: the tests of dates, mappings, paused writers and URLs.
 
 **Cost.** A second read for a URL with no strong ETag, and for local files off ext4 and XFS, of another user, or changed in the
-last 2 s. A signed URL must last until the end. A file that is open for writing needs `--allow-incomplete`, and a `chmod` or a new
-hard link during a publish refuses it.
+last 2 s. A signed URL must last until the end. A file that is open for writing needs `--allow-incomplete`.
 
 **Scripts.** `url_source_mixes_checkpoints`, `folder_source_mixes_checkpoints`, `mapped_source_changes_unnoticed`.

@@ -241,3 +241,14 @@ async def test_a_folder_whose_update_failed_is_refused(origin, tmp_path, listed)
         await upload(str(source), origin.writer())
     write_download_metadata(source, "b.bin", "new", "new-b.bin")
     assert await published(origin, str(source)) == files
+
+
+async def test_a_new_hard_link_is_no_change(origin, tmp_path, settled):
+    source = write_folder(tmp_path / "m", {"w": noise(20 * MIB)})
+
+    def link(progress):
+        if progress.done_bytes == 8 * MIB:
+            time.sleep(0.02)
+            os.link(f"{source}/w", tmp_path / "backup")
+
+    assert await published(origin, source, on_progress=link) == {"w": noise(20 * MIB)}

@@ -25,6 +25,7 @@ from weightline.records.views import VersionView
 log = logging.getLogger(__name__)
 
 _MOST_NAMED = 10
+_MOST_LOOKS = 5
 
 
 class PublishProgress(Data):
@@ -192,10 +193,19 @@ async def _check_unchanged(
         if digest_of(bytes(chunk_list)) != entry.digest:
             raise changed(file.path)
 
-    await in_parallel(read_again, [file for file in files if not source.vouches_for(file)], 8)
-    now = {file for file in await source.files() if selection.wants(file.path)}
-    if different := now.symmetric_difference(files):
-        raise changed(min(file.path for file in different))
+    doubted = [file for file in files if not source.vouches_for(file)]
+    for _ in range(_MOST_LOOKS):
+        await in_parallel(read_again, doubted, 8)
+        before, files = set(files), [file for file in await source.files() if selection.wants(file.path)]
+        if different := _untouched(before) ^ _untouched(files):
+            raise changed(min(file.path for file in different))
+        if not (doubted := [file for file in files if file not in before]):
+            return
+    raise bad_file(doubted[0].path, "keeps being written, linked or given other rights; publish it when idle")
+
+
+def _untouched(files: Iterable[SourceFile]) -> set[SourceFile]:
+    return {replace(file, touched=0) for file in files}
 
 
 def _counter(

@@ -37,6 +37,8 @@ class SourceFile(Data):
     """As the source states it. Bytes that are read must match."""
     problem: str | None = None
     """Why it cannot be published, which matters only if it is selected."""
+    touched: int = 0
+    """Moves with any write, even one that hides from `token`, but also with a new link or owner."""
 
 
 class Source(ABC):

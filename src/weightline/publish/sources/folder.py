@@ -92,8 +92,8 @@ class Folder(Source):
             status = os.stat(full)
             if stat.S_ISREG(status.st_mode):
                 # A program can set the date of modification back, as `cp -a` does, but not that of change.
-                token = f"{status.st_ino}-{status.st_mtime_ns}-{status.st_ctime_ns}"
-                yield SourceFile(path, status.st_size, token)
+                token = f"{status.st_ino}-{status.st_mtime_ns}"
+                yield SourceFile(path, status.st_size, token, touched=status.st_ctime_ns)
             elif not stat.S_ISDIR(status.st_mode):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:
