@@ -81,7 +81,7 @@ class Changes:
 
 
 def _in_view(paths: list[str], spared: str) -> list[str]:
-    """Every path to these or to a part of them, parents first, that no cover is on yet."""
+    """The outermost paths to these or to a part of them, that no cover is on yet."""
     table = mounting.mounts()
     # A disk that is mounted above a cover takes it out of sight.
     covers = (mount for mount in table if mount.source == _COVER and _mount_of(mount.point, table) is mount)
@@ -98,7 +98,9 @@ def _in_view(paths: list[str], spared: str) -> list[str]:
         for mount, inside in parts:
             # A folder that holds a mount of its own parent is not that parent.
             targets.update(other for other in _other_paths(mount, inside, table) if not _within(path, other))
-    return sorted(path for path in targets if not any(_within(path, folder) for folder in covered))
+    # What lies inside another needs no cover, and may be a dead mount, on which any look would hang.
+    outermost = (path for path in targets if not any(_within(path, other) for other in targets - {path}))
+    return sorted(path for path in outermost if not any(_within(path, folder) for folder in covered))
 
 
 def _other_paths(mount: Mount, inside: str, table: list[Mount]) -> list[str]:
