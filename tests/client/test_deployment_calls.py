@@ -21,9 +21,19 @@ ready = { http = "/health" }
 command = ["sh", "-c", "echo first ready; exec sleep 600"]
 ready = { stdout = "ready" }
 
+[runtimes.hanging]
+command = ["PYTHON", "FOLDER/hanging.py", "{host}", "{port}"]
+ready = { http = "/" }
+
 [runtimes.broken]
 command = ["false"]
 ready = { stdout = "ready" }
+"""
+HANGING = """
+import http.server, sys, time
+server = http.server.HTTPServer((sys.argv[1], int(sys.argv[2])), http.server.SimpleHTTPRequestHandler)
+server.handle_request()
+time.sleep(600)
 """
 
 
@@ -31,6 +41,7 @@ ready = { stdout = "ready" }
 def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("runtimes")
     (folder / "health").touch()
+    (folder / "hanging.py").write_text(HANGING)
     (folder / "runtimes.toml").write_text(
         RUNTIMES.replace("PYTHON", sys.executable).replace("FOLDER", str(folder))
     )
@@ -104,6 +115,14 @@ def test_a_restart_of_its_agent_does_not_put_a_hung_server_back_in_traffic(clust
     (folder / "health").unlink()
     (folder / "health").touch()
     eventually(lambda: [replica.id for replica in client.endpoints("d")] == [start.id])
+
+
+def test_a_roll_does_not_rely_on_a_server_that_hangs_as_soon_as_it_is_ready(client):
+    client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="web"), PATIENCE_S)
+    (old,) = client.endpoints("d")
+    client.update_deployment("d", runtime="hanging")
+    eventually(lambda: any(start.reason for start in client.starts(deployment="d", state="running")))
+    assert [start.id for start in client.endpoints("d") if start.runtime == "web"] == [old.id]
 
 
 def test_endpoints_leave_out_unhealthy_silent_and_draining_replicas(cluster, client, folder):

@@ -41,6 +41,8 @@ class Holding(Data):
     cache_dir: str | None = None
     runtime_digest: str | None = None
     """Of the runtime's definition when its server was launched. Release 0.3.0 recorded none."""
+    unchecked: bool = False
+    """Its server is ready, but the first health check since then has yet to end."""
 
 
 class CopyWork(Data):

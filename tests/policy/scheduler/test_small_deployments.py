@@ -403,3 +403,14 @@ def test_a_roll_on_a_machine_where_no_release_starts_keeps_failing_and_is_not_ro
 def test_rare_runs_of_the_simulation(seed):
     """A failure hid the lack of room, a stand-in crowded a machine, and a broken machine halted a roll."""
     assert simulate_small_roll(seed)
+
+
+@pytest.mark.parametrize("failures", [1, 9])
+def test_a_roll_keeps_its_room_on_a_held_back_machine_when_a_new_server_fails(failures):
+    fleet = deployed(1, 1, gpus=2, max_unavailable=1)
+    fleet.start("other:1")
+    rival(fleet, 1, width=2)
+    fleet.breaks = lambda start: start.spec.version == "a:2" and len(fleet.ended) <= failures
+    change(fleet, version="a:2")
+    fleet.run(90)
+    assert (chat(fleet).halted, len(fleet.running(chat(fleet).target.version))) == (failures > 1, 1)

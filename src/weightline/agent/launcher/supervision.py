@@ -129,15 +129,17 @@ class Supervisor:
         self._report(_unhealthy(failure) if failure else None)
 
     async def _watch(self) -> None:
-        if not self._keeper.notes.has_served:
+        is_new = not self._keeper.notes.has_served
+        if is_new:
             await self._await_ready()
             log.info("%s is ready", self._id)
             self._keeper.tell_next_agent(has_served=True)
             self._report(None)
         else:
             self._report_health(await self._check())
-        self._emit(events.ServerReady(self._id))
-        await self._check_health()
+        unchecked = is_new and self._probe is not None
+        self._emit(events.ServerReady(self._id, unchecked))
+        await self._check_health(unchecked)
 
     async def _await_ready(self) -> None:
         launched = self._launched
@@ -186,14 +188,17 @@ class Supervisor:
             return None if absent and launched.ready_on_stdout and not self._has_listened else failure
         return None
 
-    async def _check_health(self) -> None:
+    async def _check_health(self, unchecked: bool) -> None:
         failures, failing_s = 0, 0.0
         while self._probe:
             began = time.monotonic()
             await asyncio.sleep(HEALTH_PERIOD_S)
-            if (failure := await self._check()) is None:
+            self._report_health(failure := await self._check())
+            if unchecked:
+                unchecked = False
+                self._emit(events.ServerChecked(self._id))
+            if failure is None:
                 failures, failing_s = 0, 0.0
-                self._report_health(None)
                 continue
             # A pause of the whole machine is not the server's failure.
             failing_s += min(time.monotonic() - began, HEALTH_PERIOD_S + PROBE_TIMEOUT_S) if failures else 0
@@ -202,7 +207,6 @@ class Supervisor:
                 message = f"the server was stopped after {failing_s:.0f} s of failed health checks"
                 reason = Reason(Code.NOT_READY, f"{message}: {failure.message}", "unhealthy")
                 return self._emit(events.ServerTrouble(self._id, reason, fatal=True))
-            self._report_health(failure)
         return None
 
     async def _explain_ending(self, watching: asyncio.Task[None]) -> None:

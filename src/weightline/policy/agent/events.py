@@ -251,6 +251,12 @@ class ServerLaunched(Data):
 
 class ServerReady(Data):
     start_id: str
+    unchecked: bool = False
+    """Its first health check is still to come, and ServerChecked follows that."""
+
+
+class ServerChecked(Data):
+    start_id: str
 
 
 class ServerTrouble(Data):
@@ -345,6 +351,7 @@ Event = (
     | LaunchPrepared
     | ServerLaunched
     | ServerReady
+    | ServerChecked
     | ServerTrouble
     | ServerExited
     | PodEvent

@@ -194,9 +194,14 @@ class Holdings:
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
         hold.deadline = now + event.ready_timeout_s
 
-    def ready(self, start_id: str, now: float) -> None:
+    def ready(self, start_id: str, unchecked: bool, now: float) -> None:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
             hold.ready_at, hold.deadline = min(hold.ready_at, now), inf
+            hold.unchecked = unchecked
+
+    def health_checked(self, start_id: str) -> None:
+        if hold := self.holds.get(start_id):
+            hold.unchecked = False
 
     def troubled(self, event: ServerTrouble) -> None:
         if (hold := self.holds.get(event.start_id)) and (hold.phase in ALIVE or hold.preparing):
@@ -258,6 +263,7 @@ class Holdings:
                 start.owner,
                 cache_dir=hold.cache_dir,
                 runtime_digest=hold.runtime_digest,
+                unchecked=hold.unchecked,
             )
 
     def _watch(self, hold: Hold, damaged: str | None, now: float) -> None:

@@ -228,7 +228,9 @@ class AgentState:
             case events.ServerLaunched():
                 self.holdings.launched(event, now)
             case events.ServerReady():
-                self.holdings.ready(event.start_id, now)
+                self.holdings.ready(event.start_id, event.unchecked, now)
+            case events.ServerChecked():
+                self.holdings.health_checked(event.start_id)
             case events.ServerTrouble():
                 self.holdings.troubled(event)
             case events.ServerExited():

@@ -40,6 +40,7 @@ class Hold:
     """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
     ready_at: float = inf
     """When its server became ready. It is offered once nothing is unconfirmed."""
+    unchecked: bool = False
     endpoint: str | None = None
     reason: Reason | None = None
     trouble: Reason | None = None

@@ -42,6 +42,10 @@ class Claims:
         others = (claims for owner, claims in self._claims.items() if owner != deployment)
         return [machine for claims in others for machine in claims if machine not in due]
 
+    def give_back(self, deployment: str, machine: str) -> None:
+        """Makes the room of one replica that has ended there due to its deployment."""
+        self._claims.setdefault(deployment, {}).setdefault(machine, Claim(frozenset(), 0)).due += 1
+
     def take(self, deployment: str | None, machine: str) -> None:
         if (claim := self.of(deployment).get(machine)) and claim.due:
             claim.due -= 1

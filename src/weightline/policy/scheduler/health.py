@@ -24,6 +24,8 @@ class Health:
     def __init__(self, cache: SchedulerCache, liveness: Liveness) -> None:
         self.troubles: dict[str, Reason] = {}
         self.outdated: set[str] = set()
+        self.unchecked: set[str] = set()
+        """Ready, with no health check since, so they may have hung at once."""
         self.on_change: Callable[[Start], None] = lambda _: None
         self._cache = cache
         self._liveness = liveness
@@ -39,6 +41,7 @@ class Health:
             name, held = start.name, holdings.get((start.name, start.attempt))
             if held and held.endpoint not in (None, start.endpoint) and held.phase is Phase.READY:
                 cache.write(replace(start, endpoint=held.endpoint))
+            (self.unchecked.add if held and held.unchecked else self.unchecked.discard)(name)
             trouble, outdated = trouble_of(start, silent, held), runs_outdated_runtime(machine, held)
             if not (trouble or outdated or start.reason or name in self.troubles or name in self.outdated):
                 continue
@@ -70,6 +73,7 @@ class Health:
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if old and not (new and new.running_at is not None):
             self._forget(old.name)
+            self.unchecked.discard(old.name)
             self._unwritten.pop(old.name, None)
 
 

@@ -176,4 +176,5 @@ class Census:
             return Condition.LOADING
         if start.name in self._health.troubles:
             return Condition.UNHEALTHY
-        return Condition.PROVEN if self.age_s(start) >= PROVEN_AFTER_S else Condition.SERVING
+        proven = self.age_s(start) >= PROVEN_AFTER_S and start.name not in self._health.unchecked
+        return Condition.PROVEN if proven else Condition.SERVING

@@ -228,6 +228,9 @@ class Deployments:
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployments.get(start.deployment or "")
         if known and start.state is State.FAILED and start.name not in known.stuck:
+            if start.machine and known.last_good not in (None, known.target):
+                # The roll may have freed this room, and needs it for another try or to go back.
+                self._context.starts.claims.give_back(known.name, start.machine)
             deployment = self._failed(known, start)
             if deployment != known:
                 self._cache.write(deployment)
