@@ -399,9 +399,9 @@ def test_a_roll_on_a_machine_where_no_release_starts_keeps_failing_and_is_not_ro
     assert fleet.running("a:2")
 
 
-@pytest.mark.parametrize("seed", [787, 808, 1512, 1543])
+@pytest.mark.parametrize("seed", [72, 766, 787, 808, 1512, 1543])
 def test_rare_runs_of_the_simulation(seed):
-    """A failure hid the lack of room, a stand-in crowded a machine, and a broken machine halted a roll."""
+    """Each has a stand-in or a broken machine at an awkward moment, or a failure that hid a lack of room."""
     assert simulate_small_roll(seed)
 
 

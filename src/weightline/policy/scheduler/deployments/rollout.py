@@ -192,7 +192,7 @@ class Rollout:
         rolling = (
             spec != self.target or census.old or any(start.spec != self.target for start in census.leaving)
         )
-        draining = len(census.leaving) if rolling else 0
+        draining = len(census.leaving) if rolling or self._lacking_stand_ins else 0
         return allowed - len(census.current) - len(census.old) - (0 if after_drains else draining)
 
     def _start_missing(self) -> Reason | None:

@@ -70,5 +70,6 @@ def machine_failed(context: Context, deployment: Deployment, tried: Start) -> De
 
 
 def _acquitted(deployment: Deployment) -> Deployment:
-    """The pauses go on growing, since another machine may be broken too."""
-    return replace(afresh(deployment), rounds=deployment.rounds, rollback=None)
+    """The pauses go on growing, and a crash is remembered, since the release may be bad all the same."""
+    crashes = min(deployment.crashes, 1)
+    return replace(afresh(deployment), crashes=crashes, rounds=deployment.rounds, rollback=None)
