@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import urlsplit
@@ -223,6 +224,7 @@ class Bucket:
 
     async def create(self, key: str, data: Buffer) -> bool:
         """False if the key is taken."""
+        _load_library()
         from obstore.exceptions import AlreadyExistsError
 
         async def create() -> bool:
@@ -291,6 +293,7 @@ class Bucket:
         return Path(self.access.ca_file).read_bytes() if self.access.ca_file else None
 
     def _connect(self) -> "ObjectStore":
+        _load_library()
         from obstore.store import S3Store, from_url
 
         node = self._network is not None
@@ -346,6 +349,7 @@ class Bucket:
 
     @contextmanager
     def _errors(self, uploading: bool = False) -> Iterator[None]:
+        _load_library()
         from obstore.exceptions import BaseError, NotFoundError, PreconditionError
 
         try:
@@ -382,3 +386,8 @@ def _call_s() -> float:
 
 async def _whole(reply: "GetResult") -> AsyncIterator[Buffer]:
     yield memoryview(await reply.bytes_async())
+
+
+def _load_library() -> None:
+    """Call it before importing a part of obstore. Two threads that begin with parts get it half loaded."""
+    import_module("obstore")
