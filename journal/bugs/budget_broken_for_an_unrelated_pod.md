@@ -16,4 +16,5 @@ those and has no start that is under way, and the circle must last 5 s.
 
 **Cost.** A real circle ends 5 s later, and only once the controllers run this release.
 
-**Scripts.** `budget_broken_for_an_unrelated_pod`.
+**Scripts.** `budget_broken_for_an_unrelated_pod`, and `budget_broken_for_a_successor_that_fetches`, in which the copy was only missing
+after a disk swap.

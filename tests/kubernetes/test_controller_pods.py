@@ -165,3 +165,9 @@ def test_an_update_takes_no_second_controller_while_one_is_down(site: Installati
             process.resume()
     kubectl(site, "rollout", "status", STATEFUL_SET)
     run_pod(site, "updated")
+
+
+def test_the_controllers_can_be_scaled_to_zero(site: Installation) -> None:
+    """Last, since none is left."""
+    kubectl(site, "scale", STATEFUL_SET, "--replicas=0")
+    eventually(lambda: not site.node.processes("pod-controller"), 90)

@@ -155,7 +155,8 @@ spec:
         !has(oldObject.metadata.deletionTimestamp) && has(oldObject.status.conditions)
         && oldObject.status.conditions.exists(each, each.type == "Ready" && each.status == "True")
   validations:
-    - expression: params.status.disruptionsAllowed > 0
+    # The second half lets the controllers be scaled to zero.
+    - expression: params.status.disruptionsAllowed > 0 || params.status.expectedPods == 0
       message: the update waits until every Weightline controller is ready
 ---
 apiVersion: admissionregistration.k8s.io/v1
