@@ -20,6 +20,7 @@ class Referee(CommitChecker):
         self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
         self._pins: set[tuple[str, int, str, int]] = set()
         self._told_to_stop: set[str] = set()
+        self._distrusted: set[str] = set()
 
     def reported(self, report: Report) -> None:
         for held in report.holdings:
@@ -41,8 +42,11 @@ class Referee(CommitChecker):
     def check_servers(self, machine: str) -> None:
         for name, server in self.agents[machine].servers.items():
             assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
-            may_stop = name in self._told_to_stop or server.has_wrong_bytes
-            assert may_stop or not server.stopping, f"{name} was stopped with no record"
+            if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
+                start = self.state.starts.get(name)
+                owned = start is not None and not start.deployment and start.state is State.RUNNING
+                assert server.has_wrong_bytes and not owned, f"{name} was stopped with no record"
+                self._distrusted.add(name)
             assert name not in self.ended or self.ended[name].state is State.LOST, (
                 f"{name} runs after its end"
             )
