@@ -107,3 +107,214 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
 | [stand-ins](stand-ins.md) | Passing the world in, the fakes that remain, and the size of an install | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
+
+## Bugs
+
+Each entry says who found a bug, how it showed, its cause, the fix, its test and its cost. [cost-of-correctness](cost-of-correctness.md) measures the fixes together.
+
+| Entry | Bug |
+|---|---|
+| [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
+| [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
+| [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
+| [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
+| [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
+| [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
+| [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
+| [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
+| [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
+| [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
+| [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
+| [broken_machine_undoes_a_finished_roll](bugs/broken_machine_undoes_a_finished_roll.md) | A machine that broke after a roll got the good release rolled back |
+| [budget_broken_for_an_unrelated_pod](bugs/budget_broken_for_an_unrelated_pod.md) | The gate controller deleted Pods against their budget although nothing waited for a repair |
+| [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
+| [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
+| [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
+| [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
+| [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
+| [conda_python_loses_etcd_keepalive](bugs/conda_python_loses_etcd_keepalive.md) | On conda's Python the keepalive thread died |
+| [console-1](bugs/console-1.md) | The console drew a machine with failing servers as idle |
+| [console-2](bugs/console-2.md) | A burst counted stopped replicas as ready, and hid what held it up |
+| [console-3](bugs/console-3.md) | The console looked live while it showed old starts |
+| [console-4](bugs/console-4.md) | A link to one machine's starts showed others' too |
+| [console-5](bugs/console-5.md) | The console kept its map after a sign-out |
+| [console-6](bugs/console-6.md) | The console's counts disagreed with its lists |
+| [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
+| [controller_cannot_start_on_a_full_disk](bugs/controller_cannot_start_on_a_full_disk.md) | A controller could not start on a full disk |
+| [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
+| [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
+| [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
+| [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
+| [cut_weights_pass_by_their_first_bytes](bugs/cut_weights_pass_by_their_first_bytes.md) | Damaged weights passed because of their first bytes |
+| [damage_between_pin_and_launch](bugs/damage_between_pin_and_launch.md) | A write that kept its time stamp reached a server |
+| [damage_found_by_a_peer_is_forgotten](bugs/damage_found_by_a_peer_is_forgotten.md) | A read that was under way cleared a peer's complaint |
+| [damaged_copy_returns_after_restart](bugs/damaged_copy_returns_after_restart.md) | A damaged copy was listed again after a restart |
+| [damaged_deletion_mark_is_trusted](bugs/damaged_deletion_mark_is_trusted.md) | A damaged mark of a deletion brought the record back |
+| [damaged_replica_keeps_its_traffic](bugs/damaged_replica_keeps_its_traffic.md) | A replica on a damaged copy kept its traffic |
+| [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
+| [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
+| [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
+| [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
+| [deleted_deployment_returns_after_restore](bugs/deleted_deployment_returns_after_restore.md) | A deployment that was deleted after a restore came back |
+| [deleted_node_keeps_its_key](bugs/deleted_node_keeps_its_key.md) | A deleted Node whose agent still ran kept its key |
+| [deleted_pod_stays_terminating](bugs/deleted_pod_stays_terminating.md) | A waiting Pod stayed `Terminating` after the kubelet had restarted |
+| [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
+| [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |
+| [describe_hides_why_a_pod_is_gated](bugs/describe_hides_why_a_pod_is_gated.md) | `kubectl describe` showed no reason for a gated Pod, and a false one after a reboot |
+| [disk_mounted_above_the_store_is_not_hidden](bugs/disk_mounted_above_the_store_is_not_hidden.md) | A disk that was mounted above the store was not hidden |
+| [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
+| [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
+| [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
+| [drain_stacks_replicas](bugs/drain_stacks_replicas.md) | Replacements were stacked on one machine |
+| [drain_stops_pin_replica](bugs/drain_stops_pin_replica.md) | A drain stopped a deployment's pin |
+| [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
+| [driver_mounts_from_a_replaced_disk](bugs/driver_mounts_from_a_replaced_disk.md) | A Pod mounted unverified bytes from a replaced disk |
+| [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
+| [early_server_loses_its_folder_on_xfs](bugs/early_server_loses_its_folder_on_xfs.md) | An early server lost its folder when XFS shut down |
+| [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
+| [endless_rehash_without_leases](bugs/endless_rehash_without_leases.md) | An idle agent hashed one copy for ever |
+| [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
+| [enrolment_holds_memory_without_a_token](bugs/enrolment_holds_memory_without_a_token.md) | Unfinished enrolments exhausted a controller's memory |
+| [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
+| [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
+| [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
+| [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
+| [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
+| [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
+| [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
+| [fraction_is_rounded_to_zero](bugs/fraction_is_rounded_to_zero.md) | `--replicas 0.5` stopped every replica |
+| [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
+| [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
+| [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
+| [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
+| [held_back_machine_robs_a_roll](bugs/held_back_machine_robs_a_roll.md) | The room that a roll freed went to another deployment |
+| [hidden_file_shows_once_replaced](bugs/hidden_file_shows_once_replaced.md) | A hidden file showed once it was replaced |
+| [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
+| [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
+| [hung_server_offered_when_agent_returns](bugs/hung_server_offered_when_agent_returns.md) | A hung server was offered when its agent returned |
+| [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
+| [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
+| [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
+| [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
+| [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
+| [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
+| [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
+| [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
+| [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
+| [last_copy_evicted_during_its_repair](bugs/last_copy_evicted_during_its_repair.md) | A last copy lost its protection once it was no longer listed |
+| [last_copy_is_never_rescued](bugs/last_copy_is_never_rescued.md) | Rescues and kept copies found no room among shared files |
+| [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
+| [leaving_controller_never_votes_again](bugs/leaving_controller_never_votes_again.md) | A controller that restarted while it was being replaced never voted again |
+| [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
+| [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
+| [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
+| [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
+| [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
+| [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
+| [many_fetches_read_the_origin_twice](bugs/many_fetches_read_the_origin_twice.md) | Many fetches at once read the origin twice |
+| [many_small_victims_are_never_all_confirmed](bugs/many_small_victims_are_never_all_confirmed.md) | A start that needed many small victims waited for ever |
+| [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
+| [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
+| [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
+| [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
+| [new_cluster_locks_out_machines](bugs/new_cluster_locks_out_machines.md) | A restore into a new cluster locked out every machine |
+| [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
+| [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
+| [new_store_path_locks_nodes_out](bugs/new_store_path_locks_nodes_out.md) | A node was locked out after a new store path, a reinstall or the loss of its key |
+| [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
+| [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
+| [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
+| [one_crash_forgets_the_good_release](bugs/one_crash_forgets_the_good_release.md) | One crash made a deployment forget its last good release |
+| [one_empty_listing_purges_versions](bugs/one_empty_listing_purges_versions.md) | A gateway's page made a restore drop or purge saved versions |
+| [one_eviction_reads_many_copies_at_the_origin](bugs/one_eviction_reads_many_copies_at_the_origin.md) | One eviction read many versions at the origin |
+| [one_odd_pod_stops_every_gate](bugs/one_odd_pod_stops_every_gate.md) | One tenant's odd Pod stopped every gate |
+| [one_pod_request_wedges_the_leader](bugs/one_pod_request_wedges_the_leader.md) | A commit that could never succeed was retried for ever |
+| [one_rotten_disk_spreads](bugs/one_rotten_disk_spreads.md) | One flipped bit was copied to every controller |
+| [one_slow_agent_stops_all_starts](bugs/one_slow_agent_stops_all_starts.md) | One machine that did not report held up every start |
+| [open_catalog_advises_accept_loss](bugs/open_catalog_advises_accept_loss.md) | `status` advised `accept-loss` while the catalog was open |
+| [origin_confirms_parts_after_failed_sync](bugs/origin_confirms_parts_after_failed_sync.md) | The own origin confirmed an upload that had missed its disk |
+| [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
+| [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
+| [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
+| [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
+| [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
+| [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
+| [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
+| [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
+| [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
+| [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
+| [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
+| [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
+| [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
+| [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
+| [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
+| [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
+| [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |
+| [replace_of_unknown_controller_succeeds](bugs/replace_of_unknown_controller_succeeds.md) | `catalog replace` with a mistyped name reported success |
+| [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
+| [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
+| [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
+| [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
+| [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
+| [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
+| [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
+| [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
+| [restore_with_one_replica_out_loses_fleet](bugs/restore_with_one_replica_out_loses_fleet.md) | A restore with one controller out lost every server |
+| [restored_origin_forgets_damage](bugs/restored_origin_forgets_damage.md) | Known damage was cleared without proof |
+| [resumed_stream_skips_events](bugs/resumed_stream_skips_events.md) | A stream that resumed inside a large commit missed events |
+| [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
+| [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
+| [roll_relies_on_a_hung_server](bugs/roll_relies_on_a_hung_server.md) | A roll relied on a server that hung as soon as it was ready |
+| [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
+| [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |
+| [rotation_leaves_the_origin_write_token](bugs/rotation_leaves_the_origin_write_token.md) | The documented rotation left out the origin's write token |
+| [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
+| [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
+| [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
+| [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
+| [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
+| [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
+| [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
+| [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
+| [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
+| [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
+| [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
+| [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
+| [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
+| [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
+| [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
+| [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
+| [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
+| [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
+| [start_hangs_after_restore](bugs/start_hangs_after_restore.md) | After a restore, machines took up no new start of a later version |
+| [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
+| [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
+| [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
+| [store_reachable_through_a_bind_mount](bugs/store_reachable_through_a_bind_mount.md) | A server reached the store through another mount |
+| [stranded_replica_has_no_reason](bugs/stranded_replica_has_no_reason.md) | A deployment that lacked room said nothing, and lost its turn |
+| [strict_gate_requires_a_cordoned_node](bugs/strict_gate_requires_a_cordoned_node.md) | A Pod was tied to a node that was cordoned or died during its fetch |
+| [strict_umask_hides_the_copy](bugs/strict_umask_hides_the_copy.md) | A strict umask hid the copy from its server |
+| [stuck_learner_blocks_rejoins](bugs/stuck_learner_blocks_rejoins.md) | A learner that could not catch up kept the others out |
+| [stuck_start_across_a_restore](bugs/stuck_start_across_a_restore.md) | The checker took a restored start for a stuck one |
+| [stuck_worker_is_never_replaced](bugs/stuck_worker_is_never_replaced.md) | A replica with a stuck worker was never replaced |
+| [successor_cannot_be_replaced](bugs/successor_cannot_be_replaced.md) | A mistyped or dead successor could not be corrected |
+| [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
+| [timed_out_scale_undoes_later_one](bugs/timed_out_scale_undoes_later_one.md) | A call that had timed out undid a later, acknowledged one |
+| [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
+| [token_under_a_wrong_key_keeps_its_role](bugs/token_under_a_wrong_key_keeps_its_role.md) | A token that was moved to a key such as `old-admin` kept its role |
+| [tracker_raises_after_outage](bugs/tracker_raises_after_outage.md) | `tracker.wait` raised the error of an outage that had ended |
+| [typo_in_hide_kills_the_agent](bugs/typo_in_hide_kills_the_agent.md) | A typing mistake in `hide` crashed every agent |
+| [uncached_version_hides_shared_damage](bugs/uncached_version_hides_shared_damage.md) | Damage did not reach every version, and a `warm` hid it |
+| [undumpable_helper_lets_stranger_pass](bugs/undumpable_helper_lets_stranger_pass.md) | An unreadable helper let a stranger pass for the server |
+| [unfinished_hub_download_is_saved](bugs/unfinished_hub_download_is_saved.md) | A folder that Hugging Face's downloader was still filling was saved |
+| [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
+| [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
+| [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
+| [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |
+| [upgrade_takes_a_second_controller](bugs/upgrade_takes_a_second_controller.md) | `helm upgrade` took a second controller while one was down |
+| [url_source_mixes_checkpoints](bugs/url_source_mixes_checkpoints.md) | A source that changed during a publish was saved as a mix |
+| [used_bytes_pass_the_cap_in_pods_fault_run](bugs/used_bytes_pass_the_cap_in_pods_fault_run.md) | A machine reported more used bytes than its cap |
+| [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
+| [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
+| [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
+| [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
