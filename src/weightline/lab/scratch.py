@@ -4,7 +4,6 @@ Run as a program, this is the janitor of one folder: a process that outlives eve
 """
 
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -16,11 +15,11 @@ import psutil
 
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
+from weightline.lab.interrupts import interrupts_heeded, interrupts_ignored
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import format_bytes
 
 _MEMORY_DISK = Path("/dev/shm")
-_INTERRUPTS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 def roomy_folder(need_bytes: int, say: Callable[[str], None]) -> Path:
@@ -57,19 +56,16 @@ def scratch_folder(parent: Path, keep: bool = False) -> Iterator[Path]:
         cwd="/",
         start_new_session=True,
     )
-    handlers = {number: signal.signal(number, signal.default_int_handler) for number in _INTERRUPTS}
-    try:
-        yield folder
-    finally:
-        # Even after a second Ctrl-C, the next run must find the machine clear.
-        for number in _INTERRUPTS:
-            signal.signal(number, signal.SIG_IGN)
-        # The janitor is told by a byte and not by a close, since a forked child may hold the pipe open.
-        janitor.communicate(b".")
-        if janitor.returncode:
-            _clean_up(folder, keep)
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
+    # Even after a second Ctrl-C, the next run must find the machine clear.
+    with interrupts_ignored():
+        try:
+            with interrupts_heeded():
+                yield folder
+        finally:
+            # The janitor is told by a byte and not by a close, since a forked child may hold the pipe open.
+            janitor.communicate(b".")
+            if janitor.returncode:
+                _clean_up(folder, keep)
 
 
 def _clean_up(folder: Path, keep: bool) -> None:
