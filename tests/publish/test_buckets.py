@@ -107,12 +107,12 @@ async def test_an_object_overwritten_between_reads_is_never_mixed(s3, bucket, or
 
 
 async def test_a_second_publish_reads_only_what_changed(s3, bucket, origin, monkeypatch):
-    files = {"same": noise(12 * MIB), "changes": noise(3 * MIB)}
+    files = {"same.dat": noise(12 * MIB), "changes": noise(3 * MIB)}
     for name, content in files.items():
         await from_url(f"s3://{bucket}", client_options={"allow_http": True}).put_async(f"m/{name}", content)
     assert (
         "-"
-        in (await from_url(f"s3://{bucket}", client_options={"allow_http": True}).head_async("m/same"))[
+        in (await from_url(f"s3://{bucket}", client_options={"allow_http": True}).head_async("m/same.dat"))[
             "e_tag"
         ]
     )

@@ -186,7 +186,8 @@ async def test_a_pickle_is_never_run(tmp_path):
 
 
 async def test_a_broken_model_that_is_already_saved_can_be_published_again(origin, tmp_path):
-    (entry,) = await upload(write_folder(tmp_path / "a", {"m": gguf()[:-1]}), origin.writer())
+    disguised = write_folder(tmp_path / "a", {"m": gguf()[:-1]})
+    (entry,) = await upload(disguised, origin.writer(), allow_incomplete=True)
     files = (FileView("m.gguf", entry.bytes, entry.sha256),)
     saved = VersionView("m:1", entry.bytes, 1, files, 0.0, 0, 0, False, False, False)
     source = write_folder(tmp_path / "b", {"m.gguf": gguf()[:-1]})

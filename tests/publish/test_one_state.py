@@ -89,8 +89,8 @@ async def test_a_url_that_is_overwritten_during_its_one_request_is_refused(origi
 
     async with RawTestServer(handle) as server:
         with pytest.raises(WeightlineError, match="changed while"):
-            await upload(str(server.make_url("/w")), origin.writer())
-        assert await published(origin, str(server.make_url("/w"))) == {"w": b"\1" * 2000}
+            await upload(str(server.make_url("/w.dat")), origin.writer())
+        assert await published(origin, str(server.make_url("/w.dat"))) == {"w.dat": b"\1" * 2000}
 
 
 @pytest.mark.parametrize("whole", [False, True])

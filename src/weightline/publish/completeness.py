@@ -2,11 +2,11 @@
 
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from itertools import count
 
-from weightline.publish.formats import Contents
+from weightline.publish.formats import Contents, distributed
 from weightline.records.names import shown
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
@@ -17,6 +17,8 @@ _NUMBER = re.compile(
     r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
 )
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
+_FIRST_PIECE = re.compile(r"(.*?)([01aA])(of\d+|)")
+"""As in model.gguf.part1of3, model.gguf.001 and model.gguf-split-a, whose pieces `cat` joins."""
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
@@ -42,16 +44,31 @@ class Completeness:
             yield path, f"names the shard {self._absent(shard)}"
 
     def of_headers(self, contents: Mapping[str, Contents]) -> Iterator[tuple[str, str]]:
-        splits: defaultdict[int, dict[int, str]] = defaultdict(dict)
+        splits: defaultdict[int, dict[str, int]] = defaultdict(dict)
         for path, content in contents.items():
-            for name in content.needs:
-                if (needed := beside(path, name)) not in self._sizes:
-                    yield path, f"keeps its weights in {self._absent(needed)}"
+            needs = [beside(path, name) for name in content.needs]
+            if distributed.METADATA.search(path):
+                yield from self.of_index(path, needs)
+            elif absent := [needed for needed in needs if needed not in self._sizes]:
+                yield path, f"keeps its weights in {self._absent(absent[0])}"
             if content.part:
-                splits[content.part[1]][content.part[0]] = path
-        for total, parts in splits.items():
-            if (missing := _first_missing(parts, 0)) < total:
-                yield min(parts.values()), f"is one of {total} parts, and part {missing + 1} is missing"
+                splits[content.part[1]][path] = content.part[0]
+        for total, numbers in splits.items():
+            for paths in _sets_of_parts(numbers, total):
+                # Sets that their names do not tell apart must at least have each part equally often.
+                [(commonest, most)] = (counts := Counter(numbers[path] for path in paths)).most_common(1)
+                if (missing := _first_missing([n for n in counts if counts[n] == most], 0)) < total:
+                    path = max(path for path in paths if numbers[path] == commonest)
+                    yield path, f"is one of {total} parts, and part {missing + 1} is missing"
+
+    def of_doubts(self, contents: Mapping[str, Contents]) -> Iterator[tuple[str, str]]:
+        """A file that seems broken may be the first of several pieces, of which only it has a header."""
+        for path, content in contents.items():
+            if content.doubt:
+                found = _FIRST_PIECE.fullmatch(path)
+                second = found and found[1] + chr(ord(found[2]) + 1) + found[3]
+                if second not in self._sizes or second in contents:
+                    yield path, content.doubt
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
         """Finds missing shards by the files' names.
@@ -99,6 +116,34 @@ class Completeness:
 
     def _absent(self, path: str) -> str:
         return f"{shown(path)}, which {'the patterns leave out' if path in self._left_out else 'is missing'}"
+
+
+def _sets_of_parts(numbers: Mapping[str, int], total: int) -> Iterator[list[str]]:
+    """Sorts the parts of split models, given with their numbers from 0, into the models.
+
+    A set's paths differ only in the part's number. Where they have none, each folder is one set.
+    """
+    left = dict(numbers)
+    series: defaultdict[tuple[str, str, int], list[str]] = defaultdict(list)
+    for path, number in numbers.items():
+        for found in re.finditer(r"\d+", path):
+            if (first := int(found[0]) - number) in (0, 1):
+                series[path[: found.start()], path[found.end() :], first].append(path)
+    for paths in series.values():
+        if len(paths) == total:
+            left = {path: number for path, number in left.items() if path not in paths}
+    folders: defaultdict[str, list[str]] = defaultdict(list)
+    for path in left:
+        folders[posixpath.dirname(path)].append(path)
+    for paths in folders.values():
+        # If each has its number at the same place, they are what is left of several series.
+        places = defaultdict[tuple[int, int], set[str]](set)
+        for (before, _, first), members in series.items():
+            places[len(re.findall(r"\d+", before)), first].update(members)
+        if any(members.issuperset(paths) for members in places.values()):
+            yield max((members for members in series.values() if members[0] in paths), key=len)
+        else:
+            yield paths
 
 
 def beside(path: str, name: str) -> str:

@@ -18,7 +18,8 @@ from weightline.publish.formats import (
     BrokenFile,
     Contents,
     Reader,
-    gguf,
+    begins_like_weights,
+    distributed,
     needs_header,
     read_contents,
 )
@@ -27,6 +28,8 @@ from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
 
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
+_OTHER_SUFFIX = re.compile(r"\.(?!tar$)[a-z]+$")
+"""Such files are not looked into where each look costs a request. PyTorch's checkpoints are often .tar."""
 _INDEX = re.compile(r"\.index(\.\w+)?\.json$")
 """Diffusers puts a variant's name, such as fp16, before .json."""
 _BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
@@ -52,18 +55,14 @@ async def inspect(
     gaps = await source.unfinished(files)
     if not allow_incomplete:
         _refuse(gaps)
-    suspects = [
-        file
-        for file in files
-        if _is_model_file(file.path) or _BLOB.search(file.path) or file.bytes in _POINTER_SIZES
-    ]
+    suspects = [file for file in files if source.local or _is_worth_a_request(file)]
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
         found = await in_parallel(lambda file: _inspect_file(source, file, threads), suspects, _AT_ONCE)
     finally:
         threads.shutdown(wait=False)
-    contents = dict(zip((file.path for file in suspects), found, strict=True))
+    contents = {file.path: content for file, content in zip(suspects, found, strict=True) if content}
     sizes = {file.path: file.bytes for file in files}
     _check_external_data(contents, sizes)
     completeness = Completeness(sizes, left_out)
@@ -74,6 +73,7 @@ async def inspect(
     gaps += completeness.of_downloads(WEIGHTS)
     gaps += completeness.of_names(WEIGHTS)
     gaps += completeness.of_headers(contents)
+    gaps += completeness.of_doubts(contents)
     if not allow_incomplete:
         _refuse(gaps)
 
@@ -85,15 +85,20 @@ def _refuse(gaps: list[tuple[str, str]]) -> None:
 
 
 def _is_model_file(path: str) -> bool:
-    return path.lower().endswith(WEIGHTS + _ARCHIVES)
+    return path.lower().endswith(WEIGHTS + _ARCHIVES) or bool(distributed.METADATA.search(path))
 
 
-async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> Contents:
+def _is_worth_a_request(file: SourceFile) -> bool:
+    return _is_model_file(file.path) or not _OTHER_SUFFIX.search(file.path) or file.bytes in _POINTER_SIZES
+
+
+async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> Contents | None:
+    """None if neither its name nor its first bytes are those of a model's file."""
     head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES))) if file.bytes else b""
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
-    if not (_is_model_file(file.path) or (_BLOB.search(file.path) and head.startswith(gguf.MAGIC))):
-        return Contents()
+    if not (_is_model_file(file.path) or begins_like_weights(head)):
+        return None
     loop = asyncio.get_running_loop()
     stopped: Future[Buffer] = Future()
 
@@ -107,6 +112,8 @@ async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> 
         reader = Reader(file.bytes, head, fetch)
         return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
     except BrokenFile as error:
+        if not (_is_model_file(file.path) or _BLOB.search(file.path)):
+            return Contents(doubt=str(error))
         raise bad_file(file.path, f"{error}; download it again") from None
     finally:
         stopped.cancel()

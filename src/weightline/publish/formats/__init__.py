@@ -5,10 +5,18 @@ They read a few blocks of a file, wherever it is, and never run anything that it
 
 import re
 
-from weightline.publish.formats import archives, gguf, onnx, safetensors
+from weightline.publish.formats import archives, distributed, gguf, onnx, safetensors
 from weightline.publish.formats.base import BrokenFile, Contents, Reader
 
-__all__ = ["WEIGHTS", "BrokenFile", "Contents", "Reader", "needs_header", "read_contents"]
+__all__ = [
+    "WEIGHTS",
+    "BrokenFile",
+    "Contents",
+    "Reader",
+    "begins_like_weights",
+    "needs_header",
+    "read_contents",
+]
 
 _WITH_HEADERS = (
     *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
@@ -36,6 +44,8 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         raise BrokenFile("is a tar or gzip archive, not the weights in it")
     if head.startswith(gguf.MAGIC):
         return gguf.read(file)
+    if distributed.METADATA.search(path) and distributed.BEGINNING.match(head):
+        return distributed.read(file)
     if head.startswith(archives.ZIP_MAGIC):
         (archives.check_zips if name.endswith(".distcp") else archives.check_zip)(file)
     elif head.startswith(archives.TORCH_MAGICS):
@@ -48,11 +58,23 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         raise BrokenFile("has only zeros where its header should be")
     elif name.endswith(".onnx") and onnx.BEGINNING.match(head):
         return onnx.read(file)
-    elif name.endswith((".safetensors", ".sft")) and safetensors.begins(head):
+    elif safetensors.begins(head) and (
+        name.endswith((".safetensors", ".sft")) or safetensors.has_traces(head)
+    ):
         return safetensors.read(file)
     elif name.endswith((".safetensors", ".sft")) and safetensors.has_traces(head):
         raise BrokenFile("has a damaged safetensors header")
     return Contents()
+
+
+def begins_like_weights(head: bytes) -> bool:
+    """Whether these first bytes leave no doubt, whatever the file is called."""
+    return (
+        bool(gguf.BEGINNING.match(head))
+        or head.startswith((*archives.TORCH_MAGICS, archives.HDF5_MAGIC))
+        or (head.startswith(archives.ZIP_MAGIC) and b"/data.pkl" in head)
+        or (safetensors.begins(head) and safetensors.has_traces(head))
+    )
 
 
 def needs_header(name: str) -> bool:

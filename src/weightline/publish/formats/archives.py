@@ -6,7 +6,7 @@ import zipfile
 from typing import Any
 
 from weightline.publish.formats.base import BrokenFile, Reader
-from weightline.records.reasons import WeightlineError
+from weightline.publish.formats.pickles import Placeholder, Skimmer
 
 ZIP_MAGIC = b"PK\x03\x04"
 TORCH_MAGICS = tuple(pickle.dumps(0x1950A86A20F9469CFC6C, protocol) for protocol in range(2, 6))
@@ -45,16 +45,8 @@ def check_zips(file: Reader) -> None:
 def check_legacy_torch(file: Reader) -> None:
     """Checks PyTorch's old format: five pickles, then each storage as an 8-byte count and its elements."""
     storages: dict[object, int] = {}
-    try:
-        for _ in range(5):
-            _Skimmer(file, storages).load()
-    except WeightlineError:
-        raise
-    except Exception:  # A pickle that needs its real classes can fail in any way.
-        if file.tell() >= file.size:
-            raise BrokenFile("is cut short inside its header") from None
-        return
-    file.check_reaches(file.tell() + sum(8 + size for size in storages.values()))
+    if all(_StorageSkimmer(file, storages).skim() for _ in range(5)):
+        file.check_reaches(file.tell() + sum(8 + size for size in storages.values()))
 
 
 def find_hdf5(file: Reader) -> int | None:
@@ -78,36 +70,16 @@ def check_hdf5(file: Reader, start: int = 0) -> None:
         file.check_reaches(int.from_bytes(file.take(address_bytes), "little"))
 
 
-class _Placeholder:
-    """Stands for every class and function that a pickle names, so that none is imported or run."""
-
-    def __init__(self, *_: object, **__: object) -> None:
-        pass
-
-    __call__ = __setstate__ = __setitem__ = append = extend = add = __init__
-
-
-class _Skimmer(pickle.Unpickler):
+class _StorageSkimmer(Skimmer):
     """Notes the size of each storage that a pickle refers to."""
 
-    def __init__(self, file: Any, storages: dict[object, int]) -> None:
-        super().__init__(_Exact(file), encoding="latin1")
+    def __init__(self, file: Reader, storages: dict[object, int]) -> None:
+        super().__init__(file)
         self._storages = storages
-
-    def find_class(self, module: str, name: str) -> type:
-        return type(name, (_Placeholder,), {})
 
     def persistent_load(self, reference: Any) -> object:
         if reference[0] != "storage":
             return reference[1]
         _, kind, key, _, elements = reference[:5]
         self._storages[key] = elements * _ELEMENT_BYTES.get(kind.__name__.removesuffix("Storage"), 1)
-        return _Placeholder()
-
-
-class _Exact:
-    """Offers only the two calls with which an unpickler reads nothing past its pickle's end."""
-
-    def __init__(self, file: Reader) -> None:
-        self.read = file.read
-        self.readline = file.readline
+        return Placeholder()

@@ -23,6 +23,8 @@ class Contents(Data):
     """Other files, relative to this one's folder, and the least size of each."""
     part: tuple[int, int] | None = None
     """Its number, from 0, and the number of parts, if the model is split."""
+    doubt: str | None = None
+    """What is wrong with it, if it is weights under a name that does not say so."""
 
 
 class Reader(io.RawIOBase):

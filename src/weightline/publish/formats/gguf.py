@@ -1,11 +1,13 @@
 """GGUF: typed metadata, a table of tensors, and then their data at an aligned offset."""
 
 import math
+import re
 from typing import Literal
 
 from weightline.publish.formats.base import BrokenFile, Contents, Reader
 
 MAGIC = b"GGUF"
+BEGINNING = re.compile(MAGIC + rb"([\x01-\x03]\0\0\0|\0\0\0[\x01-\x03])")
 
 _STRING, _ARRAY = 8, 9
 _VALUE_BYTES = {0: 1, 1: 1, 2: 2, 3: 2, 4: 4, 5: 4, 6: 4, 7: 1, 10: 8, 11: 8, 12: 8}

@@ -68,16 +68,24 @@ def unfinished(
 
 
 def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -> Iterator[tuple[str, str]]:
-    for partial in model.glob("blobs/*.incomplete"):
-        if not partial.with_name(_field(partial, 0)).exists():
-            yield str(partial), _UNFINISHED
     listing = _listing(model / f"trees/{folder.name}.json")
+    lacking = {
+        path: listed.etags
+        for path, listed in sorted(listing.items())
+        if is_wanted(folder / path) and not (folder / path).exists()
+    }
+    # All snapshots share the blobs. Older downloaders keep no listing, by which to tell whose a part is.
+    for partial in model.glob("blobs/*.incomplete"):
+        etag = _field(partial, 0)
+        may_be_ours = not listing or any(etag in etags for etags in lacking.values())
+        if may_be_ours and not partial.with_name(etag).exists():
+            yield str(partial), _UNFINISHED
     # A download that fails deletes its part, but leaves its lock.
     begun = {lock.stem for lock in (model.parent / ".locks" / model.name).glob("*.lock")}
     begun -= {blob.name for blob in model.glob("blobs/*")}
-    for path, listed in sorted(listing.items()):
-        if listed.etags & begun and is_wanted(file := folder / path) and not file.exists():
-            yield str(file), _MISSING
+    for path, etags in lacking.items():
+        if etags & begun:
+            yield str(folder / path), _MISSING
     yield from _without_weights(folder, listing, is_wanted)
 
 
@@ -111,10 +119,12 @@ def _in_local_folder(
         if (name := by_hash.get((partial.parent, _field(partial, 0)))) is None:
             if (folder / partial.parent.relative_to(notes)).is_relative_to(root):
                 yield str(partial), _UNFINISHED
-        elif is_wanted(file := folder / name.relative_to(notes)) and _field(partial, 1) != _etag_of(name):
+        elif is_wanted(file := folder / name.relative_to(notes)) and not _is_superseded(partial, name):
             yield str(file), "is still being downloaded from the hub, or its download was interrupted"
     for name in sorted(names):
-        if is_wanted(file := folder / name.relative_to(notes)) and not (file.exists() or _etag_of(name)):
+        if is_wanted(file := folder / name.relative_to(notes)) and not (
+            file.exists() or _last_download(name)
+        ):
             yield str(file), _MISSING
 
 
@@ -156,9 +166,13 @@ def _last_download(name: Path) -> _Finished | None:
     return None
 
 
-def _etag_of(name: Path) -> str | None:
+def _is_superseded(partial: Path, name: Path) -> bool:
     """A download that is killed leaves its part, even if a later one succeeds."""
-    return last.etag if (last := _last_download(name)) else None
+    last, note = _last_download(name), name.with_name(f"{name.name}.metadata")
+    with suppress(OSError):
+        if last and (last.etag == _field(partial, 1) or partial.stat().st_mtime < note.stat().st_mtime):
+            return True
+    return False
 
 
 def _field(partial: Path, number: int) -> str:
