@@ -22,6 +22,8 @@ _FIRST_PIECE = re.compile(r"(.*?)([01aA])(of\d+|)")
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
+_RANDOM_SUFFIX = re.compile(r"\.[\da-f]{8}\.partial$|\.(?!\d+$)[\da-fA-F]{8}$")
+"""What rclone adds, and what the AWS tools do. Digits alone are more likely a date."""
 
 
 class Completeness:
@@ -102,7 +104,7 @@ class Completeness:
 
     def of_downloads(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
         for path in sorted({*self._sizes, *self._left_out}):
-            stem, suffix = posixpath.splitext(path)
+            stem, suffix = posixpath.splitext(_RANDOM_SUFFIX.sub(".partial", path))
             # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
             taken = path in self._sizes or (suffix == ".aria2" and stem in self._sizes)
             if taken and suffix in _UNFINISHED and stem.rstrip("_").lower().endswith(weights):

@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import os
 import posixpath
+import re
 import stat
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -22,6 +23,9 @@ from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
+_HIDDEN_PART = re.compile(r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.[A-Za-z\d]{6}")
+"""How AzCopy and rsync call a file until it is whole."""
+_MODELSCOPE_PARTS = "._____temp"
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
@@ -56,7 +60,9 @@ class Folder(Source):
         return self._listed
 
     async def unfinished(self, files: Sequence[SourceFile]) -> list[tuple[str, str]]:
-        return await asyncio.to_thread(lambda: [*self._downloads(), *self._open_for_writing(files)])
+        return await asyncio.to_thread(
+            lambda: [*self._downloads(), *self._open_for_writing(files), *self._hidden_parts()]
+        )
 
     def vouches_for(self, file: SourceFile) -> bool:
         return f"{self._root}/{file.path}" in self._watched
@@ -65,6 +71,23 @@ class Folder(Source):
         root, paths = Path(self._root).resolve(), [file.path for file in self._listed]
         found = () if self._only else hub_downloads.unfinished(root, paths, self._selection.wants)
         return ((os.path.relpath(path, root), problem) for path, problem in found)
+
+    def _hidden_parts(self) -> Iterator[tuple[str, str]]:
+        """Those of weights that are wanted and absent. A tool that is killed leaves its part for good."""
+        parts, wholes = Path(self._root, _MODELSCOPE_PARTS), {}
+        if not self._only and os.path.isdir(parts):
+            wholes = {str(p.relative_to(self._root)): str(p.relative_to(parts)) for p in parts.rglob("*")}
+        for file in self._listed:
+            folder, name = posixpath.split(file.path)
+            if (found := _HIDDEN_PART.fullmatch(name)) and not self._selection.excludes(file.path):
+                wholes[file.path] = posixpath.join(folder, found[1] or found[2])
+        for part, whole in sorted(wholes.items()):
+            if (
+                whole.endswith(WEIGHTS)
+                and self._selection.wants(whole)
+                and not os.path.exists(f"{self._root}/{whole}")
+            ):
+                yield part, "shows that a download is unfinished"
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.

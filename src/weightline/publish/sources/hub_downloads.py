@@ -92,7 +92,7 @@ def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -
 def _of_other_commits(
     folder: Path, notes: Path, is_wanted: Callable[[Path], bool]
 ) -> Iterator[tuple[str, str]]:
-    """An update that fails leaves some files of the new commit, and some of the old."""
+    """An update leaves files of the old commit if it fails, or if the new commit has dropped them."""
     finished = {
         str(name.relative_to(notes / "download")): last
         for name in (note.with_suffix("") for note in (notes / "download").rglob("*.metadata"))
@@ -104,7 +104,7 @@ def _of_other_commits(
     listing = _listing(notes / f"trees/{commit}.json")
     for path, last in sorted(finished.items()):
         # Older downloaders keep no listing, by which to tell that a file has not changed.
-        differs = (path in listing and last.etag not in listing[path].etags) if listing else _is_weights(path)
+        differs = last.etag not in listing.get(path, _Listed()).etags if listing else _is_weights(path)
         if last.commit != commit and differs and is_wanted(file := folder / path) and file.exists():
             yield str(file), f"is of the commit {last.commit[:7]}, and other files are of {commit[:7]}"
 

@@ -41,6 +41,8 @@ _IMAGE_CONFIGS = (
 )
 _MODEL_LAYERS = ("application/vnd.cncf.model.", "application/vnd.kitops.", "application/vnd.docker.ai.")
 """In these formats a layer's type says whether it is an archive, whatever its annotations."""
+_PACKED = re.compile(r"\.(tar|t?gz|t?zst|nemo)$", re.IGNORECASE)
+"""Names of files that are archives themselves."""
 _ZSTD_TWIN = "io.github.containers.compression.zstd"
 """Podman lists the same image again with this, for those who can read zstd."""
 _MAX_INDEXES = 8
@@ -62,8 +64,13 @@ class _Descriptor(msgspec.Struct, rename="camel"):
 
     @property
     def is_archive(self) -> bool:
-        """ORAS gives a plain file the media type of a tar layer, and marks the folders that it packs."""
+        """ORAS gives a plain file the media type of a tar layer, and marks the folders that it packs.
+
+        Its Python SDK marks them only by the type of a compressed layer.
+        """
         if self.annotations.get("io.deis.oras.content.unpack") == "true":
+            return True
+        if re.search(r"[.+]tar[.+](gzip|zstd)$", self.media_type) and not _PACKED.search(self.name or ""):
             return True
         is_titled = _TITLE in self.annotations and _FILE_PATH not in self.annotations
         return self.is_tar and (not is_titled or self.media_type.startswith(_MODEL_LAYERS))
