@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
-from heapq import nlargest
 
 from weightline.catalog.catalog import Catalog
 from weightline.policy.keepers import keeper_rank
@@ -15,7 +14,8 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.versions import Archived, Version
 
-MOST_ASKED = 8
+MOST_AWAITED = 8
+"""An agent gives holders a head start over the origin, which grows with their number up to this."""
 ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
 PATIENCE_S = 10.0
@@ -41,7 +41,7 @@ class Holders:
             hashes = own if asked.hashes is None else set(asked.hashes)
             saved = version.manifest if version and not version.purged and hashes == own else None
             files = saved.files if saved else await self.needed_among(hashes)
-            others = len(self._candidates(asked.version, [machine], machine))
+            others = min(len(self._candidates(asked.version, [machine], machine)), MOST_AWAITED)
             send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
             if version and files and hashes <= own:
                 holder = await self.find(version, [machine], asker=machine)
@@ -86,7 +86,7 @@ class Holders:
         return None
 
     def _candidates(self, version: str, leaving: Collection[str], asker: str) -> list[str]:
-        """The same ones each time, since a holder that has lately read its copy need not read it again."""
+        """Always in one order, since a holder that has lately read its copy need not read it again."""
         state, reports = self._catalog.state, self._telemetry.reports
         able = (
             name
@@ -97,6 +97,6 @@ class Holders:
             # An agent of 0.5.0 answers too, but may evict its copy in reliance on the asker's.
             and (name in reports and (reports[name].remains is not None or not asker))
         )
-        return nlargest(
-            MOST_ASKED, able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version))
+        return sorted(
+            able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version)), reverse=True
         )
