@@ -1,5 +1,6 @@
 """Runtimes files as people write them, and the built-in checksum server."""
 
+import errno
 import marshal
 import subprocess
 from itertools import pairwise
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from weightline.agent.launcher.runtimes import fill, load_runtimes
+from weightline.agent.launcher.runtimes import RuntimesWatcher, fill, load_runtimes
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.common.light_python import light_python
 from weightline.records.reasons import WeightlineError
@@ -108,3 +109,22 @@ def test_the_checksum_server_is_ready_only_on_the_right_bytes(tmp_path, found):
 def test_a_container_gets_its_copies_read_only(tmp_path, given, run):
     runtime = load(tmp_path, f"[runtimes.boxed]\ncommand = {['docker', 'run', *given.split()]}")["boxed"]
     assert " ".join(runtime.command[4:]) == (run or given)
+
+
+def test_a_change_that_could_not_be_read_at_first_is_read_again(tmp_path, monkeypatch, caplog):
+    (file := tmp_path / "runtimes.toml").write_text("# none")
+    watcher = RuntimesWatcher(str(file))
+    file.write_text('[runtimes.new]\ncommand = ["serve"]')
+
+    def fail(*_, **__):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(type(file), "read_text", fail)
+        for _ in range(3):
+            watcher._reload()
+    assert caplog.text.count("Too many open files") == 1
+    watcher._reload()
+    assert watcher.refresh() and "new" in watcher.runtimes
+    watcher._reload()
+    assert not watcher.refresh()

@@ -246,7 +246,7 @@ class RuntimesWatcher:
 
     def __init__(self, path: str | None) -> None:
         self._path = path
-        self._seen = self._look()
+        self._seen, self._problem = self._look(), ""
         self.runtimes = self._announced = load_runtimes(path)
 
     def refresh(self) -> bool:
@@ -259,9 +259,9 @@ class RuntimesWatcher:
             await poll("runtimes", _LOOK_EVERY_S, self._reload)
 
     def _reload(self) -> None:
-        """Reads the file again if it has changed. A bad file leaves the last good runtimes in force."""
+        """Reads the file again if it has changed or failed. The last good runtimes stay meanwhile."""
         seen, self._seen = self._seen, self._look()
-        if seen == self._seen:
+        if seen == self._seen and not self._problem:
             return
         try:
             if self._seen and not self._seen[1]:
@@ -270,8 +270,11 @@ class RuntimesWatcher:
                 )
             self.runtimes = load_runtimes(self._path)
         except Exception as error:  # Every agent follows the file, so nothing in it may stop one.
-            log.error("keeping the earlier runtimes: %s", error)
+            if (seen, self._problem) != (self._seen, repr(error)):
+                log.error("keeping the earlier runtimes: %s", error)
+            self._problem = repr(error)
         else:
+            self._problem = ""
             log.info("reloaded the runtimes: %s", ", ".join(self.runtimes))
 
     def _look(self) -> tuple[int, int, int] | None:
