@@ -6,10 +6,17 @@
 
 **Cause.** Linux drops a mount whose file is replaced from another namespace.
 
-**Fix.** There are two defences, in `agent/launcher/hiding.py`. If the server cannot write to the file's folder, as with `/etc/weightline` under the unit, it gets that folder as it was at the launch, which leaves no gap.
-And the server's parent shares its mounts, and covers whatever takes a hidden name, on an inotify event or within a second. That also covers entries that are made later, and a store that is made again. If it cannot, it kills the server.
-Freezing every such folder was not done: servers write beside a runtimes file, as the manual allows, and would lose that. Landlock can only allow, so it has the same effect on every ancestor.
+**First fix.** The server's parent shares its mounts, and covers whatever takes a hidden name, on an inotify event or within a second. If it cannot, it kills the server. A small folder that the server
+could not write to was also frozen as it was at the launch. In any other folder a server that polled could still win, which its developer admitted with an expected failure.
 
-**Test.** `tests/agent/test_hiding.py`: `test_a_secret_in_a_folder_that_the_server_cannot_write_never_shows_while_it_is_replaced` and `test_what_takes_a_hidden_name_under_a_running_server_is_hidden_too`.
+**Second fix.** `hiding.forestall` leaves no gap in any folder that has a hidden file, or a link to one. A root agent keeps the folder shared, and has each opening of a file there wait for the keeper's
+answer (`vetting.py`, with fanotify). Without root the folder is frozen even if it is writable or large. One that cannot be frozen fails the start, and the message names the file.
+Neither way rests on an event from the file system, so both should hold on NFS, which this machine's kernel lacks.
 
-**Cost.** A thread in each confined server's keeper. A frozen folder misses later entries. In a folder that the server can write to, a replaced file is still in view until the keeper has reacted, so a server that polls for it can win.
+**What lost.** Freezing under root too would break every server that writes beside its runtimes file. Landlock can only allow, so later files in every ancestor, such as a new `/etc/resolv.conf`, would be unreadable.
+An overlay on the folder needs a work folder beside it, and does not define what later changes beneath it show. Vetting whole file systems would also cover replaced folders, but puts the keeper before every file that a server opens.
+
+**Test.** `tests/agent/test_replaced_secrets.py`, and in `tests/agent/test_hiding.py`, `test_what_takes_a_hidden_name_under_a_running_server_is_hidden_too`.
+
+**Cost.** Up to two threads in each confined server's keeper. A frozen folder misses later entries, and takes a mount for each entry. Without root, servers can no longer add entries directly beside a hidden file.
+Under root, a paused keeper holds up its server's opening of files there. Without root, a hidden folder that is replaced, or a name that is first made, still shows until it is covered if the folder around it is writable or large. Freezing that too would make the home folder read-only for `hide = ["~/.aws"]`. So does a secret whose whole parent is replaced, for either user.

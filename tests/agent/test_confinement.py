@@ -23,7 +23,7 @@ confinement.begin_pid_namespace()
 if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 copy = f"{home}/store/copy"
-hidden = [f"{home}/credentials", f"{home}/token"]
+hidden = [f"{home}/credentials", f"{home}/etc/token"]
 binds = [((copy,), place, False) for place in (copy, "/dev/shm/weightline/copy")]
 confinement.confine(f"{home}/store", hidden, binds, 1_000_000)
 os.environ.update(SCRATCH=confinement.SCRATCH, SHARED=f"/dev/shm/{os.path.basename(home)}")
@@ -46,7 +46,7 @@ FORBIDDEN = [
     "mount -o remount,rw,bind store",
     "umount store",
     "cat credentials/key.pem",
-    "grep -q . token",
+    "grep -q . etc/token",
     "head -c 2000000 /dev/zero > $SCRATCH/big",
     "cd $SCRATCH && seq 1000 | xargs touch",
     "echo x >> /dev/shm/weightline/copy/weights",
@@ -78,7 +78,7 @@ def run_confined(request):
         request.addfinalizer(lambda: shutil.rmtree(shared))
         (shared / "earlier").write_text("content")
         stored = ("store/copy/weights", "store/other/weights", "store/logs/s2.log", "moved/weights")
-        for path in (*stored, "credentials/key.pem", "token"):
+        for path in (*stored, "credentials/key.pem", "etc/token"):
             (home / path).parent.mkdir(parents=True, exist_ok=True)
             (home / path).write_text("content")
         (home / "store/staging").symlink_to(home / "moved")

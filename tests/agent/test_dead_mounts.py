@@ -12,5 +12,6 @@ def test_nothing_looks_at_a_mount_inside_a_hidden_folder(tmp_path, monkeypatch):
         patch.setattr(mounting, "mounts", lambda: list(map(mounting.Mount, lines)))
         patch.setattr(mounting, "mount", lambda *_: None)
         patch.setattr(os, "stat", lambda path: looked_at.append(path) or look(path))
-        hiding.hide([str(hidden)], "/spared", freeze=True)
-    assert set(looked_at) == {str(hidden)}
+        hiding.forestall([str(hidden)], "/spared", None, 0)
+        hiding.hide([str(hidden)], "/spared")
+    assert set(looked_at) == {str(hidden), str(hidden.parent)}

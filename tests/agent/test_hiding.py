@@ -189,7 +189,7 @@ async def test_a_server_outlives_any_change_to_what_is_hidden_from_it(home):
 def test_an_early_server_gets_its_private_folder_and_then_the_disks_files(home, user):
     program = """
 import os, sys, time
-from weightline.agent.launcher import confinement, private_copy
+from weightline.agent.launcher import confinement, private_copy, vetting
 from weightline.common.chunks import digest_of, hash_chunks
 store, user = sys.argv[1], int(sys.argv[2])
 os.setgid(user)
@@ -204,7 +204,7 @@ private.make()
 private.give_up_once_committed()
 confinement.begin_mounts()
 if not (server := os.fork()):
-    confinement.confine(store, [], [(paths, "/dev/shm/weightline/m", False)], 10**6, begun=True)
+    confinement.confine(store, [], [(paths, "/dev/shm/weightline/m", False)], 10**6, vetting.Vetting())
     os.chdir("/dev/shm/weightline/m")
     print(os.stat("w").st_dev == os.stat(".").st_dev, flush=True)
     while os.stat("w").st_dev == os.stat(".").st_dev:

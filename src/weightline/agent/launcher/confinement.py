@@ -22,6 +22,7 @@ from weightline.agent.launcher.mounting import (
     make_read_only,
     mount,
 )
+from weightline.agent.launcher.vetting import Vetting
 
 SHARED_MEMORY = "/dev/shm"
 SERVER_HOME = f"{SHARED_MEMORY}/weightline"
@@ -85,24 +86,25 @@ def begin_mounts() -> None:
 
 
 def confine(
-    store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int, begun: bool = False
+    store: str, hidden: list[str], binds: list[Bind], scratch_bytes: int, vetting: Vetting | None = None
 ) -> None:
     """Applies to this process, which is in the new PID namespace, and all that it starts. Raises OSError.
 
-    `begun` says that its parent has called `begin_mounts`, so that it can call `keep_hidden` afterwards.
+    With `vetting`, its parent has called `begin_mounts`, and will call `vet` and `keep_hidden`.
     """
-    if not begun:
+    if not vetting:
         begin_mounts()
     check("unshare", libc.unshare(_CLONE_NEWIPC))
     mount("proc", "/proc", "proc", NOSUID | NODEV | NOEXEC)
     # An operator may have moved a part of the store to another disk.
     moved = [entry.path for entry in os.scandir(store) if entry.is_symlink()]
-    hidden = list(map(os.path.realpath, (store, *moved, *hidden)))
+    hidden = [*(f"{folder}/" for folder in (store, *moved)), *hidden]
     sources = [_open_folder(source) for source, _, _ in binds]
     mask = os.umask(0o022)  # A server that gives up root must still reach its folders.
     _layer_shared_memory()
     hiding.hide(hiding.disk_devices(), SERVER_HOME)
-    covers = hiding.hide(hidden, SERVER_HOME, freeze=True, points=tuple(target for _, target, _ in binds))
+    hiding.forestall(hidden, SERVER_HOME, vetting, scratch_bytes)
+    covers = hiding.hide(hidden, SERVER_HOME, points=tuple(target for _, target, _ in binds))
     for source, (paths, target, writable) in zip(sources, binds, strict=True):
         os.makedirs(target, exist_ok=True)
         # The files of a staged copy are mounts themselves.
@@ -117,6 +119,11 @@ def confine(
     os.umask(mask)
     os.chdir(SCRATCH)
     _drop_capabilities()
+
+
+def vet(vetting: Vetting, store: str, hidden: list[str]) -> None:
+    """Refuses the server what `keep_hidden` has yet to cover. It ends only by raising OSError."""
+    vetting.answer(hiding.Names([store, *hidden], SERVER_HOME))
 
 
 def keep_hidden(store: str, hidden: list[str]) -> None:

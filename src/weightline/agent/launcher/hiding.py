@@ -11,33 +11,66 @@ import stat
 from weightline.agent.kernel import libc
 from weightline.agent.launcher import mounting
 from weightline.agent.launcher.mounting import Mount
+from weightline.agent.launcher.vetting import Vetting
 
 _COVER = "weightline-hidden"
 """The source of each tmpfs that covers a folder."""
-_MOST_FROZEN_ENTRIES = 64
-"""Each takes a mount. A larger folder, such as /etc, is also one whose later entries servers need."""
+_FROZEN = "weightline-frozen"
+_FEW_ENTRIES = 64
+"""A larger folder, such as /etc, is one whose later entries servers may need."""
+_MOST_FROZEN_ENTRIES = 1000
+"""Each takes a mount."""
+_NEVER_FROZEN = {"/dev", "/dev/shm"}
+"""Devices come and go, and each server has a /dev/shm of its own already."""
 _TRIES = 20
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
-"""The character devices with these names take commands for a disk."""
 
 
-def hide(paths: list[str], spared: str, freeze: bool = False, points: "tuple[str, ...]" = ()) -> list[str]:
+class Unhideable(OSError):
+    """The operator must move a secret before any server can be confined."""
+
+
+def hide(paths: list[str], spared: str, points: "tuple[str, ...]" = ()) -> list[str]:
     """Covers whatever of these is in view, but nothing under `spared`. Raises OSError.
 
     Returns the covers that are left writable, since some of the mount `points` must be made in them.
-    With `freeze`, a file's folder stops following the machine's, if the server could not add to it anyway.
-    Nothing that is put there later then shows, not even for an instant.
     """
     targets = _in_view(paths, spared)
-    for folder in sorted({os.path.dirname(t) for t in targets if os.path.isfile(t)}) if freeze else ():
-        is_settled = not os.access(folder, os.W_OK) and os.access(folder, os.R_OK | os.X_OK)
-        if is_settled and folder != "/" and len(os.listdir(folder)) <= _MOST_FROZEN_ENTRIES:
-            _freeze(folder, {target for target in targets if not os.path.isdir(target)})
-            mounting.make_read_only(folder)
     unsealed = {target for target in targets if any(_within(point, target) for point in points)}
     return [target for target in targets if _cover(target, target not in unsealed) and target in unsealed]
+
+
+def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_bytes: int) -> None:
+    """Keeps what takes one of these names out of reach, even before it is covered. Raises OSError.
+
+    Either the folder around it stops following the machine's, or each file that is opened there is vetted.
+    A path that ends with a slash is left out. Call it before `hide`.
+    """
+    targets, paths = _in_view(paths, spared), [path for path in paths if not path.endswith("/")]
+    names = {*targets} & {*_in_view(paths, spared)}
+    files = {name for name in names if not os.path.isdir(name)}
+    links = {link for path in paths if os.path.realpath(path) in names for link in _links_from(path)}
+    names |= {link for link in links if not any(_within(link, target) for target in targets)}
+    for folder in sorted({*map(os.path.dirname, names)} - _NEVER_FROZEN):
+        if not os.path.isdir(folder) or _within(folder, "/proc"):
+            continue
+        secrets = [
+            n for n in names if os.path.dirname(n) == folder and os.path.isfile(n) and os.access(n, os.R_OK)
+        ]
+        can_list = folder != "/" and os.access(folder, os.R_OK | os.X_OK)
+        entries = len(os.listdir(folder)) if can_list else _MOST_FROZEN_ENTRIES + 1
+        if entries > _FEW_ENTRIES or os.access(folder, os.W_OK):
+            # Freezing it may cost the server something, so that takes a file which it could read just now.
+            if (vetting and (secrets or can_list) and vetting.extend_to(folder)) or not secrets:
+                continue
+            if entries > _MOST_FROZEN_ENTRIES:
+                raise Unhideable(
+                    f"cannot hide {min(secrets)} from the server; move it to a folder other than / "
+                    f"that the agent's user can list, and that has at most {_MOST_FROZEN_ENTRIES} entries"
+                )
+        _freeze(folder, files, private_bytes)
 
 
 def disk_devices() -> list[str]:
@@ -46,9 +79,21 @@ def disk_devices() -> list[str]:
     for entry in os.scandir("/dev"):
         if os.access(entry.path, os.R_OK) and not entry.is_symlink():
             mode = entry.stat().st_mode
-            is_driver = stat.S_ISCHR(mode) and entry.name.startswith(_DISK_DRIVERS)
-            found += [entry.path] if stat.S_ISBLK(mode) or is_driver else []
+            found += (
+                [entry.path] if stat.S_ISBLK(mode) or (stat.S_ISCHR(mode) and _drives(entry.name)) else []
+            )
     return found
+
+
+class Names:
+    """Tells whether a real path is hidden, as fast as each opening of a file needs."""
+
+    def __init__(self, paths: list[str], spared: str) -> None:
+        self._links = [path for path in paths if os.path.realpath(path) != os.path.normpath(path)]
+        self._fixed = _every_path(paths, spared, mounting.mounts())
+
+    def __contains__(self, path: object) -> bool:
+        return any(_within(str(path), name) for name in (*self._fixed, *map(os.path.realpath, self._links)))
 
 
 class Changes:
@@ -86,21 +131,55 @@ def _in_view(paths: list[str], spared: str) -> list[str]:
     # A disk that is mounted above a cover takes it out of sight.
     covers = (mount for mount in table if mount.source == _COVER and _mount_of(mount.point, table) is mount)
     covered = [spared, *(mount.point for mount in covers)]
-    ours = {mount.id for mount in table if mount.source == _COVER or _within(mount.point, spared)}
-    while inner := {mount.id for mount in table if mount.parent in ours} - ours:
-        ours |= inner
-    table = [mount for mount in table if mount.id not in ours and not _is_null(mount)]
+    targets = _every_path(paths, spared, table)
+    # What lies inside another needs no cover, and may be a dead mount, on which any look would hang.
+    outermost = (path for path in targets if not any(_within(path, other) for other in targets - {path}))
+    return sorted(path for path in outermost if not any(_within(path, folder) for folder in covered))
+
+
+def _every_path(paths: list[str], spared: str, table: list[Mount]) -> set[str]:
+    """The real paths to these, and to parts of them, through every mount."""
+    table = _without(table, {m.id for m in table if m.source == _COVER or _within(m.point, spared)})
+    table = [mount for mount in table if not _is_null(mount)]
+    thawed = _without(table, {mount.id for mount in table if mount.source == _FROZEN})
     targets = set(map(os.path.realpath, paths))
     for path in list(targets):
         parts = [(mount, mount.root) for mount in table if _within(mount.point, path)]
-        if top := _mount_of(path, table):
+        for top in filter(None, {_mount_of(path, table), _mount_of(path, thawed)}):
             parts.append((top, _moved(path, top.point, top.root)))
         for mount, inside in parts:
             # A folder that holds a mount of its own parent is not that parent.
             targets.update(other for other in _other_paths(mount, inside, table) if not _within(path, other))
-    # What lies inside another needs no cover, and may be a dead mount, on which any look would hang.
-    outermost = (path for path in targets if not any(_within(path, other) for other in targets - {path}))
-    return sorted(path for path in outermost if not any(_within(path, folder) for folder in covered))
+    return targets
+
+
+def _without(table: list[Mount], ids: set[str]) -> list[Mount]:
+    """Leaves out these mounts, and all that lie on them."""
+    while inner := {mount.id for mount in table if mount.parent in ids} - ids:
+        ids = ids | inner
+    return [mount for mount in table if mount.id not in ids]
+
+
+def _links_from(path: str) -> list[str]:
+    """The symbolic links that lead from this name to its file."""
+    links: list[str] = []
+    while True:
+        path = os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+        if path in links:
+            return links
+        try:
+            target = os.readlink(path)
+        except OSError:
+            return links
+        links.append(path)
+        path = os.path.join(os.path.dirname(path), target)
+
+
+def _drives(name: str) -> bool:
+    """Whether a character device takes commands for a disk, as nvme0, ng0n1 and sg0 do."""
+    return name == "nvme-fabrics" or any(
+        name.startswith(kind) and name[len(kind) :][:1].isdigit() for kind in _DISK_DRIVERS
+    )
 
 
 def _other_paths(mount: Mount, inside: str, table: list[Mount]) -> list[str]:
@@ -136,15 +215,25 @@ def _moved(path: str, folder: str, to: str) -> str:
     return os.path.normpath(os.path.join(to, path[len(folder) :].lstrip("/")))
 
 
-def _freeze(folder: str, hidden: set[str]) -> None:
-    """Puts a folder in its place that has the same entries, but empty files for those in `hidden`."""
+def _freeze(folder: str, hidden: set[str], private_bytes: int = 0) -> None:
+    """Puts a read-only folder in its place that has the same entries, but empty files for those in `hidden`.
+
+    One for everybody's temporary files takes `private_bytes` of new ones, which vanish with the server.
+    """
     below = os.open(folder, os.O_RDONLY)
     try:
-        files = {f"{folder}/{name}" for name in os.listdir(below)} & hidden
-        mounting.mount("frozen", folder, "tmpfs", mounting.NOSUID | mounting.NODEV, "size=1m,mode=755")
+        files, status = {f"{folder}/{name}" for name in os.listdir(below)} & hidden, os.fstat(below)
+        is_temporary = private_bytes and status.st_mode & stat.S_ISVTX and os.access(folder, os.W_OK)
+        size = private_bytes if is_temporary else 8 << 20
+        options = f"size={size},mode={stat.S_IMODE(status.st_mode) | stat.S_IRWXU:o}"
+        mounting.mount(_FROZEN, folder, "tmpfs", mounting.NOSUID | mounting.NODEV, options)
+        # Without root it fails, but then the server has no other user to become.
+        libc.chown(os.fsencode(folder), status.st_uid, status.st_gid)
         mounting.bind_entries(below, folder, files)
         for path in files:
             os.mknod(path)
+        if not is_temporary:
+            mounting.make_read_only(folder)
     finally:
         os.close(below)
 

@@ -18,6 +18,7 @@ import time
 
 from weightline.agent import kernel
 from weightline.agent.launcher import confinement, launch_records
+from weightline.agent.launcher.hiding import Unhideable
 from weightline.agent.launcher.keeper_record import (
     CANNOT_LAUNCH,
     DIR_VARIABLE,
@@ -28,10 +29,12 @@ from weightline.agent.launcher.keeper_record import (
     add_notes,
     read_record,
 )
+from weightline.agent.launcher.vetting import Vetting
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import signal
+    from collections.abc import Callable
 else:
     # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
     import _signal as signal
@@ -140,8 +143,10 @@ class _Parent:
         if private:
             # Its thread must stay among the mounts that the server's are copied from.
             private.give_up_once_committed()
-        refusal = _begin_mounts() if self._launch_spec.confinement else None
-        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed, refusal)
+        begun = _begin_mounts() if self._launch_spec.confinement else None
+        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed, begun)
+        if self._launch_spec.confinement and isinstance(begun, Vetting) and begun.is_possible:
+            self._guard(confinement.vet, begun, *self._launch_spec.confinement[:2])
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
@@ -213,14 +218,14 @@ class _Parent:
             has_begun = pipe == self._outcome and not data
             is_ready = has_begun and not self._launch_spec.ready_text
             if has_begun and self._launch_spec.confinement:
-                self._guard(*self._launch_spec.confinement[:2])
+                self._guard(confinement.keep_hidden, *self._launch_spec.confinement[:2])
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
         if is_ready:
             self._ready_by = time.monotonic() + _LOG_WAIT_S
 
-    def _guard(self, store: str, hidden: list[str]) -> None:
+    def _guard(self, work: "Callable[..., None]", *arguments: object) -> None:
         """Keeps the server confined or kills it. That may wait for a disk, so it takes a thread."""
 
         def give_up(error: Exception) -> None:
@@ -231,7 +236,7 @@ class _Parent:
 
         def keep() -> None:
             try:
-                confinement.keep_hidden(store, hidden)
+                work(*arguments)
             except Exception as error:
                 give_up(error)
 
@@ -248,16 +253,16 @@ class _Parent:
         return self._unmatched is None
 
 
-def _begin_mounts() -> OSError | None:
+def _begin_mounts() -> Vetting | OSError:
     try:
         confinement.begin_mounts()
     except OSError as error:
         return error
-    return None
+    return Vetting()
 
 
 def _become_server(
-    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, refusal: OSError | None
+    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, begun: Vetting | OSError | None
 ) -> int:
     """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
     failure = _CANNOT_CONFINE
@@ -268,16 +273,18 @@ def _become_server(
         os.pwrite(stdin, launch_spec.stdin, 0)
         for number, descriptor in enumerate((stdin, stdout, stderr)):
             os.dup2(descriptor, number)
-        if refusal:
-            raise refusal
+        if isinstance(begun, OSError):
+            raise begun
         if launch_spec.confinement:
-            confinement.confine(*launch_spec.confinement, begun=True)
+            confinement.confine(*launch_spec.confinement, begun)
         failure = f"cannot run {launch_spec.command[0]}"
         confinement.prctl(confinement.PR_SET_PDEATHSIG, signal.SIGKILL)
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGPIPE, signal.SIGXFSZ):
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         os.execvpe(launch_spec.command[0], launch_spec.command, launch_spec.environment)
+    except Unhideable as error:
+        os.write(2, f"{error}\n".encode(errors="replace"))
     except (OSError, ValueError) as error:
         os.write(2, f"{failure}: {getattr(error, 'strerror', error)}\n".encode(errors="replace"))
     finally:

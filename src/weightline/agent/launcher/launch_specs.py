@@ -114,11 +114,12 @@ class LaunchSpecBuilder:
             raise WeightlineError(Code.BAD_CONFIG, "`cache_dir` must lie outside the agent's `dir`")
         # A folder that also holds the store may hold anything else, such as the servers' programs.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
-        private = (config.origin.token_file, config_file, config.runtimes_file, key, self.caches)
+        private = (config.origin.token_file, config_file, config.runtimes_file, key)
         cloud_keys = _cloud_key_files(config.origin)
+        self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
+        # These begin empty and lie among much else, so the slash leaves the folders around them as they are.
         neighbours = (credentials.parent.parent / name for name in _NEIGHBOURS)
-        paths = (*private, *cloud_keys, *neighbours, *config.hide)
-        self._hidden = [os.path.abspath(path) for path in paths if path]
+        self._hidden += [f"{folder}/" for folder in (self.caches, *neighbours)]
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
     def draft(

@@ -1,0 +1,161 @@
+"""A file that takes a hidden name is out of a server's reach from its first instant, for either user."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.agent.test_hiding import NOBODY, confined, home, needs_root
+from tests.agent.test_launcher import shell
+from tests.support.launcher import launcher, until
+from weightline.agent.launcher import hiding
+
+__all__ = ["home"]
+pytestmark = needs_root
+
+
+def rotate(key):
+    key.with_suffix(".new").write_text("new secret\n")
+    key.with_suffix(".new").replace(key)
+
+
+@pytest.mark.parametrize("change", ["replaced", "made later", "link turned", "folder replaced"])
+async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(home, change):
+    key = home / "etc/key"
+    if change != "replaced":
+        key.rename(home / "etc/first")
+    if change == "link turned":
+        key.symlink_to("first")
+    if change == "folder replaced":
+        key.mkdir()
+    wait = "until [ -e go ]; do sleep 0.01; done"
+    script = f"cd {home}/etc; touch begun; {wait}; mkdir trying; cat key key/inner; cat public; echo more >> public"
+    async with launcher(home, {"r": shell(f"exec 2>/dev/null; {script}")}, hide=[str(key)]) as agent:
+        start = agent.launch("r")
+        await until((home / "etc/begun").exists)
+        (keeper := (server := agent.server(start)).parent()).suspend()
+        await until(lambda: all(thread_state(keeper.pid, each.id) == "T" for each in keeper.threads()))
+        if change == "link turned":
+            (home / "etc/second").write_text("new secret\n")
+            (home / "etc/link").symlink_to("second")
+            (home / "etc/link").replace(key)
+        elif change == "folder replaced":
+            key.rmdir()
+            key.mkdir()
+            (key / "inner").write_text("new secret\n")
+        else:
+            rotate(key)
+        (home / "etc/go").touch()
+        await until((home / "etc/trying").exists)
+        await until(lambda: "more" in (home / "etc/public").read_text() or is_held_up(server))
+        keeper.resume()
+        await until(lambda: "more" in (home / "etc/public").read_text())
+        await until(lambda: "ready" in "".join(log.read_text() for log in agent.root.glob("logs/*.log")))
+        assert await agent.output(start) == "open\nready\n"
+
+
+def thread_state(pid: int, thread: int) -> str:
+    with open(f"/proc/{pid}/task/{thread}/stat") as file:
+        return file.read().rpartition(")")[2].split()[0]
+
+
+def is_held_up(server) -> bool:
+    waits = subprocess.run(["ps", "-o", "wchan:40=", "--ppid", str(server.pid)], capture_output=True)
+    return b"fanotify" in waits.stdout
+
+
+@pytest.mark.parametrize("folder", ["writable", "large", "temporary", "of links"])
+def test_an_ordinary_users_server_gets_no_secret_although_nothing_covers_it_again(home, folder):
+    etc = home / "etc"
+    etc.chmod({"large": 0o755, "temporary": 0o1777}.get(folder, 0o777))
+    for number in range(200 if folder == "large" else 0):
+        (etc / str(number)).touch()
+    if folder == "of links":
+        (etc / "first").mkdir()
+        (etc / "key").rename(etc / "first/key")
+        (etc / "data").symlink_to("first")
+        (etc / "key").symlink_to("data/key")
+    server = confined(
+        home, NOBODY, "echo begun; read _; cat etc/key etc/public; echo own > etc/own; cat etc/own"
+    )
+    assert server.stdout.readline() == "begun\n"
+    if folder == "of links":
+        (etc / "second").mkdir()
+        rotate(etc / "second/key")
+        (etc / "link").symlink_to("second")
+        (etc / "link").replace(etc / "data")
+    else:
+        rotate(etc / "key")
+    assert server.communicate("\n")[0] == "open\n" + "own\n" * (folder == "temporary")
+    assert not (etc / "own").exists()
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        0o755,
+        pytest.param(
+            0o777,
+            marks=pytest.mark.xfail(
+                strict=True,
+                reason="hidden_file_shows_once_replaced: a hidden folder shows until it is covered",
+            ),
+        ),
+    ],
+    ids=["in a settled folder", "in a writable folder"],
+)
+def test_an_ordinary_users_server_gets_nothing_from_a_hidden_folder_that_is_made_anew(home, mode):
+    (key := home / "etc/key").unlink()
+    key.mkdir()
+    key.parent.chmod(mode)
+    server = confined(home, NOBODY, "echo begun; read _; cat etc/key/inner etc/public")
+    assert server.stdout.readline() == "begun\n"
+    key.rmdir()
+    key.mkdir()
+    (key / "inner").write_text("new secret\n")
+    assert server.communicate("\n")[0] == "open\n"
+
+
+def test_what_was_beside_a_secret_stays_writable_and_shared(home):
+    for path in (home / "etc", home / "etc/public"):
+        path.chmod(0o777)
+    (home / "etc/output").mkdir()
+    os.chown(home / "etc/output", NOBODY, NOBODY)
+    confined(home, NOBODY, "echo more >> etc/public; echo made > etc/output/file").communicate()
+    assert [(home / "etc" / name).read_text() for name in ("public", "output/file")] == [
+        "open\nmore\n",
+        "made\n",
+    ]
+
+
+@pytest.mark.parametrize("folder", ["unlistable", "huge"])
+def test_a_secret_that_cannot_be_kept_hidden_is_named_and_no_server_runs(home, folder, capfd):
+    (home / "etc").chmod(0o711 if folder == "unlistable" else 0o755)
+    for number in range(1000 if folder == "huge" else 0):
+        (home / "etc" / str(number)).touch()
+    assert confined(home, NOBODY, "echo begun").communicate()[0] == ""
+    assert f"cannot hide {home}/etc/key from the server; move it" in capfd.readouterr().err
+
+
+def test_a_later_mount_of_a_frozen_folder_is_covered_too(home):
+    program = f"""
+import os
+from weightline.agent.launcher import hiding, mounting
+mounting.mount("{home}/etc", "{home}/disk/store/mine", None, mounting.BIND)
+mounting.mount("aside", "{home}/disk/store", "tmpfs", 0)
+hiding.forestall(["{home}/etc/key"], "/nowhere", None, 0)
+mounting.detach("{home}/disk/store")
+hiding.hide(["{home}/etc/key"], "/nowhere")
+print(repr(open("{home}/disk/store/mine/key").read()))
+"""
+    assert subprocess.check_output(["unshare", "--mount", sys.executable, "-c", program]) == b"''\n"
+
+
+def test_only_the_devices_of_disks_are_hidden(tmp_path, monkeypatch):
+    disks = ["ng0n1", "nvme0", "sg1"]
+    for name in (*disks, "sgx_enclave", "sgx_provision", "nvidia0"):
+        os.mknod(tmp_path / name, 0o20666, os.stat(os.devnull).st_rdev)
+    scan = os.scandir
+    monkeypatch.setattr(os, "scandir", lambda path: scan(tmp_path if path == "/dev" else path))
+    assert sorted(map(os.path.basename, hiding.disk_devices())) == disks
