@@ -7,9 +7,11 @@ a file whose damage is on record, since a backup of the origin may have been put
 
 import asyncio
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
+from functools import partial
 
-from weightline.common.chunks import HASH_BYTES, hash_chunks
+from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
 from weightline.origin.errors import Denied
@@ -22,6 +24,7 @@ from weightline.records.versions import Damage
 _FILES_AT_ONCE = 16
 _RANGE_BYTES = 8 * 1024 * 1024
 _RANGE_S = 120.0
+"""For a whole range, or for each piece of it once the origin has proved slower than that."""
 
 
 class Unfinished(WeightlineError):
@@ -47,6 +50,7 @@ class Examiner:
         self._copies = copies
         self._ranges_at_once = ranges_at_once
         self._reading = asyncio.Semaphore(ranges_at_once)
+        self._is_slow = False
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
 
@@ -152,13 +156,11 @@ class Examiner:
     async def _reads_right(self, copy: StoredCopy, place: Place) -> bool:
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
-            async with self._reading, asyncio.timeout(_RANGE_S):
-                pieces = place.bucket.stream(place.key, start, length, copy.bytes, place.version, True)
-                (data,) = [piece async for piece in pieces]
+            async with self._reading:
+                data = await self._read_range(place, start, length, copy.bytes)
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
                 raise Gone("has wrong bytes")
-            self.on_read(length)
 
         try:
             async with asyncio.timeout(_RANGE_S):
@@ -175,6 +177,26 @@ class Examiner:
                 raise
             return False
         return True
+
+    async def _read_range(self, place: Place, start: int, length: int, size: int) -> Buffer:
+        """Pieces show that a slow range moves, but cost a copy."""
+        stream = partial(place.bucket.stream, place.key, start, length, size, place.version)
+        if not self._is_slow:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_RANGE_S):
+                    (whole,) = [piece async for piece in stream(at_once=True)]
+                self.on_read(length)
+                return whole
+        self._is_slow, data, clock = True, bytearray(), asyncio.get_running_loop().time
+        began_at = clock()
+        async with asyncio.timeout(_RANGE_S) as limit:
+            async for piece in stream():
+                data += piece
+                self.on_read(len(piece))
+                limit.reschedule(clock() + _RANGE_S)
+        if length == _RANGE_BYTES and clock() < began_at + _RANGE_S / 4:
+            self._is_slow = False
+        return data
 
     async def _mark(self, copy: StoredCopy) -> bool:
         """Marks a copy as damaged, and says whether that worked.
