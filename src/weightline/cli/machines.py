@@ -86,8 +86,9 @@ def drain(
     drained = _manage("drain", machines, cluster)
     client = Client.from_file(cluster)
     busy = [machine.name for machine in drained if machine.starts]
-    for name in busy:
-        _name_pins(client, name)
+    for machine in drained:
+        if machine.starts:
+            _name_pins(client, machine.name, machine.default_runtime)
     if wait:
         for name in busy:
             _await_empty(client, name)
@@ -122,10 +123,10 @@ def _require_names(action: MachineAction, names: tuple[str, ...]) -> None:
         raise WeightlineError(Code.BAD_REQUEST, f"name the machines: weightline {action} MACHINE...")
 
 
-def _name_pins(client: Client, machine: str) -> None:
+def _name_pins(client: Client, machine: str, default_runtime: str | None) -> None:
     """Names the pins that the drain waits for. It has told every other start outside a deployment to stop."""
     for start in client.starts(machine=machine, state=f"{State.PLACED},{State.RUNNING}"):
-        if start.deployment is None or start.runtime == PIN_RUNTIME:
+        if start.deployment is None or (start.runtime or default_runtime) == PIN_RUNTIME:
             _say(
                 f"{machine} keeps the pin {start.id} on {start.version}, which only its owner can end: "
                 f"stop the server that uses it, then run `weightline stop {start.id}`"

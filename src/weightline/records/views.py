@@ -199,6 +199,7 @@ class MachineView(View):
     set_aside: bool
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link, which is less when weights travel packed."""
+    default_runtime: str | None = None
 
 
 class MachinesBody(Body):

@@ -114,6 +114,7 @@ class Renderer:
             labels=machine.spec.labels,
             runtimes=tuple(machine.spec.runtimes),
             set_aside=bool(machine.set_aside_until),
+            default_runtime=machine.spec.default_runtime,
         )
 
     def machine_state(self, machine: Machine) -> MachineState:
