@@ -13,6 +13,7 @@ from weightline.policy.agent.actions import (
     DiskJob,
     Link,
     MakeFolder,
+    MoveFiles,
     OwnFile,
     Prune,
     Remove,
@@ -128,6 +129,16 @@ def test_random_steps_leave_both_disks_alike(tmp_path, seed):
             except OSError:
                 failed.append(disk)
         assert len(failed) != 1 and contents(disks[0]) == contents(disks[1]), step
+
+
+def test_moved_files_join_those_that_are_there_already(disk):
+    do(disk, *COPY, MakeFolder("staging/m@1"), Write("staging/m@1/b", b"b"))
+    do(disk, *[MoveFiles("copies/m@1", "staging/m@1")] * 2, MoveFiles("copies/none", "staging/none"))
+    assert contents(disk) == {
+        **dict.fromkeys(["staging/m@1", "staging/m@1/sub", "staging/m@1/empty"]),
+        "staging/m@1/sub/a": (3, 1),
+        "staging/m@1/b": (1, 1),
+    }
 
 
 def test_no_step_follows_a_symbolic_link_out_of_the_store(tmp_path):

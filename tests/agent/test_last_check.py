@@ -117,3 +117,19 @@ def test_a_peers_complaint_is_not_cleared_by_a_read_that_began_before_it():
     scene.agent.tell(events.DamageSuspected("a"))
     scene.settle()
     assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL)
+
+
+def test_a_peers_complaint_is_not_cleared_by_a_read_of_the_disk_beneath_the_wrong_pages(monkeypatch):
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.agent.corrupt("a", silently=True)
+    hash_file, find = scene.agent._hash, scene.agent.disk.find
+    monkeypatch.setattr(
+        scene.agent,
+        "_hash",
+        lambda order, path: (find(path), True) if order.from_disk else hash_file(order, path),
+    )
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.agent.tell(events.DamageSuspected("a"))
+    scene.settle()
+    assert scene.agent.is_whole(MODEL)

@@ -200,7 +200,7 @@ def vouches(scene: Scene, manifest: Manifest, asker: str = "a") -> bool:
 
 def test_a_holder_reads_its_copy_before_it_vouches_unless_it_has_lately():
     scene, model = Scene(), manifest_of("m:1", weights=400 * MB, config=100)
-    scene.cache(model)
+    scene.stop(scene.run(model))
     scene.agent.hashed.clear()
     assert vouches(scene, model) and scene.agent.hashed == ["config"]
     assert not vouches(scene, manifest_of("m:1", others=MB))
@@ -256,3 +256,42 @@ def test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line(scen
         pass_time(scene, 2)
     answer(scene, first)
     assert (asked, scene.agent.called_off) == (["old:1", "newer:1"], ended)
+
+
+def test_a_holder_does_not_vouch_for_a_disk_that_has_rotted_since_it_was_last_read():
+    scene, model = Scene(), manifest_of("m:1", weights=400 * MB, config=100)
+    scene.cache(model)
+    assert vouches(scene, model)
+    scene.agent.rot_beneath("weights")
+    scene.wait(1)
+    assert not vouches(scene, model)
+
+
+def test_a_victim_that_is_confirmed_early_keeps_the_file_that_the_newcomer_shares(asked):
+    scene = Scene()
+    kin, wanted = (
+        manifest_of(f"{n}:1", base=300 * MB, **{n: s * MB}) for n, s in (("kin", 200), ("new", 650))
+    )
+    scene.cache(kin, OLD)
+    scene.agent.look_elsewhere, scene.agent.fetched = asked.append, []
+    start = scene.queue(wanted)
+    answer(scene, "kin:1")
+    pass_time(scene, 6)
+    answer(scene, "old:1")
+    assert (scene.phase(start), scene.agent.fetched) == (Phase.PINNED, ["new"])
+
+
+@pytest.mark.parametrize("protected", [False, True])
+def test_a_leftover_waits_for_the_first_guidance_although_it_is_confirmed(protected):
+    scene = Scene()
+    scene.cache(OLD, NEWER)
+    scene.agent.disk.write(layout.manifest_path("old:1"), b"rot")
+    scene.agent.restart()
+    scene.agent.tell(events.Welcomed(1, 2))
+    scene.settle()
+    start = scene.queue(WANTED)
+    pass_time(scene, 6)
+    assert (scene.phase(start), scene.report.remains) == (Phase.WAITING, ("old:1",))
+    scene.want(protect=("old:1",) * protected)
+    scene.settle()
+    assert (scene.phase(start), scene.report.remains) == (Phase.PINNED, ("old:1",) * protected)

@@ -122,6 +122,8 @@ class FakeDisk:
                 self._own(step.path, step.bytes)
             case actions.Rename():
                 self._rename(step)
+            case actions.MoveFiles():
+                self._move_files(step)
             case actions.Remove():
                 self._remove(step.path)
             case actions.Touch() if file := self.find(step.path):
@@ -156,6 +158,22 @@ class FakeDisk:
         except OSError:
             if not step.optional:
                 raise
+
+    def _move_files(self, step: actions.MoveFiles) -> None:
+        if isinstance(self.find(step.existing), Folder):
+            inside = [(f"{step.path}/{path}", node) for path, node in self.walk(step.existing)]
+            if self.immutable.intersection(node for _, node in inside):
+                raise PermissionError(step.existing)
+            self.take(actions.MakeFolder(step.path))
+            for path, node in inside:
+                if isinstance(node, Folder):
+                    self.take(actions.MakeFolder(path))
+                else:
+                    self._remove(path)
+                    self._add(path, node)
+            folders = (path for path, node in inside if isinstance(node, Folder))
+            self.sync([*folders, step.path, step.path.rpartition("/")[0]])
+        self._remove(step.existing)
 
     def _remove(self, path: str) -> None:
         if node := self.find(path):

@@ -21,6 +21,7 @@ from weightline.policy.agent.actions import (
     DiskJob,
     Link,
     MakeFolder,
+    MoveFiles,
     OwnFile,
     Prune,
     Remove,
@@ -162,6 +163,8 @@ class Disk:
             case Rename():
                 with suppress(*[OSError] * step.optional), self.delays.timing():
                     files.rename(self.path(step.existing), self.path(step.path))
+            case MoveFiles():
+                files.move_files(self.path(step.existing), self.path(step.path))
             case Remove():
                 trees.remove(self.path(step.path), self.reclaimer.unlink)
             case Touch():

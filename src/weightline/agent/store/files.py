@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import BinaryIO
 
 from weightline.agent import kernel
-from weightline.agent.trees import remove, walk
+from weightline.agent.trees import open_up, remove, walk
 from weightline.common.files import sync, unless_moved
 from weightline.policy.agent.events import Stamp
 
@@ -60,6 +60,25 @@ def rename(existing: str, path: str) -> None:
         else:
             os.unlink(path)
             os.rename(existing, path)
+
+
+def move_files(existing: str, folder: str) -> None:
+    """An overlay renames the files of its lower layer, by copying them, but not the folders."""
+    there = status_of(existing)
+    if there and stat.S_ISDIR(there.st_mode):
+        made = [folder]
+        make_folder(folder)
+        for path, status in list(walk(existing)):
+            if stat.S_ISDIR(status.st_mode):
+                made.append(f"{folder}/{path}")
+                make_folder(made[-1])
+            elif stat.S_ISREG(status.st_mode):
+                open_up(os.path.dirname(f"{existing}/{path}"))
+                remove(f"{folder}/{path}")
+                os.rename(f"{existing}/{path}", f"{folder}/{path}")
+        for each in (*made, os.path.dirname(folder)):
+            sync(each)
+    remove(existing)
 
 
 def make_folder(path: str) -> None:

@@ -54,6 +54,13 @@ class Rename(Data):
     """Carry on if it is missing or cannot be renamed."""
 
 
+class MoveFiles(Data):
+    """Moves the files of a folder, if it is there, to the same places in another, and then removes it."""
+
+    existing: str
+    path: str
+
+
 class Remove(Data):
     """Removes a file or a whole folder, if it is there."""
 
@@ -72,7 +79,7 @@ class Sync(Data):
     paths: tuple[str, ...]
 
 
-Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | Remove | Touch | Sync
+Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | MoveFiles | Remove | Touch | Sync
 
 
 class DiskJob(Data):

@@ -195,6 +195,14 @@ class Eviction(NamedTuple):
             [copy for copy in self.copies if goes(copy.version)],
         )
 
+    def sparing(self, files: Collection[HeldFile]) -> "Eviction":
+        """Leaves out enough of the copies for each of these files to stay."""
+        going: dict[Copy, None] = {}
+        for copy in self.copies:
+            if not any(f in files and f.holders.keys() - going.keys() == {copy} for f in copy.shared):
+                going[copy] = None
+        return Eviction(self.leftovers, list(going))
+
 
 Links = dict[HeldFile | int, int]
 """The sizes of a leftover's files that other folders may have too. One that no copy has goes by its inode."""

@@ -10,6 +10,7 @@ from weightline.policy.agent.actions import (
     BeginFlush,
     Link,
     MakeFolder,
+    MoveFiles,
     OwnFile,
     Prune,
     Remove,
@@ -33,7 +34,7 @@ def trim_leftover(manifest: Manifest, files: Iterable[FileEntry]) -> list[Step]:
     """Leaves only what can become these files of the new copy."""
     paths, folders = frozenset(file.path for file in files), frozenset(subfolders(manifest))
     return [
-        Remove(layout.copy_path(manifest.version)),
+        MoveFiles(layout.copy_path(manifest.version), layout.staged_path(manifest.version)),
         Prune(layout.staged_path(manifest.version), paths, folders),
     ]
 
@@ -88,16 +89,17 @@ def commit(version: str) -> list[Step]:
     return [Rename(layout.staged_path(version), layout.copy_path(version)), Sync((layout.COPIES,))]
 
 
-def uncommit(name: str) -> list[Step]:
+def uncommit(name: str, is_evicted: bool = False) -> list[Step]:
     """The folder leaves `copies` in one step, and for good, before any of its files is deleted or repaired.
 
-    Where it cannot be renamed, as in the lower layer of an overlay, it is deleted in place.
+    Where it cannot be renamed, as in the lower layer of an overlay, it loses its record and then its files.
+    Those may be a version's last, so only an eviction deletes them.
     """
-    folder = f"{layout.COPIES}/{name}"
+    folder, staged = f"{layout.COPIES}/{name}", f"{layout.STAGING}/{name}"
     return [
-        Rename(folder, f"{layout.STAGING}/{name}", optional=True),
+        Rename(folder, staged, optional=True),
         Remove(f"{layout.MANIFESTS}/{name}"),
-        Remove(folder),
+        Remove(folder) if is_evicted else MoveFiles(folder, staged),
         Sync((layout.COPIES,)),
     ]
 

@@ -97,7 +97,7 @@ def recover(
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
     steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
     for name, files in tree[layout.STAGING].items():
-        if name in folders or name in names:
+        if name in names:
             stray_bytes += _room(files.values()).bytes
             usage.used_bytes += _room(files.values()).bytes
             steps.append(Remove(f"{layout.STAGING}/{name}"))

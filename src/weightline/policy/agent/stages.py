@@ -84,13 +84,13 @@ class Stages:
             name = copy_folder(copy.version)
             if copy.committed:
                 self._actions_due.add(Note(f"evicting {copy.version}"))
-            self.abandon(copy)
+            self.abandon(copy, is_evicted=True)
             self.usage.drop_leftover(name)
             self._remove(name, durable.remove_leftover(name), copy.shared)
         if eviction.leftovers or eviction.copies:
             self._remove("", [durable.SYNC_REMOVALS], ())
 
-    def abandon(self, copy: Copy) -> None:
+    def abandon(self, copy: Copy, is_evicted: bool = False) -> None:
         """Stops all work on it, and leaves its files in `staging` for a later fetch to check and keep."""
         offered = [file.entry.digest for file in copy.files.values() if file.whole]
         self.usage.abandon(copy)
@@ -98,7 +98,7 @@ class Stages:
         self.end_job(copy)
         self.unmap(file for file in copy.files.values() if not file.saved)
         name = copy_folder(copy.version)
-        steps = [] if copy.staged else durable.uncommit(name)
+        steps = [] if copy.staged else durable.uncommit(name, is_evicted)
         listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
         steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.usage.by_digest]
         if steps:

@@ -409,7 +409,7 @@ class Store:
         if eviction := self._plan_eviction(newcomers, needs, urgent, lack, now):
             doubtful = self.usage.at_stake(eviction)
             if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
-                freed = self._evict_ripe(eviction, needs, now)
+                freed = self._evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
                 for attempt in attempts:
                     if attempt.lack:
                         attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)

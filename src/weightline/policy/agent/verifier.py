@@ -173,7 +173,9 @@ class Verifier:
         copies, order = running.copies, running.order
         versions = tuple(copy.version for copy in copies)
         for file, (copy, path) in running.files.items():
-            self._suspects.pop(file, None)
+            # A peer was served from the page cache, about which a right read of the disk says nothing.
+            if not (order.from_disk and path in event.sound):
+                self._suspects.pop(file, None)
             if path in event.sound:
                 self._accept(file, path, running, event, now)
             else:

@@ -10,8 +10,8 @@ from weightline.policy.agent.verifier import Verifier
 from weightline.policy.keepers import keeper_rank
 from weightline.records.versions import Archived
 
-READ_COUNTS_S = 6 * 3600.0
-"""A copy that has been read from the disk this recently, and has not changed since, is not read again."""
+READ_BYTES_PER_S = 500e6
+"""A read counts, from its beginning, for as long as a slow disk takes. A new one would prove no more."""
 
 
 class Vouching:
@@ -34,7 +34,8 @@ class Vouching:
             return
         last_copies.promise(asked.version)
         small = [file.entry for file in copy.files.values() if file.entry.bytes and not file.mappable]
-        if small and all(now < file.on_disk_at + READ_COUNTS_S for file in copy.files.values()):
+        counts_s = copy.manifest.bytes / READ_BYTES_PER_S
+        if small and all(now < file.on_disk_at + counts_s for file in copy.files.values()):
             job, sample = self._actions_due.new_job(), {f"{copy.folder}/{small[0].path}": small[0]}
             self._looks[job] = asked, copy
             self._actions_due.add(Inspect(job, {copy.folder: copy.manifest}, sample, from_disk=True))

@@ -1,0 +1,92 @@
+"""A damaged copy may have a version's last good files, which stay even if its folder cannot be renamed."""
+
+import errno
+import subprocess
+import sys
+
+import pytest
+
+from tests.agent.scene import MB, Scene
+from tests.agent.test_hiding import needs_root
+from tests.support.fake_agent import manifest_of
+from weightline.policy.agent import actions, events, layout
+from weightline.records.reasons import Code, Reason
+
+RARE = manifest_of("rare:1", base=500 * MB, adapter=100 * MB)
+
+
+@pytest.fixture
+def scene(monkeypatch):
+    """Its copy's base is damaged, the origin is away, and no folder can leave `copies` in one step."""
+    scene = Scene()
+    scene.cache(RARE)
+    scene.agent.fetched.clear()
+    scene.agent.corrupt("base")
+    scene.agent.fetch_error = Reason(Code.ORIGIN_UNAVAILABLE, "away")
+    take = scene.agent.disk.take
+
+    def without_renames(step: actions.Step) -> None:
+        if not (isinstance(step, actions.Rename) and step.existing.startswith(layout.COPIES)):
+            take(step)
+
+    monkeypatch.setattr(scene.agent.disk, "take", without_renames)
+    return scene
+
+
+def repair(scene: Scene) -> list[str]:
+    scene.agent.fetch_error = None
+    scene.wait(60)
+    scene.run(RARE)
+    return scene.agent.fetched
+
+
+@pytest.mark.parametrize("steps", [*range(12), 10_000])
+def test_its_good_files_outlast_a_crash_at_any_step(scene, steps):
+    scene.agent.tell(events.VerifyAsked(1, None))
+    for _ in range(steps):
+        for chore in scene.agent.chores()[:1]:
+            chore()
+    scene.crash()
+    scene.settle()
+    assert repair(scene) == ["base"]
+
+
+def test_files_that_were_moved_before_a_crash_stay_too(scene):
+    disk, staged = scene.agent.disk, layout.staged_path("rare:1")
+    for folder in (staged, f"{staged}/w"):
+        disk.take(actions.MakeFolder(folder))
+    disk.take(actions.Link(f"{layout.copy_path('rare:1')}/w/adapter", f"{staged}/w/adapter"))
+    disk.take(actions.Remove(f"{layout.copy_path('rare:1')}/w/adapter"))
+    scene.crash()
+    scene.settle()
+    assert repair(scene) == ["base"]
+
+
+def test_files_that_cannot_be_moved_either_wait_until_they_can(scene, monkeypatch):
+    def full(step: actions.MoveFiles) -> None:
+        raise OSError(errno.ENOSPC, "full")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(scene.agent.disk, "_move_files", full)
+        scene.agent.tell(events.VerifyAsked(1, None))
+        scene.settle()
+        assert (scene.inventory, scene.report.remains) == ((), ("rare:1",))
+    assert repair(scene) == ["base"]
+
+
+@needs_root
+def test_a_copy_in_the_lower_layer_of_an_overlay_is_moved_aside(tmp_path):
+    program = """
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
+from weightline.policy.agent import actions, durable
+Disk(Directory("store")).perform(actions.DiskJob(1, tuple(durable.uncommit("m@1"))))
+"""
+    script = (
+        "mount -t tmpfs disk .; cd $PWD; mkdir -p lower/copies/m@1/sub upper work store; "
+        "touch lower/format-2; echo last > lower/copies/m@1/sub/w; "
+        "mount -t overlay o -o lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=off store; "
+        '"$0" -c "$1"; ls store/copies; cat store/staging/m@1/sub/w'
+    )
+    command = ["unshare", "--mount", "sh", "-ec", script, sys.executable, program]
+    assert subprocess.check_output(command, cwd=tmp_path) == b"last\n"
