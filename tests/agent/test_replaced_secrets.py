@@ -30,7 +30,8 @@ async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(
     if change == "folder replaced":
         key.mkdir()
     wait = "until [ -e go ]; do sleep 0.01; done"
-    script = f"cd {home}/etc; touch begun; {wait}; mkdir trying; cat key key/inner; cat public; echo more >> public"
+    reads = "cat key key/inner; cat public; echo more >> public"
+    script = f"cd {home}/etc; touch begun; {wait}; mkdir trying; {reads}"
     async with launcher(home, {"r": shell(f"exec 2>/dev/null; {script}")}, hide=[str(key)]) as agent:
         start = agent.launch("r")
         await until((home / "etc/begun").exists)
