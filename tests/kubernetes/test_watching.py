@@ -30,7 +30,9 @@ async def following(pods: list[dict[str, Any]], events: list[dict[str, Any]]) ->
         reply = web.StreamResponse()
         await reply.prepare(request)
         for each in events:
-            await reply.write(json.dumps({"type": "ADDED", "object": each}).encode() + b"\n")
+            await reply.write(
+                json.dumps({"type": "ADDED", "object": each}, ensure_ascii=False).encode() + b"\n"
+            )
         return await asyncio.Future()
 
     application, seen = web.Application(), asyncio.Queue[str]()
@@ -53,6 +55,12 @@ async def test_an_object_that_cannot_be_read_holds_up_no_other() -> None:
     listed, watched = [pod("odd", nodeName=7), pod("listed")], [pod("odder", volumes=7), pod("watched")]
     async with following(listed, watched) as seen, asyncio.timeout(20):
         assert [await seen.get(), await seen.get()] == ["listed", "watched"]
+
+
+async def test_text_with_a_unicode_line_break_does_not_end_a_watch() -> None:
+    watched = [pod("odd", hostname="a\x85b"), pod("watched")]
+    async with following([], watched) as seen, asyncio.timeout(20):
+        assert [await seen.get(), await seen.get()] == ["odd", "watched"]
 
 
 async def test_a_watch_whose_connection_has_vanished_is_given_up() -> None:

@@ -23,13 +23,14 @@ def machine_name(node: str) -> str:
 
 def rack_of(node: str, label: str) -> str:
     from lightkube import Client
-    from lightkube.resources.core_v1 import Node
+
+    from weightline.kubernetes.objects import Node
 
     try:
         metadata = Client().get(Node, node).metadata
     except Exception as error:  # The client's errors share no base class.
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read Node {node}: {error}") from None
-    return ((metadata and metadata.labels) or {}).get(label) or "default"
+    return (metadata.labels or {}).get(label) or "default"
 
 
 def disk_fill(store: Path, kubelet_paths: tuple[Path, ...]) -> float:

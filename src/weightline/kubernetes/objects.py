@@ -1,12 +1,13 @@
-"""The fields of Pods and Nodes that Weightline reads.
+"""The fields of Pods, Nodes and disruption budgets that Weightline reads.
 
 The client library's models have every field, and refuse some values that the API server accepts. With these,
 whatever else a tenant writes in a Pod is skipped.
 """
 
 from lightkube.core.resource import GlobalResource, NamespacedResourceG, api_info
-from lightkube.models.core_v1 import CSIVolumeSource, NodeAffinity, PodSchedulingGate, Taint, Toleration
-from lightkube.resources import core_v1
+from lightkube.models.core_v1 import CSIVolumeSource, NodeAffinity, PodSchedulingGate, Toleration
+from lightkube.models.meta_v1 import LabelSelector
+from lightkube.resources import core_v1, policy_v1
 from msgspec import Struct
 
 
@@ -53,9 +54,19 @@ class Condition(Struct):
     reason: str | None = None
 
 
+class ContainerState(Struct):
+    waiting: Condition | None = None
+
+
+class ContainerStatus(Struct):
+    state: ContainerState | None = None
+
+
 class PodStatus(Struct):
     phase: str | None = None
     conditions: list[Condition] | None = None
+    containerStatuses: list[ContainerStatus] | None = None
+    initContainerStatuses: list[ContainerStatus] | None = None
 
 
 class Pod(NamespacedResourceG, Struct):
@@ -64,6 +75,12 @@ class Pod(NamespacedResourceG, Struct):
     metadata: Metadata
     spec: PodSpec
     status: PodStatus | None = None
+
+
+class Taint(Struct):
+    effect: str
+    key: str
+    value: str | None = None
 
 
 class NodeSpec(Struct):
@@ -81,3 +98,19 @@ class Node(GlobalResource, Struct):
     metadata: Metadata
     spec: NodeSpec
     status: NodeStatus | None = None
+
+
+class BudgetSpec(Struct):
+    selector: LabelSelector | None = None
+
+
+class BudgetStatus(Struct):
+    expectedPods: int = 0
+    desiredHealthy: int = 0
+
+
+class Budget(NamespacedResourceG, Struct):
+    _api_info = api_info(policy_v1.PodDisruptionBudget)
+
+    spec: BudgetSpec | None = None
+    status: BudgetStatus | None = None

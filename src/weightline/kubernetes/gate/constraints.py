@@ -3,11 +3,11 @@
 import hashlib
 from typing import Self
 
-from lightkube.models.core_v1 import NodeSelectorRequirement, NodeSelectorTerm, Taint, Toleration
+from lightkube.models.core_v1 import NodeSelectorRequirement, NodeSelectorTerm, Toleration
 from lightkube.models.meta_v1 import LabelSelector, LabelSelectorRequirement
 from msgspec import Struct, json
 
-from weightline.kubernetes.objects import PodSpec
+from weightline.kubernetes.objects import PodSpec, Taint
 
 _CORDON = Taint(effect="NoSchedule", key="node.kubernetes.io/unschedulable")
 

@@ -72,7 +72,7 @@ class Connection(httpx2.AsyncBaseTransport):
                 timeout=aiohttp.ClientTimeout(connect=limits["connect"], sock_read=read_s),
                 allow_redirects=False,
             )
-        return httpx2.Response(reply.status, headers=reply.raw_headers, stream=_Body(reply))
+        return _Reply(reply.status, headers=reply.raw_headers, stream=_Body(reply))
 
     async def aclose(self) -> None:
         await self._session.close()
@@ -81,6 +81,16 @@ class Connection(httpx2.AsyncBaseTransport):
     def _session(self) -> aiohttp.ClientSession:
         """Made late, since it needs the running loop."""
         return aiohttp.ClientSession(auto_decompress=False, skip_auto_headers=["Accept-Encoding"])
+
+
+class _Reply(httpx2.Response):
+    async def aiter_lines(self, max_line_length: int | None = None) -> AsyncIterator[str]:
+        """Only a line feed ends a watch's event. The library also splits at U+0085, which text may hold."""
+        rest = b""
+        async for chunk in self.aiter_bytes():
+            *lines, rest = (rest + chunk).split(b"\n")
+            for line in lines:
+                yield line.decode(errors="replace")
 
 
 class _Body(httpx2.AsyncByteStream):

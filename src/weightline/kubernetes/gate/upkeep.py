@@ -8,11 +8,11 @@ from itertools import islice
 
 from httpx2 import HTTPError
 from lightkube import AsyncClient
-from lightkube.resources import core_v1
 from lightkube.types import PatchType
 from msgspec.structs import replace
 
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes import objects
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.constraints import NodeFacts
 from weightline.kubernetes.gate.evictions import Evictions
@@ -183,7 +183,7 @@ class Upkeep:
             {"op": "test", "path": f"{path}/key", "value": NOT_READY_TAINT},
             {"op": "remove", "path": path},
         ]
-        await self._kube.patch(core_v1.Node, node.name, patch, patch_type=PatchType.JSON)
+        await self._kube.patch(objects.Node, node.name, patch, patch_type=PatchType.JSON)
 
 
 async def _logging_failure(aim: str, work: Awaitable[object]) -> None:
