@@ -365,21 +365,24 @@ def test_a_node_that_has_lost_its_key_enrols_again_and_its_pods_keep_a_pin(site:
     assert seen_by(site, "bystander") == hashes
 
 
-def test_a_node_can_enrol_only_under_its_own_name(site: Installation, tmp_path: Path) -> None:
-    def verdict(name: str, *token_options: str) -> str:
-        token = site.plane.kubectl("create", "token", "weightline-node", "-n", "weightline", *token_options)
-        kubeconfig = site.plane.write_kubeconfig(tmp_path / "kubeconfig", token.strip())
-        pem = signing_request(name, create_key(tmp_path / "key.pem")).encode()
-        spec = {"request": b64encode(pem).decode(), "signerName": SIGNER, "usages": ["client auth"]}
-        request = CertificateSigningRequest.from_dict({"metadata": {"generateName": "test-"}, "spec": spec})
-        made = Kube(KubeConfig.from_file(kubeconfig), trust_env=False).create(request).metadata.name
-        (answer,) = eventually(lambda: site.api.get(CertificateSigningRequest, made).status.conditions)
-        return f"{answer.type}: {answer.message}"
+def ask_to_enrol(site: Installation, tmp_path: Path, name: str, *token_options: str) -> str:
+    token = site.plane.kubectl("create", "token", "weightline-node", "-n", "weightline", *token_options)
+    kubeconfig = site.plane.write_kubeconfig(tmp_path / "kubeconfig", token.strip())
+    pem = signing_request(name, create_key(tmp_path / "key.pem")).encode()
+    spec = {"request": b64encode(pem).decode(), "signerName": SIGNER, "usages": ["client auth"]}
+    request = CertificateSigningRequest.from_dict({"metadata": {"generateName": "test-"}, "spec": spec})
+    made = Kube(KubeConfig.from_file(kubeconfig), trust_env=False).create(request).metadata.name
+    (answer,) = eventually(lambda: site.api.get(CertificateSigningRequest, made).status.conditions)
+    return f"{answer.type}: {answer.message}"
 
+
+def test_a_node_can_enrol_only_under_its_own_name(site: Installation, tmp_path: Path) -> None:
     (own,) = site.api.list(Pod, namespace="weightline", labels={"app.kubernetes.io/name": "weightline-node"})
     as_its_pod = "--bound-object-kind=Pod", f"--bound-object-name={own.metadata.name}"
-    assert verdict("gpu-2", *as_its_pod) == f"Denied: node {NODE} may enrol only as {NODE}"
-    assert verdict(NODE).startswith("Denied: only a Pod that runs as")
+    assert (
+        ask_to_enrol(site, tmp_path, "gpu-2", *as_its_pod) == f"Denied: node {NODE} may enrol only as {NODE}"
+    )
+    assert ask_to_enrol(site, tmp_path, NODE).startswith("Denied: only a Pod that runs as")
     assert [volume.name for volume in own.spec.volumes if volume.secret] == []
 
 

@@ -7,6 +7,7 @@ So a node can enrol only under its own name, and only for as long as its Node ex
 import asyncio
 import base64
 import logging
+import time
 
 from httpx2 import HTTPError
 from lightkube import AsyncClient
@@ -18,9 +19,13 @@ from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.node import SIGNER, machine_name
 from weightline.net.pki.authority import read_signing_request
+from weightline.records.machines import Node
 from weightline.records.reasons import Code, WeightlineError
 
 NODE_NAME = "authentication.kubernetes.io/node-name"
+NODE_UID = "authentication.kubernetes.io/node-uid"
+REPLACE_AFTER_S = 30.0
+"""An agent that answers for this long after its node has asked for a new key is on another host."""
 RETRY_S = 1.0
 AT_ONCE = 4
 """Calls to the controllers share a few threads with steering, which a new node pool must not hold up."""
@@ -39,13 +44,15 @@ class Enrolment:
         self._account = account
         self._requests: dict[str, Request] = {}
         """By UID, answered ones too, until Kubernetes clears them away after a day."""
+        self._seen_at: dict[str, float] = {}
         self._woken = asyncio.Event()
         self._turns = asyncio.Semaphore(AT_ONCE)
 
     async def run(self) -> None:
         if not self._account:
             return
-        self._requests, listed, ours = {}, asyncio.Event(), {"spec.signerName": SIGNER}
+        self._requests, self._seen_at = {}, {}
+        listed, ours = asyncio.Event(), {"spec.signerName": SIGNER}
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(follow(self._kube, Request, self._put, self._remove, listed, fields=ours))
             await listed.wait()
@@ -62,10 +69,12 @@ class Enrolment:
     def _put(self, request: Request) -> None:
         assert request.metadata and request.metadata.uid
         self._requests[request.metadata.uid] = request
+        self._seen_at.setdefault(request.metadata.uid, time.monotonic())
         self._woken.set()
 
     def _remove(self, name: str, uid: str) -> None:
         self._requests.pop(uid, None)
+        self._seen_at.pop(uid, None)
 
     def _node_of(self, request: Request) -> str | None:
         """None unless a Pod with the nodes' service account sent it."""
@@ -106,20 +115,29 @@ class Enrolment:
                 return f"node {node} may enrol only as {machine_name(node)}"
             if name not in self._cluster.nodes:
                 return f"there is no Node {node}"
-            await asyncio.to_thread(self._take_name, name, pem)
+            await asyncio.to_thread(self._take_name, name, pem, self._has_waited_as_the_node(request, name))
         except WeightlineError as error:
             if error.reason.code not in _FINAL:
                 raise
             return str(error)
         return None
 
-    def _take_name(self, name: str, signing_request: str) -> None:
+    def _has_waited_as_the_node(self, request: Request, name: str) -> bool:
+        """The old host's token names the old Node, so it cannot take the name back from one that answers."""
+        assert request.metadata and request.metadata.uid
+        now = time.monotonic()
+        is_present = (request.spec.extra or {}).get(NODE_UID) == [self._cluster.nodes[name].uid]
+        return is_present and now - self._seen_at.get(request.metadata.uid, now) >= REPLACE_AFTER_S
+
+    def _take_name(self, name: str, signing_request: str, even_if_it_answers: bool) -> None:
         """A node that has lost its key, or a new Node of an old name, replaces the silent machine."""
         try:
             self._calls.enrol(name, signing_request)
         except WeightlineError as error:
             if error.reason.code is not Code.NAME_IN_USE:
                 raise
+            if even_if_it_answers:
+                self._calls.describe_nodes({name: Node(deleted=True)})
             try:
                 self._calls.forget(name)
             except WeightlineError as refusal:
