@@ -332,30 +332,74 @@ def test_a_fetch_leaves_a_node_that_is_cordoned_and_the_gate_is_lifted_once_none
     assert scene.get("p").spec.affinity is None
 
 
-async def test_a_pod_whose_copy_is_found_damaged_is_evicted(scene: Scene) -> None:
-    publish(scene.cluster, "rots:1", 50_000, warm=0)
-    for name, version in (("harmed", "rots:1"), ("sound", "small:1")):
-        bound = scene.kube.create(pod(name, version, gpus=1, gated=False, nodeName="m0"))
+async def mount(scene: Scene, name: str, version: str, gpus: int = 1) -> None:
+    """Binds a Pod to m0, and plays its driver."""
+    bound = scene.kube.create(pod(name, version, gpus=gpus, gated=False, nodeName="m0"))
+    reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
+    volumes.send(writer, volumes.Acquire(name, version, owner_of(bound), spec_of(bound)))
+    while isinstance(reply := await volumes.receive(reader, volumes.Reply), volumes.Waiting):
+        pass
+    assert isinstance(reply, volumes.Granted), reply
+    volumes.send(writer, volumes.Mounted(name))
+    await volumes.receive(reader, volumes.Done)
+
+
+async def unmount(scene: Scene, *names: str) -> None:
+    for name in names:
         reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
-        volumes.send(writer, volumes.Acquire(name, version, owner_of(bound), spec_of(bound)))
-        while isinstance(reply := await volumes.receive(reader, volumes.Reply), volumes.Waiting):
-            pass
-        assert isinstance(reply, volumes.Granted), reply
-        volumes.send(writer, volumes.Mounted(name))
+        volumes.send(writer, volumes.Release(name))
         await volumes.receive(reader, volumes.Done)
-    (copy,) = eventually(lambda: list(scene.client.copies(version="rots:1")))
+
+
+def damage(scene: Scene, version: str) -> None:
+    (copy,) = eventually(lambda: list(scene.client.copies(version=version)))
     Path(copy.path, "a.bin").chmod(0o644)
     with Path(copy.path, "a.bin").open("r+b") as file:
         file.write(b"rot")
     scene.client.verify(["m0"])
+
+
+async def test_a_force_deleted_pod_keeps_its_pin_but_not_its_gpus(scene: Scene) -> None:
+    await mount(scene, "forced", "small:1", gpus=8)
+    scene.kube.patch(Pod.Status, "forced", {"status": {"phase": "Running"}})
+    try:
+        scene.kube.delete(Pod, "forced", grace_period=0)
+        scene.kube.create(pod("next", "small:1", nodeSelector={"kubernetes.io/hostname": "m0"}))
+        assert (scene.bound("next"), scene.condition("next").reason) == ("m0", "CopyPresent")
+        eventually(lambda: scene.start_of("forced").state is State.RUNNING)
+    finally:
+        await unmount(scene, "forced")
+
+
+async def test_a_budget_that_the_clients_models_cannot_hold_stops_no_gate(scene: Scene) -> None:
+    publish(scene.cluster, "budgeted:1", 50_000, warm=0)
+    await mount(scene, "held", "budgeted:1")
+    scene.kube.patch(Pod.Status, "held", {"status": {"phase": "Running"}})
+    scene.kube.create(pod("successor", "budgeted:1", gpus=1, gated=False, nodeName="m0"))
+    scene.plane.kubectl("label", "pod", "held", "app=held")
+    scene.plane.kubectl("create", "pdb", "odd", "--selector=app=held", "--min-available=1")
+    status = {"observedGeneration": 1, "desiredHealthy": 1, "disruptedPods": {"p": "0000-01-01T00:00:00Z"}}
+    scene.plane.kubectl(
+        "patch", "pdb", "odd", "--subresource=status", "--type=merge", "-p", json.dumps({"status": status})
+    )
+    try:
+        damage(scene, "budgeted:1")
+        eventually(lambda: scene.gates.leader() and "CopyDamaged" in scene.plane.kubectl("events"))
+    finally:
+        scene.plane.kubectl("delete", "pdb", "odd")
+        await unmount(scene, "held")
+
+
+async def test_a_pod_whose_copy_is_found_damaged_is_evicted(scene: Scene) -> None:
+    publish(scene.cluster, "rots:1", 50_000, warm=0)
+    for name, version in (("harmed", "rots:1"), ("sound", "small:1")):
+        await mount(scene, name, version)
+    damage(scene, "rots:1")
     eventually(lambda: [each.metadata.name for each in scene.kube.list(Pod)] == ["sound"])
 
     # The Pod has left the API, but only its node may end the pin.
     assert scene.start_of("harmed").state is State.RUNNING
-    for name in ("harmed", "sound"):
-        reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
-        volumes.send(writer, volumes.Release(name))
-        await volumes.receive(reader, volumes.Done)
+    await unmount(scene, "harmed", "sound")
 
 
 def test_a_new_nodes_taint_is_removed_once_its_driver_has_registered(scene: Scene) -> None:

@@ -259,9 +259,10 @@ def test_a_node_with_another_store_or_address_is_no_clone_of_itself() -> None:
     assert fleet.submit(successor).refusal is None
 
 
-@pytest.mark.xfail(strict=True, reason="deleted_pods_gpus_count_as_taken: until its node has unmounted it")
 def test_the_gpus_of_a_pod_that_kubernetes_has_removed_are_free_for_steering() -> None:
     fleet = Nodes(1)
-    fleet.mounted("k0", request("gone"))
+    gone = fleet.mounted("k0", request("gone"))
     (start,) = fleet.submit(commands.SteerPods((request("next"),), ("gone",))).starts
     assert start.machine == "k0"
+    fleet.run(10)
+    assert fleet.latest(gone).state is State.RUNNING

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from weightline.kubernetes import objects
@@ -41,6 +42,8 @@ class Cluster:
         """Machines whose description may have changed. The reader empties it."""
         self.mounting: set[str] = set()
         """The UIDs of bound Pods with GPUs and Weightline volumes that have not started yet."""
+        self.on_gpus_freed: Callable[[str], None] = lambda _: None
+        """Gets the UID of a Pod that has ended or gone, and whose start may still count its GPUs."""
         self._machine_of: dict[str, str] = {}
         self._groups: dict[str, _Group] = {}
         """Least recently used first."""
@@ -125,6 +128,8 @@ class Cluster:
         self.mounting.discard(uid)
         if bound := self._bound.pop(uid, None):
             self._count(bound, -1)
+            if bound.has_start:
+                self.on_gpus_freed(uid)
 
     def set_has_start(self, uid: str, has_start: bool) -> None:
         """The planner counts a start's GPUs itself. A Pod whose mount was refused holds some without one."""

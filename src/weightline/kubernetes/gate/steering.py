@@ -105,6 +105,8 @@ class Steering:
         if pod.metadata.deletionTimestamp or _cannot_start(pod):
             return self.remove_pod(uid)
         self._expected.add(uid)
+        if pod.spec.nodeName:
+            self._released.discard(uid)
         if GATE not in gates:
             self._gated.pop(uid, None)
         elif uid in self._gated and self._gated[uid].pod.spec == pod.spec:
@@ -119,6 +121,12 @@ class Steering:
         self._expected.discard(uid)
         if (gated := self._gated.pop(uid, None)) and gated.start_id:
             self.release_unexpected([uid])
+
+    def free_gpus_of(self, uid: str) -> None:
+        """Kubernetes counts this Pod's GPUs as free, although its start lasts until it is unmounted."""
+        if self._tasks:
+            self._released.add(uid)
+            self._woken.set()
 
     def release_unexpected(self, uids: Sequence[str]) -> None:
         """Cancels those of these unclaimed starts whose Pods are not coming. No mount depends on one."""

@@ -42,10 +42,15 @@ class Pods:
         return self._starts.attempt(self._starts.new(spec, owner=request.owner), spot)
 
     def release(self, uids: tuple[str, ...]) -> None:
-        """A Pod can leave the API while its container runs, so only its node ends a claimed start."""
+        """A Pod can leave the API while its container runs, so only its node ends a claimed start.
+
+        Kubernetes has freed that Pod's GPUs, though, so the start holds none from now on.
+        """
         for start in filter(None, map(self._cache.state.start_of_pod.get, uids)):
             if is_steered(start):
                 self._starts.stop(start)
+            elif start.spec.gpus:
+                self._cache.write(replace(start, spec=replace(start.spec, gpus=0)))
 
     def claim(self, command: ClaimPod) -> Start:
         """Kubernetes has bound the Pod, so the machine's duty and free GPUs are not considered."""
