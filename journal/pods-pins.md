@@ -84,7 +84,7 @@ Keeping the connection warm would save about 10 ms, for a call every 30 s from e
 | A Pod leaves the API, a start is lost or the agent restarts under a mount | `a_pod_whose_copy_is_found_damaged_is_evicted`, `through_a_declared_death`, `a_mount_alone_keeps_its_copy` |
 | Each failed Publish doubles the kubelet's pause, it shows nothing meanwhile, and it garbles `%` | `a_cold_pod_shows_progress`, `a_fetch_outlives_its_call`, `a_refused_pod_says_why` |
 | No Unpublish follows a final error | `a_refused_pod_says_why_and_holds_nothing` |
-| A restarted container is not verified again | A limit, with `a_restarted_container_still_has_its_copy` and `a_pod_on_a_damaged_copy_is_evicted` |
+| A restarted container is not verified again | A limit until after 0.5.0: see [the fix](bugs/container_restarts_unchecked.md) |
 | A restarted kubelet repeats Publish | `through_restarts_of_the_agent_the_driver_and_the_kubelet` |
 | A bound Pod with no room keeps its GPUs | A limit, with `a_pod_without_room_says_so` |
 | A new node gets Pods before its driver | `a_new_nodes_taint_is_removed` |

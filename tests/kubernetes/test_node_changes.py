@@ -4,11 +4,12 @@ import json
 import os
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from lightkube.resources.core_v1 import Pod
 
-from tests.kubernetes.test_real_kubelet import await_shown, kill, run_pod, seen_by, under
+from tests.kubernetes.test_real_kubelet import ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from tests.support.clusters import eventually, sha256_of_files
 from tests.support.installed_chart import (
     CHART,
@@ -128,7 +129,6 @@ def test_a_pod_with_a_volume_that_no_container_uses_is_adopted(site: Installatio
     eventually(lambda: site.pins("ok/used:1") not in (pins, []), 30)
 
 
-@pytest.mark.xfail(strict=True, reason="container_restarts_unchecked: no new mount, so no new check")
 def test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount(site: Installation) -> None:
     hashes = run_pod(site, "restarted")
     rot(site, "restarted")
@@ -152,6 +152,21 @@ def test_a_node_that_has_lost_only_its_key_file_enrols_again(site: Installation)
     site.node.box.run("rm", f"{DISK}/agent/credentials/key.pem")
     kill(site, "node-agent")
     run_pod(site, "rekeyed")
+
+
+def test_a_new_node_of_an_old_name_enrols_although_the_old_agent_answers(
+    site: Installation, tmp_path: Path
+) -> None:
+    """The test is the new node's agent. It never connects, so the old one can enrol again afterwards."""
+    (own,) = site.api.list(Pod, namespace="weightline", labels={"app.kubernetes.io/name": "weightline-node"})
+    as_its_pod = "--bound-object-kind=Pod", f"--bound-object-name={own.metadata.name}"
+    site.node.kill()
+    site.plane.kubectl("delete", "node", NODE)
+    site.node.start()
+    eventually(lambda: site.plane.answers("get", "node", NODE))
+
+    assert ask_to_enrol(site, tmp_path, NODE, *as_its_pod) == "Approved: the key is enrolled"
+    run_pod(site, "afterwards")
 
 
 def test_a_pod_mounts_from_the_disk_that_the_agent_has_verified(site: Installation) -> None:

@@ -20,7 +20,7 @@ async def test_each_time_out_makes_an_event_even_the_first(tmp_path: Path) -> No
     hung_agent = await asyncio.start_unix_server(lambda _, writer: calls.put_nowait(writer), socket)
 
     async with hung_agent, asyncio.TaskGroup() as tasks:
-        driver = Driver(socket, api, Progress(api, "node", tasks))
+        driver = Driver(socket, api, Progress(api, "node", tasks), tasks)
         publishing = tasks.create_task(driver.publish(str(tmp_path / "mount"), context | {"version": "m:1"}))
         unanswered = [await calls.get() for _ in range(3)]
         publishing.cancel()

@@ -33,6 +33,17 @@ class Mounted(Data, tag="mounted"):
     target: str
 
 
+class Check(Data, tag="check"):
+    """Before a container starts on this mounted target, and on its Pod's others.
+
+    Answered by any number of Waiting, and then by Refused or Checked. The pin stays either way.
+    """
+
+    target: str
+    spec: StartSpec
+    direct_io: bool = False
+
+
 class Release(Data, tag="release"):
     """Answered by Done, also for an unknown target."""
 
@@ -57,7 +68,7 @@ class Waiting(Data, tag="waiting"):
 
 
 class Refused(Data, tag="refused"):
-    """The agent has forgotten the target."""
+    """After Acquire, the agent has forgotten the target."""
 
     reason: Reason
 
@@ -66,12 +77,18 @@ class Granted(Data, tag="granted"):
     folder: str
 
 
+class Checked(Data, tag="checked"):
+    folders: tuple[str, ...]
+
+
 class Done(Data, tag="done"):
     targets: tuple[str, ...] = ()
+    granted: tuple[Adopt, ...] = ()
+    """The Pods that have a pin, from which the driver makes the notes that it lacks."""
 
 
-Call = Acquire | Mounted | Release | Adopt | ListTargets
-Reply = Waiting | Refused | Granted | Done
+Call = Acquire | Mounted | Check | Release | Adopt | ListTargets
+Reply = Waiting | Refused | Granted | Checked | Done
 
 
 def send(writer: asyncio.StreamWriter, message: Call | Reply) -> None:

@@ -99,7 +99,7 @@ class Described(View):
 
 
 class SteerBody(Body):
-    """`released` lists the UIDs of Pods that will not reach a node."""
+    """`released` lists the UIDs of Pods that will not reach a node, or that Kubernetes has removed."""
 
     pods: Annotated[tuple[PodRequest, ...], Meta(max_length=MAX_PODS_A_CALL)] = ()
     released: Names = ()
@@ -124,6 +124,7 @@ class KubernetesView(View):
     `groups` has the digest of each group of Pods. `unregistered` lists the nodes that have a key but no
     machine. After a restore `confirmed` is false, and nothing is allowed until the allowances are set again.
     `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
+    `roomless` has the machine of each Pod, by its UID, that is waiting there for disk room.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -135,3 +136,4 @@ class KubernetesView(View):
     unregistered: tuple[str, ...] = ()
     confirmed: bool = True
     unsound: dict[str, tuple[str, ...]] = {}
+    roomless: dict[str, str] = {}

@@ -92,6 +92,8 @@ class Report(Data, tag="report"):
     """Versions of which it may have good files but no listed copy. None from an agent that cannot vouch."""
     protected: tuple[str, ...] = ()
     """The copies that it was last told never to evict, so that every controller knows the leader's choice."""
+    roomless: tuple[str, ...] = ()
+    """The UIDs of the Pods that wait here, and whose last start failed for lack of disk room."""
 
 
 class Presence(StrEnum):

@@ -20,7 +20,8 @@ from weightline.protocol import volumes
 from weightline.records.names import check_name
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.starts import Start, State, start_id
+from weightline.records.reports import CopyWork
+from weightline.records.starts import Start, StartSpec, State, start_id
 
 log = logging.getLogger(__name__)
 
@@ -86,6 +87,8 @@ class PodService:
                 match await volumes.receive(reader, volumes.Call):
                     case volumes.Acquire() as call:
                         await self._acquire(call, reader, writer)
+                    case volumes.Check() as call:
+                        await self._check(call, writer)
                     case volumes.Release(target=target):
                         self._stop_rehearsing(target)
                         self._emit(events.VolumeReleased(target))
@@ -99,7 +102,7 @@ class PodService:
                         self._adopt(call)
                         volumes.send(writer, volumes.Done())
                     case volumes.ListTargets():
-                        volumes.send(writer, volumes.Done(tuple(self._state.holdings.pods.targets)))
+                        volumes.send(writer, self._listing())
             except (ValueError, msgspec.DecodeError, WeightlineError) as error:
                 volumes.send(writer, volumes.Refused(Reason(Code.BAD_REQUEST, str(error))))
 
@@ -125,16 +128,30 @@ class PodService:
                 self._rehearsals[call.target] = self._tasks.create_task(rehearsal)
             raise
 
+    async def _check(self, call: volumes.Check, writer: asyncio.StreamWriter) -> None:
+        def report() -> None:
+            volumes.send(writer, volumes.Waiting(self._work_on(call.spec)))
+
+        if refusal := await self._answer_to(events.ContainerStarting(call.target, call.direct_io), report):
+            return volumes.send(writer, volumes.Refused(refusal))
+        return volumes.send(writer, volumes.Checked(tuple(map(self._state.model_dir, call.spec.versions))))
+
     async def _ask(self, call: volumes.Acquire, report: Callable[[], None]) -> Reason | None:
+        asked = events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io)
+        return await self._answer_to(asked, report)
+
+    async def _answer_to(
+        self, asked: events.VolumeAsked | events.ContainerStarting, report: Callable[[], None]
+    ) -> Reason | None:
         """Returns the refusal, or None once the copies have just been verified."""
         answer: asyncio.Future[Reason | None] = asyncio.get_running_loop().create_future()
-        self._answers.setdefault(call.target, set()).add(answer)
+        self._answers.setdefault(asked.target, set()).add(answer)
         try:
-            self._emit(events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io))
+            self._emit(asked)
             while (await asyncio.wait([answer], timeout=REPORT_EVERY_S))[1]:
                 report()
         finally:
-            self._answers.get(call.target, set()).discard(answer)
+            self._answers.get(asked.target, set()).discard(answer)
         return answer.result()
 
     async def _rehearse(self, call: volumes.Acquire, quick_s: float) -> None:
@@ -170,11 +187,17 @@ class PodService:
         start = Start(name, spec, State.PLACED, now, machine, 1, owner=call.owner)
         self._emit(events.PodsFound((events.PodPin(start, call.targets),), frozenset()))
 
+    def _listing(self) -> volumes.Done:
+        pods = self._state.holdings.pods
+        granted = (volumes.Adopt(pod.owner, pod.spec, tuple(sorted(pod.targets))) for pod in pods.granted())
+        return volumes.Done(tuple(pods.targets), tuple(granted))
+
     def _progress(self, call: volumes.Acquire) -> volumes.Waiting:
-        state = self._state
-        work = (*state.store.work(), *state.verifier.work())
-        own = tuple(item for item in work if item.version in call.spec.versions)
-        return volumes.Waiting(own, state.holdings.pods.obstacle(call.owner.uid))
+        return volumes.Waiting(self._work_on(call.spec), self._state.holdings.pods.obstacle(call.owner.uid))
+
+    def _work_on(self, spec: StartSpec) -> tuple[CopyWork, ...]:
+        work = (*self._state.store.work(), *self._state.verifier.work())
+        return tuple(item for item in work if item.version in spec.versions)
 
     async def _saved(self) -> None:
         with suppress(TimeoutError):

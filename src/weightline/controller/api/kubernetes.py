@@ -47,6 +47,8 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         for start in starts.values()
         if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
     }
+    heard = (name for name in nodes if presence(name) is not Presence.SILENT)
+    reports = filter(None, map(api.core.telemetry.reports.get, heard))
     return pods.KubernetesView(
         allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
@@ -57,6 +59,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         unregistered=tuple(name for name in state.enrolments if _is_unregistered(api, name)),
         confirmed=confirmed,
         unsound={owner.uid: versions for owner, versions in damaged.items()},
+        roomless={uid: report.machine for report in reports for uid in report.roomless},
     )
 
 

@@ -11,8 +11,11 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from lightkube import ApiError, AsyncClient
+from msgspec.structs import replace
 
+from weightline.common.threads import in_thread
 from weightline.kubernetes.csi import binding, protocol
+from weightline.kubernetes.csi.guards import Guards
 from weightline.kubernetes.csi.notes import Notes
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.objects import Pod
@@ -30,23 +33,33 @@ PATIENCE_S = 4.0
 """For the API server and for the agent, which speaks twice a second while it waits for a copy."""
 LOOK_AT_POD_EVERY_S = 3.0
 SWEEP_EVERY_S = 5.0
+_OTHER_DISK = Reason(Code.DISK_ERROR, "its copy is on a disk that the node no longer uses; delete the Pod")
 
 
 class Driver:
     """Answers the kubelet's calls for volumes.
 
-    It may restart at any moment, since the agent remembers the targets. Its own notes only stand in for a pin
-    file that the agent has lost.
+    It may restart at any moment, since the agent remembers the targets. Its own notes say which Pods'
+    containers to guard, and stand in for a pin file that the agent has lost.
     """
 
     def __init__(
-        self, agent_socket: str, client: AsyncClient, progress: Progress, kubelet_dir: Path = KUBELET_DIR
+        self,
+        agent_socket: str,
+        client: AsyncClient,
+        progress: Progress,
+        tasks: asyncio.TaskGroup,
+        kubelet_dir: Path = KUBELET_DIR,
     ) -> None:
         self._agent_socket = agent_socket
         self._client = client
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._notes = Notes(kubelet_dir)
+        self.guards = Guards(self._notes, self._check, tasks)
+        for call in self._notes.mounted.values():
+            if binding.is_bound(Path(call.target)):
+                self.guards.add(call.owner, just_verified=False)
 
     async def publish(self, target: str, context: dict[str, str]) -> None:
         """Waits for as long as waiting can help, since the kubelet doubles its pause after each failure.
@@ -66,12 +79,14 @@ class Driver:
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
                 raise
+            self.guards.add(owner, just_verified=True)
         self._progress.pinned(owner, call.spec.versions)
 
     async def unpublish(self, target: str) -> None:
         """Without the agent it still succeeds, and `sweep` releases the pin later."""
         async with self._lock(target):
             self._notes.remove(target)
+            self.guards.keep_only({call.owner for call in self._notes.mounted.values()})
             await asyncio.to_thread(binding.unbind, Path(target))
             await self._try_to_call(volumes.Release(target))
 
@@ -85,13 +100,62 @@ class Driver:
                 for target in listed.targets:
                     if target not in self._locks and not Path(target).parent.exists():
                         await self.unpublish(target)
+                for pod in listed.granted:
+                    await self._make_missing_notes(pod)
             await asyncio.sleep(SWEEP_EVERY_S)
 
     async def _offer_for_adoption(self, owner: Owner) -> None:
         """One mounted volume is enough, since the kubelet never asks for those that no container uses."""
-        noted = (call for call in self._notes.mounted.values() if call.owner == owner)
-        if calls := [call for call in noted if binding.is_bound(Path(call.target))]:
+        if calls := self._mounts_of(owner):
             await self._try_to_call(volumes.Adopt(owner, calls[0].spec, tuple(call.target for call in calls)))
+
+    async def _make_missing_notes(self, pod: volumes.Adopt) -> None:
+        """For the mounts of a driver that kept none, or whose notes were lost."""
+
+        def unnoted() -> list[str]:
+            idle = (t for t in pod.targets if t not in self._notes.mounted and t not in self._locks)
+            return [target for target in idle if binding.is_bound(Path(target))]
+
+        with suppress(WeightlineError, OSError):
+            if unnoted() and (read := await self._try_to_read(pod.owner)):
+                for target in unnoted():
+                    self._notes.add(volumes.Acquire(target, "", pod.owner, pod.spec, _reads_directly(read)))
+                    self.guards.add(pod.owner, just_verified=False)
+
+    def _mounts_of(self, owner: Owner) -> list[volumes.Acquire]:
+        noted = (call for call in self._notes.mounted.values() if call.owner == owner)
+        return [call for call in noted if binding.is_bound(Path(call.target))]
+
+    async def _check(self, owner: Owner) -> bool:
+        """Has the agent verify what the Pod has mounted. It waits for an agent that is away."""
+        self._progress.asked(owner)
+        while calls := self._mounts_of(owner):
+            try:
+                refusal = await self._ask_for_check(calls)
+            except OSError as error:
+                self._explain_absence(owner, error)
+                await asyncio.sleep(RETRY_S)
+                continue
+            if refusal:
+                held = replace(refusal, message=f"no container of this Pod may start: {refusal.message}")
+                self._progress.waiting(owner, volumes.Waiting(reason=held))
+            else:
+                self._progress.pinned(owner, calls[0].spec.versions)
+            return refusal is None
+        return False
+
+    async def _ask_for_check(self, calls: list[volumes.Acquire]) -> Reason | None:
+        call = calls[0]
+        async with self._connection() as (reader, writer):
+            volumes.send(writer, volumes.Check(call.target, call.spec, call.direct_io))
+            while not isinstance(reply := await _reply(reader), volumes.Checked | volumes.Refused):
+                assert isinstance(reply, volumes.Waiting)
+                self._progress.waiting(call.owner, reply)
+            if isinstance(reply, volumes.Refused):
+                return reply.reason
+            targets, agent = [each.target for each in calls], _process_behind(writer)
+            same = await in_thread("disk", binding.are_among, targets, reply.folders, agent)
+            return None if same else _OTHER_DISK
 
     async def _read_pod(self, owner: Owner) -> Pod:
         while (pod := await self._try_to_read(owner)) is None:
@@ -137,8 +201,7 @@ class Driver:
                     volumes.send(writer, volumes.Mounted(call.target))
                     confirmed = isinstance(await _reply(reader), volumes.Done)
         except OSError as error:
-            cause = error.strerror or str(error) or "no answer"
-            self._explain(call.owner, f"the Weightline agent of this node is away: {cause}", "agent_away")
+            self._explain_absence(call.owner, error)
         finally:
             if not confirmed:
                 self._notes.remove(call.target)
@@ -167,6 +230,10 @@ class Driver:
         with closing(writer):
             yield reader, writer
 
+    def _explain_absence(self, owner: Owner, error: OSError) -> None:
+        cause = error.strerror or str(error) or "no answer"
+        self._explain(owner, f"the Weightline agent of this node is away: {cause}", "agent_away")
+
     def _explain(self, owner: Owner, message: str, cause: str) -> None:
         self._progress.waiting(owner, volumes.Waiting(reason=Reason(Code.STALLED, message, cause)))
 
@@ -187,8 +254,11 @@ def _call_for(target: str, version: str, owner: Owner, pod: Pod) -> volumes.Acqu
     """The kubelet names one volume in each call, and the pin must cover them all."""
     if not (spec := spec_of(pod)):
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
-    ours = [source.volumeAttributes or {} for source in sources_of(pod).values()]
-    return volumes.Acquire(target, version, owner, spec, any(each.get(DIRECT_IO) == "true" for each in ours))
+    return volumes.Acquire(target, version, owner, spec, _reads_directly(pod))
+
+
+def _reads_directly(pod: Pod) -> bool:
+    return any((each.volumeAttributes or {}).get(DIRECT_IO) == "true" for each in sources_of(pod).values())
 
 
 async def _first_of(*work: Coroutine[None, None, None]) -> None:

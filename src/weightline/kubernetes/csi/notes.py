@@ -13,6 +13,7 @@ import msgspec
 from weightline.common.files import write_secret
 from weightline.kubernetes.pods import DRIVER
 from weightline.protocol.volumes import Acquire
+from weightline.records.starts import Owner
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +41,9 @@ class Notes:
             with suppress(OSError):  # A note counts only while its target is mounted.
                 self._path(call).unlink()
 
+    def folder_of(self, pod: Owner) -> Path:
+        return self._pods / pod.uid / "plugins" / DRIVER
+
     def _path(self, call: Acquire) -> Path:
         name = sha256(call.target.encode()).hexdigest()[:16]
-        return self._pods / call.owner.uid / "plugins" / DRIVER / f"{name}.json"
+        return self.folder_of(call.owner) / f"{name}.json"

@@ -9,6 +9,7 @@ from typing import Any
 import grpc
 from lightkube import AsyncClient
 
+from weightline.agent.kernel import LEASE_SIGNAL
 from weightline.common.node import run_until_stopped
 from weightline.kubernetes.api import kube_config
 from weightline.kubernetes.csi import protocol
@@ -38,7 +39,8 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
         raise WeightlineError(Code.BAD_CONFIG, message)
     client, server = AsyncClient(kube_config()), grpc.aio.server()
     async with asyncio.TaskGroup() as tasks:
-        driver = Driver(str(agent_socket), client, Progress(client, node, tasks), kubelet_dir)
+        driver = Driver(str(agent_socket), client, Progress(client, node, tasks), tasks, kubelet_dir)
+        asyncio.get_running_loop().add_signal_handler(LEASE_SIGNAL, driver.guards.wake)
         service = _Service(driver, node, endpoint)
         protocol.serve(server, service.handlers())
         server.add_insecure_port(f"unix:{endpoint}")

@@ -1,7 +1,6 @@
-"""Takes Pods off damaged copies.
+"""Takes Pods off damaged copies, and off nodes that have no disk room for them.
 
-A restarted container would load the damaged copy again, since it gets no new mount. And the copy is repaired
-only once no Pod on its node has it mounted.
+No container can start on a damaged copy, and it is repaired only once no Pod on its node has it mounted.
 """
 
 import asyncio
@@ -14,23 +13,24 @@ from httpx2 import HTTPError
 from lightkube import ApiError, AsyncClient
 from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
 from lightkube.resources import core_v1
-from lightkube.resources.policy_v1 import PodDisruptionBudget
 
 from weightline.client.kubernetes import KubernetesCalls
-from weightline.kubernetes.events import Notice
+from weightline.kubernetes.events import Notice, write_event
 from weightline.kubernetes.gate.constraints import selects
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.objects import Pod
-from weightline.kubernetes.pods import VERSION, owner_of, sources_of
+from weightline.kubernetes.objects import Budget, Pod, PodStatus
+from weightline.kubernetes.pods import VERSION, gpus_of, owner_of, sources_of
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, State
 from weightline.records.views import StartView
 
 CIRCLE_S = 5.0
 """How long a budget and a repair must wait for each other. A new Pod asks for its copy sooner."""
+ROOM_WAIT_S = 300.0
+"""How long a Pod may hold GPUs on a node that has no disk room for it."""
 _HELD_BY_A_BUDGET = 429
 
 log = logging.getLogger(__name__)
@@ -52,6 +52,7 @@ class Evictions:
         self._calls = calls
         self._refused_by = refused_by
         self._circling_since: dict[str, float] = {}
+        self._roomless_since: dict[str, float] = {}
         self._pods: dict[str, Pod] = {}
         """By UID: those that have Weightline volumes, have not ended, and are not being deleted."""
 
@@ -77,14 +78,42 @@ class Evictions:
                 message = f"its copy is damaged, and is repaired once this Pod can be evicted: {error}"
                 notices[owner] = Notice("Warning", "CopyDamaged", message)
         self.notices = notices
+        await self._evict_the_roomless(view)
+
+    async def _evict_the_roomless(self, view: KubernetesView) -> None:
+        now, before = time.monotonic(), self._roomless_since
+        stuck = {
+            uid: pod
+            for uid, machine in view.roomless.items()
+            if (pod := self._pods.get(uid))
+            and machine_name(pod.spec.nodeName or "") == machine
+            and gpus_of(pod)
+        }
+        self._roomless_since = {uid: before.get(uid, now) for uid in stuck}
+        overdue = [uid for uid in stuck if now - self._roomless_since[uid] >= ROOM_WAIT_S][:MAX_PODS_A_CALL]
+        starts = (await asyncio.to_thread(self._calls.progress, uids=overdue)).starts if overdue else {}
+        for owner in (owner_of(stuck[uid]) for uid in overdue if not _is_under_way(starts.get(uid))):
+            why = f"its node has had no disk room for its copy for {ROOM_WAIT_S:g} s [{Code.NO_DISK_SPACE}]"
+            try:
+                await self._ask_to_evict(owner)
+            except HTTPError as error:
+                log.warning("cannot evict Pod %s/%s yet: %s", owner.namespace, owner.name, error)
+                continue
+            log.warning("evicted Pod %s/%s: %s", owner.namespace, owner.name, why)
+            await write_event(
+                self._kube, owner, Notice("Warning", "Evicted", f"its GPUs were freed: {why}"), 1
+            )
+
+    async def _ask_to_evict(self, owner: Owner) -> None:
+        options = DeleteOptions(preconditions=Preconditions(uid=owner.uid))
+        about = ObjectMeta(name=owner.name, namespace=owner.namespace)
+        eviction = core_v1.Pod.Eviction(metadata=about, deleteOptions=options)
+        await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
 
     async def _evict(self, pod: Pod, view: KubernetesView, circling_since: float) -> None:
         owner = owner_of(pod)
-        options = DeleteOptions(preconditions=Preconditions(uid=owner.uid))
-        about = ObjectMeta(name=owner.name, namespace=owner.namespace)
         try:
-            eviction = core_v1.Pod.Eviction(metadata=about, deleteOptions=options)
-            await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
+            await self._ask_to_evict(owner)
         except ApiError as error:
             if error.status.code != _HELD_BY_A_BUDGET or not await self._is_circling(pod, view):
                 raise
@@ -96,13 +125,19 @@ class Evictions:
         log.warning("evicted Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
 
     async def _is_circling(self, pod: Pod, view: KubernetesView) -> bool:
-        """Whether the Pod's budget allows disruptions, but counts on a Pod that waits for this repair."""
+        """Whether the Pod's budget counts on a Pod that waits for this repair.
+
+        That is the Pod itself if it has a container to start. Another counts only if the budget allows some
+        disruption.
+        """
+        if _has_container_to_start(pod):
+            return True
         if not (needing := dict(islice(self._needing_the_same(pod, view), MAX_PODS_A_CALL))):
             return False
         # If the copy is only missing, they can fetch it.
         starts = (await asyncio.to_thread(self._calls.progress, uids=list(needing))).starts
         waiting = [other for uid, other in needing.items() if not _is_under_way(starts.get(uid))]
-        budgets = self._kube.list(PodDisruptionBudget, namespace=owner_of(pod).namespace)
+        budgets = self._kube.list(Budget, namespace=owner_of(pod).namespace)
         own = [budget async for budget in budgets if _covers(budget, [pod])]
         return bool(own) and all(_allows_some(budget) and _covers(budget, waiting) for budget in own)
 
@@ -129,6 +164,12 @@ def _is_under_way(start: StartView | None) -> bool:
     )
 
 
+def _has_container_to_start(pod: Pod) -> bool:
+    status = pod.status or PodStatus()
+    containers = (*(status.initContainerStatuses or ()), *(status.containerStatuses or ()))
+    return any(each.state and each.state.waiting is not None for each in containers)
+
+
 def _phase(pod: Pod) -> str | None:
     return pod.status.phase if pod.status else None
 
@@ -137,13 +178,13 @@ def _versions(pod: Pod) -> set[str]:
     return {(source.volumeAttributes or {}).get(VERSION, "").strip() for source in sources_of(pod).values()}
 
 
-def _covers(budget: PodDisruptionBudget, pods: Iterable[Pod]) -> bool:
+def _covers(budget: Budget, pods: Iterable[Pod]) -> bool:
     """Whether it covers any of them."""
     selector = budget.spec.selector if budget.spec else None
     return selector is not None and any(selects(selector, pod.metadata.labels or {}) for pod in pods)
 
 
-def _allows_some(budget: PodDisruptionBudget) -> bool:
+def _allows_some(budget: Budget) -> bool:
     """Whether it would allow an eviction if all its Pods were healthy."""
     status = budget.status
-    return status is not None and (status.expectedPods or 0) > (status.desiredHealthy or 0)
+    return status is not None and status.expectedPods > status.desiredHealthy

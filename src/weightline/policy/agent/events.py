@@ -303,6 +303,13 @@ class VolumeMounted(Data):
     target: str
 
 
+class ContainerStarting(Data):
+    """A container of the Pod that has this target mounted is about to start. Answered by AnswerVolume."""
+
+    target: str
+    direct_io: bool = False
+
+
 class VolumeReleased(Data):
     """The kubelet has unmounted one of a Pod's volumes. A container may still have it."""
 
@@ -320,7 +327,15 @@ class ClaimRefused(Data):
     reason: Reason
 
 
-PodEvent = PodsFound | VolumeAsked | VolumeMounted | VolumeReleased | MountsScanned | ClaimRefused
+PodEvent = (
+    PodsFound
+    | VolumeAsked
+    | VolumeMounted
+    | ContainerStarting
+    | VolumeReleased
+    | MountsScanned
+    | ClaimRefused
+)
 
 Event = (
     Booted

@@ -174,6 +174,7 @@ class Holdings:
                 self._actions_due.add(Launch(hold.start))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
+        self.pods.container_checks.failed(by_version)
         for name, hold in self.holds.items():
             reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
             if (hold.phase is Phase.WAITING or hold.due) and (reason := next(filter(None, reasons), None)):
@@ -240,6 +241,7 @@ class Holdings:
             elif hold.phase is not Phase.EXITED:
                 self._consider(hold, incarnation, sound, now)
         self.pods.advance(now)
+        self.pods.container_checks.advance(blind, now)
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}

@@ -122,6 +122,7 @@ class AgentState:
             lost_at_origin=self.store.last_copies.lost(),
             lost_files=self.store.last_copies.lost_files(),
             remains=self._remains,
+            roomless=self.holdings.pods.roomless(),
         )
         if report != self._sent_report:
             self._sent_report = report
@@ -200,6 +201,7 @@ class AgentState:
                 self.store.failed(event, now)
             case events.Inspected():
                 versions = self.verifier.inspected(event, self._due(), now)
+                self.holdings.pods.container_checks.checked(versions, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.has_launch_room(event.free, now):
@@ -285,7 +287,9 @@ class AgentState:
     def _due(self) -> dict[tuple[str, ...], Loading]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
         due: dict[tuple[str, ...], Loading] = {}
-        for pin in self._with_manifests(self.holdings.unverified()):
+        # A mounted copy's own manifest was compared with the saved one before its mount.
+        mounted = self.holdings.pods.container_checks.pins()
+        for pin in (*self._with_manifests(self.holdings.unverified()), *mounted):
             if not self._to_read_first(self.holdings.holds[pin.id]):
                 due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
         return due

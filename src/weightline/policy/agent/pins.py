@@ -36,6 +36,9 @@ class Hold:
     due: bool = False
     """Its launch waits only for the last check of its files."""
     due_at: float = inf
+    checking_since: float = inf
+    checked_until: float = -inf
+    """Until then its Pod's containers start on the latest check."""
     unconfirmed: list[str] = field(default_factory=list)
     """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
     ready_at: float = inf

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import ActionQueue, AnswerVolume, ClaimStart, SavePodPin, ScanMounts
+from weightline.policy.agent.container_checks import ContainerChecks
 from weightline.policy.agent.pins import Hold
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
@@ -67,6 +68,7 @@ class Pods:
     def __init__(self, holds: dict[str, Hold], actions_due: ActionQueue) -> None:
         self.mounted: dict[str, None] = {}
         """Versions that a mount may show although no pin has them. Only a scan takes one out."""
+        self.container_checks = ContainerChecks(holds, actions_due)
         self._holds = holds
         self._actions_due = actions_due
         self._pods: dict[str, Pod] = {}
@@ -78,6 +80,13 @@ class Pods:
     @property
     def targets(self) -> list[str]:
         return [target for pod in self._pods.values() for target in pod.targets]
+
+    def granted(self) -> list[Pod]:
+        return [pod for pod in self._pods.values() if pod.granted]
+
+    def roomless(self) -> tuple[str, ...]:
+        failed = ((uid, pod.setback) for uid, pod in self._pods.items() if pod.asking)
+        return tuple(uid for uid, reason in failed if reason and reason.code is Code.NO_DISK_SPACE)
 
     def is_granted(self, target: str) -> bool:
         return any(pod.granted and target not in pod.asking for pod in self._with_target(target))
@@ -97,6 +106,11 @@ class Pods:
                 for pod in self._with_target(event.target):
                     if pod.granted:
                         pod.granted.phase = Phase.READY
+            case events.ContainerStarting():
+                hold = next((pod.granted for pod in self._with_target(event.target)), None)
+                if hold:
+                    hold.direct_io |= event.direct_io
+                self.container_checks.ask(event.target, hold)
             case events.VolumeReleased():
                 for pod in self._with_target(event.target):
                     self._release(pod, {event.target})

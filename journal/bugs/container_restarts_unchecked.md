@@ -1,0 +1,37 @@
+# A Pod's container started on a copy that had not been checked since its mount
+
+**Found by.** A model that read the manual, which admitted it.
+
+**How it showed.** A copy was damaged under a running Pod, whose container was then killed. The new container read the wrong bytes.
+The same was possible during an image pull.
+
+**Cause.** The only check came with the mount, and CSI has no call for a container's start.
+
+**Fix.** The kubelet rewrites a Pod's `etc-hosts` each time that it creates a container, after the pull. The driver holds a kernel lease on
+that file (`kubernetes/csi/barrier.py`), so the kubelet waits there while the agent checks the copies (`policy/agent/container_checks.py`).
+The kernel ends that wait after 45 s. So after one second, or at a refusal, the path is replaced by a link to nowhere, and the kubelet's
+attempt fails before a container exists. The file's time stamp shows a later driver that it has missed a start, which is then checked at once.
+The driver also compares the mounted folder with the one that the agent checked.
+
+That made a new circle: if all replicas crash on a damaged copy, none becomes ready again, and their budget allows no eviction. So a Pod
+on a damaged copy that has a container waiting to start is deleted after 5 s, whatever its budget.
+
+A Pod that the driver of 0.5.0 had mounted had no note, so it would have had no guard, and no adoption after the loss of its pin file.
+The driver now makes such notes from the agent's list.
+
+**Still open.** While the driver is dead, or frozen for 45 s, a container starts unchecked, and is only evicted afterwards. Closing the
+barrier whenever the driver stops would cover an orderly stop, but after an uninstall or a downgrade no container could ever restart.
+A container with its own `/etc/hosts` is not held.
+
+**Rejected on paper.** With `requiresRepublish` the kubelet calls again, but as far as we know it does not wait for the answer before a
+restart. fanotify's permission events need the host's `CAP_SYS_ADMIN`, so the confined kubelet could not test them, and they too end with their
+process. Taking the mount away misses a `subPath`, and damage that nobody has found yet. An NRI plugin is the runtime's own hook, but needs containerd 1.7 and its setting.
+A FUSE mount beneath the copy could hold the runtime, at the price of a file system of our own.
+
+**Test.** `test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount` and `tests/kubernetes/test_container_starts.py`, on a real kubelet;
+`tests/kubernetes/test_barrier.py` and `tests/agent/test_container_checks.py`.
+
+**Cost.** Each container's start, a sidecar's too, waits for the agent and a check, which is a full read of a copy that is not resident. The fix rests on
+how the kubelet writes a file, which Kubernetes does not promise. After an upgrade each running Pod's copies are read once.
+
+**Scripts.** None.

@@ -1,0 +1,71 @@
+"""The check of a Pod's mounted copies before each of its containers starts.
+
+It is the same check as before a mount. But it needs no orders, and no outcome of it ends the pin.
+"""
+
+from collections.abc import Mapping
+from math import inf
+
+from weightline.policy.agent.actions import ActionQueue, AnswerVolume
+from weightline.policy.agent.pins import Hold, Pin
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+
+LONGEST_CREDIT_S = 300.0
+"""A check counts for as long again as it took, up to the kubelet's longest pause before another try.
+
+The kubelet cannot be held for a slow check, so it must be able to come back for the result.
+"""
+DISK_READ_COUNTS_S = 600.0
+"""The disk is read behind a container's start, unless it was read or written this lately."""
+
+_UNPINNED = Reason(Code.DISK_ERROR, "the agent of this node has no pin for the Pod's mounts yet")
+_BLIND = Reason(Code.DISK_ERROR, "the node's store cannot be listed, so the copy cannot be checked")
+
+
+class ContainerChecks:
+    """Answers the driver, which holds a container back meanwhile."""
+
+    def __init__(self, holds: Mapping[str, Hold], actions_due: ActionQueue) -> None:
+        self._holds = holds
+        self._actions_due = actions_due
+        self._asked: dict[str, Hold | None] = {}
+        """By target."""
+
+    def ask(self, target: str, granted: Hold | None) -> None:
+        self._asked[target] = granted
+
+    def pins(self) -> list[Pin]:
+        """Those whose files must be checked now."""
+        return [hold.pin for hold in self._asked.values() if hold]
+
+    def advance(self, blind: bool, now: float) -> None:
+        for target, hold in list(self._asked.items()):
+            if hold is None or hold.phase not in (Phase.STARTING, Phase.READY):
+                self._answer(target, _UNPINNED)
+            elif hold.damage or blind or now < hold.checked_until:
+                self._answer(target, hold.damage or (_BLIND if blind else None))
+        asked = {pin.id for pin in self.pins()}
+        for name, hold in self._holds.items():
+            awaited = hold.start.owner and (hold.due or name in asked)
+            hold.checking_since = min(hold.checking_since, now) if awaited else inf
+
+    def checked(self, versions: tuple[str, ...], now: float) -> None:
+        """These copies have just been verified, for a container or for a mount."""
+        for hold in self._holds.values():
+            if hold.checking_since <= now and hold.pin.versions == versions:
+                hold.checked_until = now + min(now - hold.checking_since, LONGEST_CREDIT_S)
+        for target, asking in list(self._asked.items()):
+            if asking and asking.pin.versions == versions:
+                asking.began_at = max(asking.began_at, now - DISK_READ_COUNTS_S)
+                asking.unconfirmed = list(versions)
+                self._answer(target, None)
+
+    def failed(self, by_version: Mapping[str, Reason]) -> None:
+        for target, hold in list(self._asked.items()):
+            if hold and (reason := next(filter(None, map(by_version.get, hold.pin.versions)), None)):
+                self._answer(target, reason)
+
+    def _answer(self, target: str, refusal: Reason | None) -> None:
+        del self._asked[target]
+        self._actions_due.add(AnswerVolume(target, refusal))

@@ -1,0 +1,76 @@
+"""The check of a Pod's mounted copies before a container starts."""
+
+import pytest
+
+from tests.agent.scene import MB, Scene
+from tests.agent.test_pods import A, B, run_pod
+from weightline.policy.agent import events
+from weightline.policy.agent.container_checks import DISK_READ_COUNTS_S
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Reason
+from weightline.records.reports import Phase
+
+
+def start_container(scene: Scene, direct_io: bool = False) -> Reason | None:
+    scene.agent.tell(events.ContainerStarting("pod/0", direct_io))
+    scene.settle()
+    return scene.agent.volume_answers.pop("pod/0")
+
+
+@pytest.mark.parametrize("damaged", ["a", "b"])
+def test_rot_in_any_of_the_pods_copies_is_found_and_the_pin_stays(damaged: str) -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A, B)
+    scene.wait(60)
+    assert start_container(scene) is None
+    scene.wait(60)
+    scene.agent.corrupt(damaged, silently=True)
+    assert start_container(scene).cause == COPY_DAMAGED
+    assert (scene.phase(name), scene.holding(name).reason.cause) == (Phase.READY, COPY_DAMAGED)
+
+
+def test_a_restarted_agent_checks_without_its_controllers() -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    scene.agent.restart()
+    scene.agent.hashed.clear()
+    assert start_container(scene) is None
+    assert scene.agent.hashed
+
+
+def test_a_slow_check_counts_for_as_long_again_and_no_longer() -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    scene.wait(60)
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    scene.now += 50
+    scene.settle()
+    for pause_s, is_read in ((40, False), (20, True)):
+        scene.wait(pause_s)
+        scene.agent.hashed.clear()
+        assert (start_container(scene), bool(scene.agent.hashed)) == (None, is_read)
+
+
+@pytest.mark.parametrize("direct_io", [False, True])
+def test_the_disk_beneath_a_resident_copy_is_read_too(direct_io: bool) -> None:
+    scene = Scene(memory_bytes=1000 * MB)
+    name = run_pod(scene, "pod", A)
+    scene.settle()
+    scene.wait(DISK_READ_COUNTS_S + 60)
+    scene.agent.rot_beneath("a")
+    assert (start_container(scene, direct_io) is not None) == direct_io
+    assert scene.holding(name).reason.cause == COPY_DAMAGED
+
+
+def test_a_check_that_cannot_be_made_has_not_passed_and_ends_no_pin() -> None:
+    scene = Scene()
+    assert "no pin" in start_container(scene).message
+    name = run_pod(scene, "pod", A)
+    scene.wait(60)
+    (inspect,) = scene.agent.state.handle(events.ContainerStarting("pod/0"), scene.now)
+    scene.agent.tell(events.InspectionFailed(inspect.job, "no memory"))
+    assert scene.agent.volume_answers.pop("pod/0").message == "no memory"
+    scene.agent.disk_fails = lambda: True
+    scene.agent.tell(events.StoreReplaced())
+    assert "cannot be listed" in start_container(scene).message
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)

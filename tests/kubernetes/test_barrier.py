@@ -1,0 +1,50 @@
+"""Holding back the kubelet, whose write of `etc-hosts` the test makes, also when the hold ends too soon."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from weightline.kubernetes.csi.barrier import Barrier
+
+
+def create_container(pod: Path) -> None:
+    (pod / "etc-hosts").write_text("hosts")
+    (pod / "etc-hosts").chmod(0o644)
+
+
+@pytest.fixture
+def barrier(tmp_path: Path) -> Barrier:
+    (tmp_path / "own").mkdir()
+    made = Barrier(tmp_path, tmp_path / "own")
+    made.reset()
+    return made
+
+
+async def test_each_start_is_held_until_the_barrier_opens(barrier: Barrier, tmp_path: Path) -> None:
+    for _ in range(2):
+        creating = asyncio.create_task(asyncio.to_thread(create_container, tmp_path))
+        await barrier.next_start()
+        assert barrier.is_awaited and not creating.done()
+        await barrier.open()
+        await creating
+    barrier.release()
+
+
+async def test_a_closed_barrier_outlasts_its_lease_and_its_driver(barrier: Barrier, tmp_path: Path) -> None:
+    mounted = (tmp_path / "etc-hosts").stat().st_ino
+    creating = asyncio.create_task(asyncio.to_thread(create_container, tmp_path))
+    await barrier.next_start()
+    assert barrier.close()
+    barrier.release()
+    with pytest.raises(FileNotFoundError):
+        await creating
+    with pytest.raises(FileNotFoundError):
+        create_container(tmp_path)
+
+    successor = Barrier(tmp_path, tmp_path / "own")
+    await successor.next_start()
+    await successor.open()
+    successor.release()
+    create_container(tmp_path)
+    assert (tmp_path / "etc-hosts").stat().st_ino == mounted
