@@ -12,6 +12,6 @@
 
 **Test.** `test_a_damaged_deletion_is_not_undone_by_a_reopening`, and the case `deletion` of `test_the_leaders_damage_does_not_replace_a_sound_copy`, in `tests/catalog/test_bad_disks.py`.
 
-**Cost.** Each invitation waits for a read of up to two minutes of history. One case is left: a mark whose key turns into that of another live record, which is not written again, passes the check. Of two copies that differ in that way, the fresher is taken.
+**Cost.** Each invitation waits for a read of up to two minutes of history. A mark whose key turned into that of another live record passed this check, which was [a bug of its own](rotten_key_names_another_record.md).
 
 **Scripts.** `damaged_deletion_mark_is_trusted`

@@ -126,7 +126,7 @@ class Catalog(Mirror):
             await staging.commit(etcd, fence, writes)
             await self.barrier(SLOW_CALL_S)
             return self.revision if self.fence == new else None
-        request = staging.guarded(fence)
+        request = staging.add_deletion_list(staging.guarded(fence), writes)
         async for part in slices(writes):
             staging.add_writes(request, part)
         if expected and expected.epoch != new.epoch:

@@ -21,6 +21,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 MAX_CONTROLLERS = 7
 _OPENING_S = 600.0
+_NOT_SAVED = (codec.HEADER_KEY, codec.DELETIONS_KEY, codec.CENSUS_KEY)
 
 
 async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
@@ -34,9 +35,7 @@ async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
 
 async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:
     async for pairs in etcd.checked_pairs(revision):
-        yield [
-            pair for pair in pairs if pair[0] != codec.HEADER_KEY and not pair[0].startswith(staging.PREFIX)
-        ]
+        yield [pair for pair in pairs if pair[0] not in _NOT_SAVED and not pair[0].startswith(staging.PREFIX)]
 
 
 async def restore(

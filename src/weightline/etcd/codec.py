@@ -12,13 +12,16 @@ from msgspec import msgpack
 
 from weightline.etcd.gossip import Membership
 from weightline.records.base import Data
-from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, Record
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, MirroredRecord, Record
 from weightline.records.reasons import Code, WeightlineError
 
 HEADER_KEY = b"header"
 FENCE_KEY = b"fence"
 RECEIPT_KEY = b"receipt"
 """Random for each commit, so that one which was sent twice knows its own work."""
+DELETIONS_KEY = b"deletions"
+"""Written by each transaction that deletes records, with a checksum of each one's key."""
+CENSUS_KEY = b"census"
 ALL_KEYS = (b"\0", b"\xff")
 
 
@@ -50,6 +53,7 @@ class DamagedError(WeightlineError):
 
 KINDS: tuple[type[Record], ...] = get_args(Record)
 PREFIXES = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
+LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(MirroredRecord))
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
 _encode = msgpack.Encoder().encode
@@ -76,6 +80,18 @@ def write_of(change: Change) -> tuple[bytes, bytes | None]:
         return key_of(change.kind, change.name), None
     key = key_of(type(change), change.name)
     return key, seal(key, change)
+
+
+def list_deletions(keys: list[bytes]) -> bytes:
+    """The value for `DELETIONS_KEY`."""
+    return seal(DELETIONS_KEY, list(map(crc32c, keys)))
+
+
+def check_deletions(keys: list[bytes], listed: bytes) -> None:
+    checksums = set(msgpack.decode(unseal(DELETIONS_KEY, listed), type=list[int]))
+    for key in keys:
+        if crc32c(key) not in checksums:
+            raise DamagedError(key)
 
 
 def unseal(key: bytes, value: bytes) -> bytes:

@@ -1,7 +1,8 @@
 """Checking the revisions that etcd has yet to compact.
 
 etcd stores a deletion as a mark that names the key, and has no checksum. A member that opens a file with a
-damaged mark brings the record back. So every deletion must be of a record that existed.
+damaged mark brings the record back. So every deletion must be of a record that existed, and in the list that
+its transaction wrote. Release 0.5.0 writes no such list.
 """
 
 from collections import Counter
@@ -9,7 +10,7 @@ from contextlib import aclosing
 
 from aetcd import rpc
 
-from weightline.etcd import codec
+from weightline.etcd import codec, staging
 from weightline.etcd.client import SLOW_CALL_S, Etcd, slices
 from weightline.etcd.watch import CompactedError, GapError, watch
 
@@ -43,36 +44,42 @@ async def _check_since(etcd: Etcd, oldest: int) -> None:
     if (newest := (await etcd.status()).header.revision) <= oldest:
         return
     exists: dict[bytes, bool] = {}
-    older: list[bytes] = []
+    existed_before: dict[bytes, bool] = {}
     etcd.being_read[oldest] += 1
     try:
         async with aclosing(watch(etcd, oldest, _PATIENCE_S)) as revisions:
             async for revision, events in revisions:
+                deleted: list[bytes] = []
                 async for part in slices(events):
                     for event in part:
-                        key, existed = event.kv.key, exists.get(event.kv.key)
-                        if not event.type:
-                            codec.check(key, event.kv.value)
-                        elif existed is None:
-                            older.append(key)
+                        pair, is_put = event.kv, not event.type
                         # A record's first version follows its absence, and any other event its presence.
-                        if existed == (event.kv.version == 1):
+                        key, existed = pair.key, pair.version != 1
+                        if is_put:
+                            codec.check(key, pair.value)
+                        elif not key.startswith(staging.PREFIX):
+                            deleted.append(key)
+                        if key not in exists and (not is_put or key.startswith(codec.LIVE_PREFIXES)):
+                            existed_before[key] = existed
+                        if exists.get(key, existed) != existed:
                             raise codec.DamagedError(key)
-                        exists[key] = not event.type
+                        exists[key] = is_put
+                if events[0].kv.key == codec.DELETIONS_KEY:
+                    codec.check_deletions(deleted, events[0].kv.value)
                 if revision >= newest:
                     break
-        await _check_existed(etcd, older, oldest)
+        await _check_existed(etcd, existed_before, oldest)
     finally:
         etcd.being_read -= Counter([oldest])
 
 
-async def _check_existed(etcd: Etcd, keys: list[bytes], revision: int) -> None:
-    async for part in slices(keys):
+async def _check_existed(etcd: Etcd, expected: dict[bytes, bool], revision: int) -> None:
+    async for part in slices(list(expected)):
         request = rpc.TxnRequest()
         for key in part:
             query = request.success.add().request_range
             query.key, query.revision, query.serializable, query.count_only = key, revision, True, True
         replies = (await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)).responses
         for key, reply in zip(part, replies, strict=True):
-            if not reply.response_range.count:
+            if bool(reply.response_range.count) != expected[key]:
                 raise codec.DamagedError(key)

@@ -75,6 +75,13 @@ def add_writes(transaction: Any, writes: Iterable[Write]) -> Any:
     return transaction
 
 
+def add_deletion_list(transaction: Any, writes: Iterable[Write]) -> Any:
+    """Call it once for each transaction, before its writes. etcd's marks of deletions have no checksum."""
+    if deleted := [key for key, value in writes if value is None]:
+        add_put(transaction, codec.DELETIONS_KEY, codec.list_deletions(deleted))
+    return transaction
+
+
 def guarded(fence: bytes | None) -> Any:
     """An empty transaction that needs this fence, and no staged commit to be unfinished."""
     return rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, fence), _holds(MARKER_KEY, None)])
@@ -135,7 +142,8 @@ async def _apply(etcd: Etcd, marker: _Marker, key: bytes, part: bytes, last: boo
     """Does nothing if another controller has applied this part already."""
     waiting = rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER, version=0)
     request = rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, marker.fence), waiting])
-    add_writes(request, msgpack.decode(codec.unseal(key, part), type=list[Write]))
+    writes = msgpack.decode(codec.unseal(key, part), type=list[Write])
+    add_writes(add_deletion_list(request, writes), writes)
     await etcd.propose(
         etcd.kv.Txn, add_clearing(request) if last else add_writes(request, [(key, None)]), SLOW_CALL_S
     )

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from weightline.etcd import codec, staging
 from weightline.etcd.backup import read_backup
+from weightline.etcd.census import check_keys_and_values
 from weightline.etcd.client import SLOW_CALL_S, Etcd
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reads import read_records
@@ -59,8 +60,7 @@ async def found(
     if restoration:
         header = replace(header, serials=restoration.serials)
         await _write(etcd, (pair for pairs in read_backup(restoration.backup) for pair in pairs))
-    async for _ in etcd.checked_pairs(0):
-        pass
+    await check_keys_and_values(etcd)
     await staging.finish(etcd)
 
     writes: list[staging.Write] = []
@@ -91,7 +91,8 @@ def new_cluster_id() -> str:
 
 async def _write(etcd: Etcd, writes: Iterable[staging.Write]) -> None:
     for part in staging.parts_of(writes):
-        await etcd.call(etcd.kv.Txn, staging.add_writes(rpc.TxnRequest(), part), SLOW_CALL_S)
+        request = staging.add_writes(staging.add_deletion_list(rpc.TxnRequest(), part), part)
+        await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
 
 
 async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:

@@ -13,6 +13,7 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from weightline.etcd import codec
+from weightline.etcd.census import check_keys_and_values
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
@@ -123,8 +124,7 @@ class MemberSupervisor:
         if self._rejoin.own.phase == ReplicaPhase.VOTING:
             await check_history(self.etcd)
         if whole:
-            async for _ in self.etcd.checked_pairs(0):
-                pass
+            await check_keys_and_values(self.etcd)
             self._unchecked, self.trusted = False, not self.differs
         self.vouch(waiting, whole)
 

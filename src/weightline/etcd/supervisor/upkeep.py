@@ -11,6 +11,7 @@ from time import monotonic, time
 from aetcd import rpc
 from prometheus_client import Gauge
 
+from weightline.etcd.census import take_census
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.codec import DamagedError
 
@@ -76,6 +77,8 @@ async def keep_up(
             if not full and status.dbSizeInUse < limits.quota_bytes:
                 oldest = min([oldest, *being_read()])
             if oldest and status.leader == own_id:
+                with suppress(UnavailableError, DamagedError):
+                    await take_census(etcd, status.header.revision)
                 # Fails harmlessly if nothing was written since the last time.
                 with suppress(UnavailableError):
                     await etcd.call(etcd.kv.Compact, rpc.CompactionRequest(revision=oldest), SLOW_CALL_S)

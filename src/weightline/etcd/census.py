@@ -1,0 +1,70 @@
+"""A count of the catalog's keys, which shows that none has vanished.
+
+A member that opens a file takes its keys from the records in it. If a damaged key has become that of a record
+which was written later, the later one hides it, and every value that can still be read is sound.
+"""
+
+from aetcd import rpc
+from msgspec import msgpack
+
+from weightline.etcd import codec
+from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError, add_put
+from weightline.records.base import Data
+
+_COUNT_ALL_BELOW_BYTES = 256 * 1024 * 1024
+"""etcd applies no write while it counts, so a larger catalog's history is left out."""
+
+
+class _Census(Data):
+    generation: int
+    """A backup by 0.5.0 carries the census into another, whose revisions are not the same."""
+    revision: int
+    counts: dict[tuple[bytes, bytes], int]
+
+
+async def take_census(etcd: Etcd, revision: int) -> None:
+    """Call it before each compaction. Until then the history shows every record's key."""
+    if not (generation := await _generation(etcd)):
+        return
+    is_small = etcd.used_bytes < _COUNT_ALL_BELOW_BYTES
+    ranges = [codec.ALL_KEYS] if is_small else map(codec.prefix_range, codec.LIVE_PREFIXES)
+    counts = {keys: await _count(etcd, keys, revision) for keys in ranges}
+    census = _Census(generation, revision, counts)
+    request = rpc.TxnRequest()
+    add_put(request, codec.CENSUS_KEY, codec.seal(codec.CENSUS_KEY, census))
+    await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
+
+
+async def check_keys_and_values(etcd: Etcd) -> None:
+    """Raises DamagedError, and notes it in `etcd`."""
+    async for _ in etcd.checked_pairs(0):
+        pass
+    with etcd.noting_damage():
+        if stored := await etcd.get(codec.CENSUS_KEY):
+            await _compare(etcd, msgpack.decode(codec.unseal(codec.CENSUS_KEY, stored), type=_Census))
+
+
+async def _compare(etcd: Etcd, census: _Census) -> None:
+    if census.generation != await _generation(etcd):
+        return
+    try:
+        for keys, count in census.counts.items():
+            if await _count(etcd, keys, census.revision) != count:
+                raise codec.DamagedError(b"the keys at revision %d" % census.revision)
+    except UnavailableError as error:
+        # Release 0.5.0 compacts without a census, and so does a leader whose disk takes no more.
+        if "revision has been compacted" not in str(error):
+            raise
+
+
+async def _count(etcd: Etcd, keys: tuple[bytes, bytes], revision: int) -> int:
+    request = rpc.RangeRequest(
+        key=keys[0], range_end=keys[1], revision=revision, count_only=True, serializable=True
+    )
+    return int((await etcd.call(etcd.kv.Range, request, SLOW_CALL_S)).count)
+
+
+async def _generation(etcd: Etcd) -> int:
+    """0 while a founder has yet to write the header."""
+    stored = await etcd.get(codec.HEADER_KEY)
+    return codec.decode_header(stored).generation if stored else 0

@@ -1,0 +1,83 @@
+"""One flipped bit in etcd's file turns a key into that of another record."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from aetcd import rpc
+
+from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
+from weightline.etcd import staging
+from weightline.etcd.client import UnavailableError
+from weightline.etcd.supervisor import wal
+from weightline.etcd.supervisor.upkeep import Limits
+from weightline.records.catalog import Deletion
+from weightline.records.demand import Demand
+
+MARK = b"t\n\x0cdemand/web-0"
+"""The end of a deletion's revision, and the key that it deletes."""
+RECORD = b"\n\x0cdemand/web-0"
+
+
+async def is_compacted(replicas: Replicas, name: str, revision: int) -> bool:
+    try:
+        await replicas.catalogs[name].connection().get(b"any", revision)
+    except UnavailableError as error:
+        return "compacted" in str(error)
+    return False
+
+
+async def meet_damage(replicas: Replicas, text: bytes, how: str) -> None:
+    """Damages the copy that the others are about to take over."""
+    await until(lambda: all(text in database(replicas, name).read_bytes() for name in replicas.names))
+    # Enough entries for a snapshot, so that a member which starts takes its keys from a database.
+    etcd = replicas.catalogs["c0"].connection()
+    for _ in range(22):
+        await asyncio.gather(*(etcd.flush(60) for _ in range(100)))
+    leader = replicas.raft_leader()
+    assert leader
+    if how == "rejoining":
+        rot(database(replicas, leader), text)
+        follower = next(name for name in replicas.names if name != leader)
+        await replicas.kill(follower)
+        replicas.start(follower)
+    else:
+        await replicas.kill(*replicas.names)
+        wal.commit_tail(wal.read_tail(database(replicas, leader).parents[2]), 1_000)
+        rot(database(replicas, leader), text)
+        replicas.start(*replicas.names)
+    await replicas.settled()
+
+
+@pytest.mark.parametrize("how", ["rejoining", "reopening", "reopening after a staged commit"])
+async def test_a_deletion_does_not_pass_to_another_record(
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch, how: str
+) -> None:
+    await replicas.write(note("web-0"), note("web-1"))
+    with monkeypatch.context() as patch:
+        patch.setattr(staging, "is_too_large", lambda _: "staged" in how)
+        await replicas.write(Deletion(Demand, "web-0"), Deletion(Demand, "never written"))
+    await meet_damage(replicas, MARK, how)
+    assert [await replicas.notes(name) for name in replicas.names] == [{"web-1"}] * 3
+
+
+@pytest.mark.parametrize("how", ["rejoining", "reopening"])
+async def test_a_record_does_not_vanish_behind_a_later_one(tmp_path: Path, how: str) -> None:
+    async with running_replicas(tmp_path, 3, Limits(history_s=1.0, every_s=0.2)) as replicas:
+        await replicas.write(note("web-0"))
+        revision = await replicas.write(note("web-1"))
+        async with asyncio.timeout(60):
+            while not all([await is_compacted(replicas, name, revision) for name in replicas.names]):
+                await replicas.write()
+        await meet_damage(replicas, RECORD, how)
+        assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3
+
+
+async def test_a_deletion_that_an_older_release_made_is_no_damage(replicas: Replicas) -> None:
+    await replicas.write(note("web-0"), note("web-1"))
+    etcd = replicas.catalogs["c0"].connection()
+    await etcd.propose(etcd.kv.DeleteRange, rpc.DeleteRangeRequest(key=b"demand/web-0"), 60)
+    await replicas.kill(*replicas.names)
+    replicas.forbid_resuming()
+    replicas.start(*replicas.names)
+    assert await replicas.notes("c0") == {"web-1"}
