@@ -9,8 +9,8 @@ for good.
 fleet call with an unknown machine, and the checks before `forget` were refused by the controller itself, with the same gap.
 
 **Fix.** `retire` passes its key on, and the leader judges a stop's version. A controller that refuses a keyed write by itself
-first uses up the key with a command that does nothing (`controller/api/refusals.py`). The first slice of a large fleet call now
-has the call's own key, so that this covers it.
+first uses up the key with a command that does nothing (`controller/api/refusals.py`). For a large fleet call it uses up
+[the first slice's key](large_fleet_call_applies_twice.md).
 
 **Test.** `tests/api/test_outcomes.py`: the first three tests.
 

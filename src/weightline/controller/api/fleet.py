@@ -164,18 +164,25 @@ async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str |
     Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.
     """
     await api.catch_up()
-    async with final_under(api, key):
+    async with final_under(api, _key_of_slice(key, 0)):
         for name in command.machines:
             api.machine(name)
+    # This changes nothing, but keeps a smaller call from having the same key.
+    await api.core.submit(replace(command, machines=()), key)
     for first in range(0, len(command.machines), SLICE):
         part = replace(command, machines=command.machines[first : first + SLICE])
         try:
-            await api.core.submit(part, f"{key}/{first}" if key and first else key)
+            await api.core.submit(part, _key_of_slice(key, first))
         except WeightlineError as error:
             if not first:
                 raise
             message = f"only the first {first} machines are known to be changed: {error}"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+
+
+def _key_of_slice(key: str | None, first: int) -> str | None:
+    """The same in every release, since copies of one call may reach controllers of two."""
+    return f"{key}/{first}" if key else None
 
 
 def _rendered(
