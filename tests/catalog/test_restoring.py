@@ -13,6 +13,7 @@ from tests.conftest import Up
 from tests.controller.test_sessions import call, next_of
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
+from weightline.client import Client
 from weightline.protocol.messages import Hello, Manifests
 from weightline.records.orders import Orders
 from weightline.records.reasons import WeightlineError
@@ -31,6 +32,29 @@ def test_an_old_drain_comes_back_as_a_cordon(up: Up, tmp_path: Path) -> None:
     with cluster.client() as client:
         eventually(lambda: client.get_machine("m0").state == "cordoned")
         eventually(lambda: [each.id for each in client.starts(state="running")] == [start.id])
+
+
+def test_copies_that_were_to_be_kept_since_the_backup_are_kept(up: Up, tmp_path: Path) -> None:
+    cluster, backup = up(machines=2, controllers=1), tmp_path / "backup"
+
+    def keep(version: str, copies: int) -> None:
+        weightline_json("warm", version, "--copies", copies, *["--keep"] * bool(copies), cluster=cluster)
+
+    def saved_keeps() -> dict[str, int]:
+        (path,) = cluster.layout.cluster_file.parent.rglob("lasting.json")
+        return {name: each["copies"] for name, each in json.loads(path.read_text()).get("kept", {}).items()}
+
+    publish(cluster, "old:1", warm=0)
+    generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+    for version in ("new:1", "released:1"):
+        publish(cluster, version, warm=0)
+    wanted = {"old:1": 1, "new:1": 2, "released:1": 0}
+    for version, copies in [("released:1", 1), *wanted.items()]:
+        keep(version, copies)
+    eventually(lambda: saved_keeps() == wanted)
+    weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+    with cluster.client() as client:
+        assert {each.version: each.keep for each in client.versions()} == wanted
 
 
 def test_a_deployment_that_was_made_since_the_backup_is_found_again(up: Up, tmp_path: Path) -> None:
@@ -130,3 +154,29 @@ def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers(
             restore()
             eventually(lambda: {each.id for each in client.starts(state="running")} == starts)
         assert servers() == before and len(before) >= 2
+
+
+def test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_enrol_again() -> None:
+    with real_cluster(controllers=1) as real:
+        real.join("gpu1")
+        real.await_ready("gpu1")
+        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        real.run("scale", "chat", "--version", "m:1", "--replicas", 1, "--gpus", 1, "--wait")
+        real.run("catalog", "backup", real.root / "backup")
+        real.run("scale", "later", "--version", "m:1", "--replicas", 1, "--gpus", 1, "--wait")
+        set_up_afresh(real)
+        generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+        real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+        with Client.from_file(real.setup / "cluster.json", timeout_s=2) as client:
+
+            def routed(name: str) -> int | str:
+                try:
+                    return len(list(client.endpoints(name)))
+                except WeightlineError as error:
+                    return "unknown yet" if "yet to enrol again" in str(error) else error.reason.code
+
+            eventually(lambda: all(each.reason for each in client.starts(state="running")))
+            eventually(lambda: routed("chat") == routed("later") == "unknown yet")
+            enrol_again(real, "gpu1")
+            eventually(lambda: routed("chat") == routed("later") == 1)
+            assert routed("never") == "unknown_deployment"

@@ -14,7 +14,7 @@ from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
-from weightline.etcd.lasting import Lasting
+from weightline.etcd.lasting import Kept, Lasting
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
@@ -65,7 +65,7 @@ class Recovery:
         facts = lasting.facts_in(
             self._catalog.cluster, (new for _, new in transitions), self._catalog.generation
         )
-        if facts.retired or facts.revoked or facts.enrolled or facts.cluster != self._lasting.cluster:
+        if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
     def notices(self) -> list[str]:
@@ -139,7 +139,8 @@ class Recovery:
                         manifest, gpus, 0, purged or name in were_purged, retired=name in retired
                     )
                     await self._submitter.submit(command)
-            await self._repeat(facts)
+            await self._repeat(_commands_for(facts, catalog.state))
+            await self._repeat(_commands_to_keep(facts, catalog.state))
             self.remember(facts)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
@@ -165,15 +166,16 @@ class Recovery:
             if catalog.loaded and (now := (catalog.generation, self._lasting)) != done:
                 with suppress(WeightlineError):
                     await catalog.barrier()
-                    if self._lasting.cluster != catalog.cluster or await self._repeat(self._lasting):
+                    lost = _commands_for(self._lasting, catalog.state)
+                    if self._lasting.cluster != catalog.cluster or await self._repeat(lost):
                         done = now
                     else:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
-    async def _repeat(self, facts: Lasting) -> bool:
-        """Makes the catalog show these facts. False if one must wait, as a purge does for live starts."""
+    async def _repeat(self, lost: Iterator[commands.Command]) -> bool:
+        """Commits one after another. False if one must wait, as a purge does for live starts."""
         whole = True
-        for command in _commands_for(facts, self._catalog.state):
+        for command in lost:
             try:
                 await self._submitter.submit(command)
             except WeightlineError as error:
@@ -266,3 +268,13 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
         known = state.enrolments.get(each.name)
         if known is None or (known.credential is None and credential not in known.revoked):
             yield commands.EnrolMachine(each.name, credential, each.for_pods)
+
+
+def _commands_to_keep(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
+    """Only a clock says which request is the later, so none is repeated that would release a copy."""
+    for name, kept in sorted(facts.kept.items()):
+        version = state.versions.get(name)
+        if version and not version.retired and version.keep < kept.copies:
+            known = Kept.of(version)
+            if known is None or known < kept:
+                yield commands.WarmVersion(name, kept.copies, keep=True)

@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: the cluster's id, retired and purged versions, and machines' keys.
+"""Facts that a restore must not undo: the cluster's id, retired, purged and kept versions, machines' keys.
 
 They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
 credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
@@ -25,6 +25,19 @@ class Enrolled(Data):
     """The latest in which the catalog was seen to have it."""
 
 
+class Kept(Data, order=True):
+    """The latest request to keep copies of a version, or to release them."""
+
+    at: float
+    copies: int
+
+    @classmethod
+    def of(cls, version: Version) -> "Kept | None":
+        """None if it is as it was saved, which a restore may have done anew."""
+        asked = version.keep or version.warm_requested_at != version.published_at
+        return cls(version.warm_requested_at, version.keep) if asked else None
+
+
 class Lasting(Data):
     """The facts that are kept outside the catalog too, so that a restore can repeat them."""
 
@@ -38,6 +51,7 @@ class Lasting(Data):
     """Earlier generations were those of a lost cluster, whose machines enrol again with new keys."""
     enrolled: dict[str, Enrolled] = {}
     """By credential. A key that the catalog has lost still works, and could not be revoked."""
+    kept: dict[str, Kept] = {}
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
@@ -49,29 +63,35 @@ class Lasting(Data):
             for key, each in newer.enrolled.items()
             if each.generation >= self.enrolled.get(key, each).generation
         }
+        retired = self.retired | newer.retired
+        kept = self.kept | {name: max(each, self.kept.get(name, each)) for name, each in newer.kept.items()}
         return Lasting(
             newer.cluster or self.cluster,
-            self.retired | newer.retired,
+            retired,
             revoked,
             self.purged | newer.purged,
             since,
             {key: e for key, e in enrolled.items() if e.generation >= since and (e.name, key) not in revoked},
+            {name: each for name, each in kept.items() if name not in retired},
         )
 
 
 def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
+    kept: dict[str, Kept] = {}
     retired, purged, revoked = set[str](), set[str](), set[tuple[str, str]]()
     for record in records:
         if type(record) is Version and record.retired:
             retired.add(record.name)
             if record.purged:
                 purged.add(record.name)
+        elif type(record) is Version and (request := Kept.of(record)):
+            kept[record.name] = request
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
                 enrolled[record.credential] = Enrolled(record.name, record.for_pods, generation)
-    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), enrolled=enrolled)
+    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), 0, enrolled, kept)
 
 
 def recall(config: ControllerConfig) -> Lasting:

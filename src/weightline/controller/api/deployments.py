@@ -11,6 +11,7 @@ from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetD
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.names import check_name, shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import State
 from weightline.records.views import Body, DeploymentBody, DeploymentPatch, DeploymentView, Page, StartView
 
 routes = Routes()
@@ -42,6 +43,7 @@ async def list_endpoints(api: Api, name: str, query: PageQuery) -> Page[StartVie
     """List the replicas that should get traffic now: healthy, not draining, on a machine that answers."""
     after = query.after
     await api.catch_up()
+    _refuse_if_unknowable(api, name)
     replicas = sorted(api.state.starts_of_deployment.get(_find(api, name).name, {}).items())
     serving = (start for start_id, start in replicas if start_id > after and api.render.is_serving(start))
     return await api.pacer.page(map(api.render.start, serving), query.limit, lambda start: start.id)
@@ -107,6 +109,31 @@ def _if_match(request: web.Request) -> tuple[str, ...] | None:
         return None
     tags = ",".join(request.headers.getall("If-Match")).split(",")
     return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
+
+
+def _refuse_if_unknowable(api: Api, name: str) -> None:
+    """A machine of a lost cluster says nothing until it has enrolled again, although its servers run on.
+
+    While that hides most of a deployment, a router is better off with the list that it has.
+    """
+    state = api.state
+
+    def is_keyless(machine: str) -> bool:
+        enrolment = state.enrolments.get(machine)
+        return enrolment is not None and enrolment.credential is None and not state.machines[machine].dead
+
+    if name in state.deployments:
+        starts = state.starts_of_deployment.get(name, {}).values()
+        hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
+    else:
+        hosts = [machine.name for machine in state.machines.values() if not machine.dead]
+    keyless = [machine for machine in hosts if machine in state.machines and is_keyless(machine)]
+    if 2 * len(keyless) > len(hosts):
+        message = (
+            "the catalog was restored into a new cluster, and does not know the replicas of machines that "
+            f"have yet to enrol again, such as {keyless[0]}; enrol them, or `declare-dead` any that is gone"
+        )
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
 
 
 def _find(api: Api, name: str) -> Deployment:
