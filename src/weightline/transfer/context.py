@@ -13,7 +13,7 @@ from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.pool import FetchPool
 from weightline.transfer.probing import Prober
 from weightline.transfer.served import ServedFiles
-from weightline.transfer.stream import Streams
+from weightline.transfer.stream import Stream, Streams
 
 WRITE_BACK_THREADS = 4
 
@@ -36,6 +36,8 @@ class TransferContext:
         self.inbound = Inbound(config)
         self.outbound = Direction(config, inbound=False)
         self.served = ServedFiles()
+        self.source_streams: set[Stream] = set()
+        """The open connections on which this machine reads from peers."""
         self.revoked: frozenset[str] = frozenset()
         self.knows_revoked = True
         """If not, any peer may be a machine that was forgotten, and none is served."""

@@ -38,6 +38,9 @@ class PeerSource:
         self._inbound = context.inbound
         self._run_bytes = 0
         self._stream = context.streams.connect(peer, timeout_s, cancelled, context.inbound.packet_bytes)
+        self._open = context.source_streams
+        # Listed before the check, so that no revocation falls between the two.
+        self._open.add(self._stream)
         try:
             if self._stream.peer.credential in context.revoked:
                 raise PermissionError("its credential is revoked")
@@ -93,4 +96,5 @@ class PeerSource:
         self._stream.abort()
 
     def close(self) -> None:
+        self._open.discard(self._stream)
         self._stream.close()

@@ -52,6 +52,9 @@ class Transfers:
     def set_revoked(self, credentials: Iterable[str]) -> None:
         self.context.revoked, self.context.knows_revoked = frozenset(credentials), True
         self._uploads.drop_unwelcome()
+        for stream in tuple(self.context.source_streams):
+            if stream.peer.credential in self.context.revoked:
+                stream.abort()
 
     def offer(self, file: FileEntry, paths: Sequence[str], chunk_list: Callable[[], bytes]) -> None:
         """Lets peers read a whole, verified file at the first of `paths` that exists.
