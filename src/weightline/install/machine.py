@@ -109,12 +109,20 @@ def renew(home: Path) -> None:
 
 
 def check_owner(home: Path) -> None:
-    """Refuses to run as the wrong user, since an agent could not read a certificate that root wrote."""
+    """Refuses to run as the wrong user, since an agent could not read a certificate that root wrote.
+
+    Until it is enrolled, an agent belongs to whoever has its folder.
+    """
     path = home / CONFIG_NAME
     certificate = (
         Credentials(config.load(path, AgentConfig).credentials).certificate if path.exists() else None
     )
-    if certificate and certificate.exists() and (owner := certificate.stat().st_uid) != os.geteuid():
+    owner = os.geteuid()
+    if certificate and certificate.exists():
+        owner = certificate.stat().st_uid
+    elif owner == 0 and home.exists():
+        owner = home.stat().st_uid
+    if owner != os.geteuid():
         raise WeightlineError(
             Code.BAD_CONFIG,
             f"the agent in {home} is another user's; run this under `sudo -u '#{owner}'`, "
