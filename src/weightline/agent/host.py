@@ -6,10 +6,13 @@ from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
+from weightline.records.machines import Hardware
+
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 BOARD_FROM_UNIT = Path("/run/weightline-board-uuid")
 """Only root may read the board's UUID, so the systemd unit puts a copy here."""
 _PERMANENT, _SET = b"0", b"3"
+_GUID_CHARACTERS = 23
 
 
 def host_id(root: Path) -> str:
@@ -34,6 +37,21 @@ def hardware_id(root: Path, classes: Path = Path("/sys/class")) -> str:
     first_part = sha256(b"%s %d" % (hardware, root.stat().st_ino)).hexdigest()[:16]
     # Apart, so that a machine is still recognised when it first gets the unit's copy.
     return f"{first_part}/{sha256(board).hexdigest()[:16]}" if board else first_part
+
+
+def hardware_facts(classes: Path = Path("/sys/class")) -> Hardware | None:
+    cards = sorted(filter(None, map(_own_address, classes.glob("net/*"))))
+    board = _read(classes / "dmi/id/product_uuid") or _read(BOARD_FROM_UNIT)
+    facts = BOOT_ID.read_bytes(), b" ".join(cards), board
+    return Hardware(*(sha256(fact).hexdigest()[:16] if fact else "" for fact in facts)) if cards else None
+
+
+def _own_address(card: Path) -> bytes:
+    """The address that a physical card was made with. Only the end of an InfiniBand address lasts."""
+    if not (card / "device").exists() or (card / "device/physfn").exists():
+        return b""
+    unchanged = _read(card / "address") if _read(card / "addr_assign_type") == _PERMANENT else b""
+    return (_read(card / "bonding_slave/perm_hwaddr") or unchanged)[-_GUID_CHARACTERS:]
 
 
 def _first_card(classes: Path, assigned: bytes) -> bytes:

@@ -14,7 +14,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.agent import kept, kernel, metrics
-from weightline.agent.host import default_memory_bytes, hardware_id, host_id
+from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
@@ -332,6 +332,7 @@ class Agent:
             kubernetes=config.pods_socket is not None,
             host_id=host_id(self._root),
             hardware_id=hardware_id(self._root),
+            hardware=hardware_facts(),
         )
 
 

@@ -8,6 +8,15 @@ REVOCATION_KEPT_S = 400 * 86_400.0
 """A certificate lasts a year and a revoked one is never renewed, so after this it is of no use to anyone."""
 
 
+class Hardware(Data):
+    """Hashes that show a machine to be the same after a reboot, whatever its address and its store."""
+
+    boot: str
+    cards: str
+    """Of all its network cards' own addresses."""
+    board: str = ""
+
+
 class MachineSpec(Data):
     """What an agent says of its machine."""
 
@@ -36,6 +45,8 @@ class MachineSpec(Data):
     """Kubernetes owns its GPUs, so it takes Pods' starts and no others."""
     hardware_id: str = ""
     """Outlasts a reboot, and differs between a machine and its clone."""
+    hardware: Hardware | None = None
+    """None if the agent sees no physical card, or is of 0.5.0."""
 
 
 class Node(Data):

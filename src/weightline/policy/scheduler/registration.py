@@ -140,9 +140,19 @@ def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:
 
 def _could_be_a_reboot(known: MachineSpec, new: MachineSpec) -> bool:
     """An agent of 0.4.0 states no hardware, so its successor is judged by the address alone."""
+    if _is_same_hardware_rebooted(known, new):
+        return True
     # An id has a second part only where the agent was handed the board's UUID.
     parts = zip(known.hardware_id.split("/"), new.hardware_id.split("/"), strict=False)
     return new.peer_address == known.peer_address and all(old in ("", now) for old, now in parts)
+
+
+def _is_same_hardware_rebooted(known: MachineSpec, new: MachineSpec) -> bool:
+    """Cards alone prove nothing, since some virtual machines all get the same one."""
+    old, now = known.hardware, new.hardware
+    if old is None or now is None or old.boot == now.boot or old.cards != now.cards:
+        return False
+    return old.board == now.board if old.board and now.board else new.peer_address == known.peer_address
 
 
 def _clash(machine: Machine, address: str) -> str:
