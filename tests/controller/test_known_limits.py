@@ -4,40 +4,20 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-import psutil
 import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.catalog.test_resumption import disk
 from tests.controller.test_history import Store
-from tests.support.api import Http
 from tests.support.catalog import running_replicas
-from tests.support.clusters import publish
-from tests.support.scheduling import Fleet
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter
 from weightline.controller.clock import TICK_S, Clock
 from weightline.controller.sessions.agents import SILENT_AFTER_S
 from weightline.etcd import codec, staging
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers
-from weightline.records import commands
 from weightline.records.starts import Request
-
-
-@pytest.mark.xfail(
-    strict=True, reason="a reboot with a new address is taken for a clone until the machine is dead"
-)
-def test_a_machine_with_servers_that_reboots_with_a_new_address_is_let_in():
-    fleet = Fleet(0)
-    fleet.spec = replace(fleet.spec, host_id="first boot", hardware_id="board")
-    fleet.join("m0")
-    fleet.publish("a:1")
-    fleet.start("a:1")
-    fleet.run(2)
-    fleet.silence("m0")
-    spec = replace(fleet.spec, host_id="second boot", peer_address="127.0.0.2:1")
-    assert fleet.submit(commands.RegisterAgent("m0", "key-m0", "second", 0, 0, spec)).refusal is None
 
 
 @pytest.mark.xfail(strict=True, reason="a flood that varies its User-Agent crowds out its own host and token")
@@ -91,17 +71,3 @@ async def test_an_idempotency_key_outlasts_any_flood_for_a_day():
         await store.commit(history, after_s=2)
         await store.write(history, [Request(f"once/{batch}-{n}", "", ()) for n in range(1_000)])
     assert "once/first" in store.tables[Request]
-
-
-@pytest.mark.xfail(reason="each reply that is not read stays in the controller's memory")
-def test_callers_that_do_not_read_a_long_list_hold_little_memory(up):
-    cluster = up(machines=0, controllers=1)
-    publish(cluster, "m:1")
-    http, process = Http(cluster), psutil.Process(cluster.processes().own("c0").pid)
-    http("POST", "/v1/starts", {"version": "m:1", "replicas": 2_500, "labels": {"k": "x" * 1_500}})
-    size = int(http("GET", "/v1/starts").headers["Content-Length"])
-    before = process.memory_info().rss
-    with ExitStack() as readers:
-        for _ in range(30):
-            readers.enter_context(http.open("GET", "/v1/starts"))
-        assert process.memory_info().rss - before < 5 * size

@@ -35,6 +35,7 @@ from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
+from weightline.controller.api.replies import UnreadReplies
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
 from weightline.controller.core import Core
 from weightline.net.accept_queue import AcceptQueue, unread_s
@@ -146,6 +147,7 @@ class _Front:
         self._api = api
         self._places = {lane: ConcurrencyLimiter(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
         self._rejections = RejectionPacer()
+        self._unread = UnreadReplies()
         message = f"{api.core.config.name} has too many calls of this kind; nothing was changed"
         self._overloaded = Reason(Code.OVERLOADED, message)
         self._refused = {
@@ -180,6 +182,7 @@ class _Front:
             if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 self._authorise(request, route.role if route else "read")
             response = await (self._answer(request, waited_s) if route else _in_time(handler, request))
+            self._make_room(request, response)
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
                 await self._rejections.pass_through()
@@ -202,7 +205,13 @@ class _Front:
         metrics.REQUESTS.labels(call, response.status).inc()
         if route and route.lane is not Lane.STREAM:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
-        return response
+        return await self._unread.send(request, response)
+
+    def _make_room(self, request: web.Request, response: web.StreamResponse) -> None:
+        """A write has been done by now, so it gets its answer in any case."""
+        size = response.content_length if isinstance(response, web.Response) else 0
+        if not self._unread.make_room(size or 0) and request.method == "GET":
+            raise WeightlineError.of(self._overloaded)
 
     def _recognise(self, request: web.Request) -> None:
         self.strangers.note_call(request.protocol)
