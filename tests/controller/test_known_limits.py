@@ -1,7 +1,8 @@
 """Known issues of the controllers."""
 
+import subprocess
+import sys
 from contextlib import ExitStack
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -12,8 +13,6 @@ from tests.catalog.test_resumption import disk
 from tests.controller.test_history import Store
 from tests.support.catalog import running_replicas
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter
-from weightline.controller.clock import TICK_S, Clock
-from weightline.controller.sessions.agents import SILENT_AFTER_S
 from weightline.etcd import codec, staging
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers
@@ -30,14 +29,10 @@ def test_a_modest_program_passes_a_flood_that_poses_as_many():
         assert limiter.has_room_for(Caller("host", "modest"))
 
 
-@pytest.mark.xfail(strict=True, reason="a starved controller's time limits stretch up to tenfold")
-def test_a_starved_controller_notices_a_silent_machine_within_five_seconds():
-    host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
-    clock = Clock(lambda: 0.98 * host.now, host)
-    while host.now < 5:
-        host.now += TICK_S
-        clock.tick()
-    assert clock.awake_s > SILENT_AFTER_S
+@pytest.mark.xfail(strict=True, reason="a starved controller takes over 15 s to start again")
+def test_a_controller_with_a_sixtieth_of_a_core_loads_within_fifteen_seconds():
+    code = "import time, weightline.controller.process; print(time.process_time())"
+    assert float(subprocess.check_output([sys.executable, "-c", code])) < 15 / 60
 
 
 @pytest.mark.xfail(strict=True, reason="with a needed disk empty, the catalog reopens the slow way")

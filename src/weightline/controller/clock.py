@@ -9,7 +9,9 @@ from typing import NamedTuple, Protocol
 TICK_S = 0.1
 MAX_TICK_S = 0.25
 MIN_PACE = 0.1
-"""However starved this controller is, a dead leader or machine is noticed in ten times the usual time."""
+"""However starved this controller is, a dead leader is noticed in ten times the usual time."""
+MIN_LISTENING_PACE = 0.55
+"""A silent machine is then noticed within 4 s, which leaves a second to commit that."""
 STRETCH_WINDOW_S = 2.0
 STARVED_STRETCH = 3.0
 """Above this, the controller spends two thirds of its time waiting for a core."""
@@ -42,7 +44,7 @@ class _Reading(NamedTuple):
 
 
 class Clock:
-    """Gives Unix time for stamping records, and two clocks that are never set, for timing."""
+    """Gives Unix time for stamping records, and three clocks that are never set, for timing."""
 
     def __init__(self, denied_s: Callable[[], float] = lambda: 0.0, host: HostClocks = time) -> None:
         """`denied_s` is how long this thread has waited for a core so far."""
@@ -56,6 +58,10 @@ class Clock:
         self._denied_share = 0.0
         self.awake_s = 0.0
         """Leaves out this process's pauses and waits for a core, so that others are not blamed for them."""
+        self.listening_s = 0.0
+        """Times machines' silence. It is like `awake_s`, but leaves out less while `hears_fleet`."""
+        self.hears_fleet: Callable[[], bool] = lambda: False
+        """Whether nearly all heartbeats come in time, so that want of a core does not explain the rest."""
 
     def now(self) -> float:
         """Unix time as most controllers have it. It jumps only in `agree`."""
@@ -79,9 +85,12 @@ class Clock:
     def tick(self) -> None:
         ticked_at = self._host.monotonic()
         gap_s, denied_s = ticked_at - self._ticked_at, self._read_denied_s()
-        self.awake_s += min(max(gap_s - (denied_s - self._denied_s), MIN_PACE * gap_s), MAX_TICK_S)
+        waited_s = min(denied_s - self._denied_s, gap_s)
+        awake_s = min(max(gap_s - waited_s, MIN_PACE * gap_s), MAX_TICK_S)
+        self.awake_s += awake_s
+        self.listening_s += max(awake_s, MIN_LISTENING_PACE * waited_s) if self.hears_fleet() else awake_s
         weight = gap_s / (gap_s + STRETCH_WINDOW_S)
-        share = min((denied_s - self._denied_s) / gap_s, 1.0) if gap_s else 0.0
+        share = waited_s / gap_s if gap_s else 0.0
         self._denied_share += weight * (share - self._denied_share)
         if (still_s := gap_s - TICK_S) > STALL_S:
             log.warning("this controller stood still for %.1f s", still_s)

@@ -101,6 +101,7 @@ class Core:
         self.submit = self._submitter.submit
         self.ask = self._questions.ask
 
+        clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
         self.replica.on_news = mesh.pulse
         catalog.on_ended = self._ended.extend
         catalog.on_change = self._catalog_changed
@@ -255,7 +256,7 @@ class Core:
             elif type(old) is Start:
                 self.telemetry.start_changed(old, None, now)
             elif isinstance(new, Machine):
-                self.telemetry.expect(new.name, self._clock.awake_s)
+                self.telemetry.expect(new.name, self._clock.listening_s)
             elif isinstance(old, Machine):
                 self.telemetry.forget(old.name)
         self._submitter.catalog_changed()

@@ -39,7 +39,7 @@ class Hearing:
             self._heard_all_s = awake_s
         # Without a mirror it turns agents away, and they take a while to come back.
         deaf = awake_s - self._heard_all_s > DEAF_AFTER_S or not self._catalog.loaded
-        self._telemetry.set_deaf(deaf, awake_s)
+        self._telemetry.set_deaf(deaf, self._clock.listening_s)
         pairs = ((name, other) for name, others in heard.items() for other in running - others)
         self._unheard_since = {pair: self._unheard_since.get(pair, awake_s) for pair in pairs}
 

@@ -61,6 +61,11 @@ class Telemetry:
         self._advanced_at: dict[str, dict[str, float]] = {}
         self._attempted_at: dict[str, float] = {}
 
+    @property
+    def awaited(self) -> int:
+        """How many machines are neither heard nor yet silent."""
+        return len(self._silent_at)
+
     def presence(self, machine: str) -> Presence:
         return self._presence.get(machine, Presence.UNKNOWN)
 

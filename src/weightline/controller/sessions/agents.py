@@ -5,6 +5,7 @@ import logging
 from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -44,6 +45,9 @@ from weightline.records.starts import EndedStart
 from weightline.records.versions import Version
 
 SILENT_AFTER_S = 2.0
+LATE_AFTER_S = 1.0
+FEW_LATE = 3
+"""If more machines are late than this, a starved controller may be the one that is behind."""
 ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
 MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
@@ -129,6 +133,11 @@ class AgentSessions:
     def crowded(self) -> bool:
         return len(self._hellos_s) == CROWD and self._clock.awake_s - self._hellos_s[0] < 1.0
 
+    def few_are_late(self, between_controllers: int) -> bool:
+        since_s = self._clock.listening_s - LATE_AFTER_S
+        late = sum(heard_s < since_s for heard_s in islice(self._heard_s.values(), FEW_LATE + 1))
+        return late + between_controllers <= FEW_LATE
+
     def hand_on(self, count: int, address: str) -> None:
         """The next agents to send a heartbeat are asked to move to that controller."""
         self._invitations_left, self._invite_to = count, address
@@ -178,13 +187,13 @@ class AgentSessions:
                 self._send_orders(session)
 
     def tick(self) -> None:
-        awake_s = self._clock.awake_s
+        awake_s, listening_s = self._clock.awake_s, self._clock.listening_s
         self._greetings_left = GREETINGS_A_TICK
         self._greet_waiting()
-        while self._heard_s and awake_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
+        while self._heard_s and listening_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
             name, self._silent_s[name] = self._heard_s.popitem(last=False)
             self._relay.pass_presence(name, Presence.SILENT)
-        while self._silent_s and awake_s - next(iter(self._silent_s.values())) > ABANDONED_AFTER_S:
+        while self._silent_s and listening_s - next(iter(self._silent_s.values())) > ABANDONED_AFTER_S:
             self._sessions[next(iter(self._silent_s))].channel.close()
         while self._leaving and awake_s - next(iter(self._leaving.values()))[1] > INVITATION_S:
             del self._leaving[next(iter(self._leaving))]
@@ -253,7 +262,7 @@ class AgentSessions:
         if name not in self._heard_s:
             self._silent_s.pop(name, None)
             self._relay.pass_presence(name, Presence.HEARD)
-        self._heard_s[name] = self._clock.awake_s
+        self._heard_s[name] = self._clock.listening_s
         self._heard_s.move_to_end(name)
 
     async def _greet(self, session: _Session, hello: Hello) -> None:

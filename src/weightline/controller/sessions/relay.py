@@ -36,7 +36,7 @@ class Relay:
         """The mirror's, or 0 before its first load."""
         self._heard_under: set[int] = set()
         """The generations of the news that has come since the last one began."""
-        telemetry.set_relaying(mesh.name, True, clock.awake_s)
+        telemetry.set_relaying(mesh.name, True, clock.listening_s)
 
     def begin_generation(self, generation: int) -> bool:
         """Drops what agents said under other generations, in which incarnations and revisions may be higher.
@@ -90,15 +90,15 @@ class Relay:
             first = AgentNews()
 
     def receive(self, controller: str, news: AgentNews) -> None:
-        telemetry, awake_s, now = self._telemetry, self._clock.awake_s, self._clock.monotonic()
+        telemetry, listening_s, now = self._telemetry, self._clock.listening_s, self._clock.monotonic()
         self._senders[controller] = None
         left = news.left
         if news.whole:
             staying = set(news.arrived)
             left = tuple(machine for machine in telemetry.claimed_by(controller) if machine not in staying)
-        telemetry.release(controller, left, awake_s + RECONNECT_S)
-        telemetry.release(controller, news.silent, awake_s)
-        telemetry.set_relaying(controller, True, awake_s)
+        telemetry.release(controller, left, listening_s + RECONNECT_S)
+        telemetry.release(controller, news.silent, listening_s)
+        telemetry.set_relaying(controller, True, listening_s)
         telemetry.claim(controller, news.arrived)
         for machine in news.arrived:
             self.on_arrival(machine)
@@ -110,8 +110,8 @@ class Relay:
 
     def tick(self) -> None:
         for controller in self._senders:
-            self._telemetry.set_relaying(controller, self._mesh.hears(controller), self._clock.awake_s)
-        self._telemetry.tick(self._clock.awake_s)
+            self._telemetry.set_relaying(controller, self._mesh.hears(controller), self._clock.listening_s)
+        self._telemetry.tick(self._clock.listening_s)
 
     def _flush_soon(self) -> None:
         if not self._flush_due:
