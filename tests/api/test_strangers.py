@@ -2,8 +2,12 @@
 
 import gzip
 import json
+import resource
+import select
 import socket
 import time
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -97,6 +101,30 @@ def test_a_restore_that_outlasts_its_token_is_refused(cluster):
 
 def test_a_host_that_is_not_text_is_a_bad_request(cluster):
     assert Http(cluster)("GET", "/v1/metrics/targets", Host="\xff").refusal == (400, "bad_request")
+
+
+def test_a_controller_hangs_up_on_strangers_beyond_the_budget_but_not_on_a_known_caller(cluster):
+    http, room = Http(cluster), connections.STRANGERS_BYTES // connections.CONNECTION_BYTES
+    url, hung_up = urlsplit(http.url), select.poll()
+
+    def status() -> int:
+        known.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {http.token}"})
+        with known.getresponse() as response:
+            response.read()
+            return response.status
+
+    with ExitStack() as stack:
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        known = stack.enter_context(closing(HTTPConnection(url.netloc, timeout=PATIENCE_S)))
+        assert status() == 200
+        for _ in range(room + 50):
+            stranger = stack.enter_context(socket.create_connection((url.hostname, url.port), PATIENCE_S))
+            hung_up.register(stranger, select.POLLIN)
+        # Well before they would be closed as idle.
+        eventually(lambda: len(hung_up.poll(0)) >= 50, 40)
+        assert len(hung_up.poll(0)) == 50 and status() == 200
 
 
 def test_connections_without_a_token_share_a_budget_and_may_not_idle():

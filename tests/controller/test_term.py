@@ -8,8 +8,9 @@ from weightline.controller.messages import Submit
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Fence
-from weightline.records.commands import CreateStarts, Outcome, StopStarts
-from weightline.records.reasons import Code
+from weightline.records.commands import ChangeDeployment, CreateStarts, Outcome, StopStarts
+from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec
 
 
@@ -22,6 +23,16 @@ async def test_a_nearly_full_catalog_refuses_new_starts_and_takes_stops():
         for command in (CreateStarts("k", StartSpec("m:1"), 1), StopStarts(("s-1",)))
     )
     assert (start.code, start.cause, stop) == (Code.OVERLOADED, "catalog_full", None)
+
+
+async def test_a_nearly_full_catalog_lets_a_patch_change_a_deployment_but_not_make_one():
+    catalog = SimpleNamespace(generation=1, format=2, limits=Limits(), shortage="nearly full")
+    (state := CatalogState()).apply(Deployment("old", StartSpec("m:1"), 1, RollLimits(), 0.0))
+    scheduler = SimpleNamespace(state=state, submit=lambda *_: Outcome(refusal=Reason(Code.CONFLICT, "seen")))
+    term = Term(Fence("c0", 1, 0), Clock(), catalog, scheduler, lambda _: None)
+    patches = (ChangeDeployment(name, DeploymentChanges(replicas=1), create=True) for name in ("new", "old"))
+    new, old = (term._apply_once(Submit(0, "key", patch), {}, []).refusal for patch in patches)
+    assert (new.cause, old.message) == ("catalog_full", "seen")
 
 
 async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():
