@@ -12,21 +12,23 @@ from msgspec.structs import replace
 from tests.catalog.test_resumption import disk
 from tests.controller.test_history import Store
 from tests.support.catalog import running_replicas
-from weightline.controller.api.admission import Caller, ConcurrencyLimiter
+from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs
 from weightline.etcd import codec, staging
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers
 from weightline.records.starts import Request
 
 
-@pytest.mark.xfail(strict=True, reason="a flood that varies its User-Agent crowds out its own host and token")
+@pytest.mark.xfail(strict=True, reason="a flood that repeats many names cannot be told from as many programs")
 def test_a_modest_program_passes_a_flood_that_poses_as_many():
-    limiter = ConcurrencyLimiter(100)
+    limiter, programs = ConcurrencyLimiter(100), Programs()
+    callers = [Caller("host", f"flood {number}") for number in range(100)] + [Caller("host", "modest")]
+    *flood, modest = [programs.identify(caller) for caller in callers * 2][len(callers) :]
     with ExitStack() as calls:
-        for number in range(100):
-            if limiter.has_room_for(caller := Caller("host", f"flood {number}")):
+        for caller in flood:
+            if limiter.has_room_for(caller):
                 calls.enter_context(limiter.held_by(caller))
-        assert limiter.has_room_for(Caller("host", "modest"))
+        assert limiter.has_room_for(modest)
 
 
 @pytest.mark.xfail(strict=True, reason="a starved controller takes over 15 s to start again")

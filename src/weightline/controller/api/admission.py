@@ -1,18 +1,37 @@
 """Which calls are taken up while there are too many, and at what pace the others are refused."""
 
 import asyncio
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
 REFUSALS_A_TURN = 256
+REMEMBERED_PROGRAMS = 32_768
 
 
 class Caller(NamedTuple):
     source: Hashable
     """The caller's address and token. Unlike its program's name, it cannot vary these at will."""
     program: Hashable
+
+
+class Programs:
+    """Counts a program's name only from its second call, so that a new name for each call gains nothing."""
+
+    def __init__(self) -> None:
+        self._seen_once: OrderedDict[int, None] = OrderedDict()
+        self._seen_again: OrderedDict[int, None] = OrderedDict()
+
+    def identify(self, claimed: Caller) -> Caller:
+        key = hash(claimed)
+        is_known = key in self._seen_again or key in self._seen_once
+        seen = self._seen_again if is_known else self._seen_once
+        seen[key] = None
+        seen.move_to_end(key)
+        if len(seen) > REMEMBERED_PROGRAMS:
+            seen.popitem(last=False)
+        return claimed if is_known else Caller(claimed.source, ())
 
 
 class ConcurrencyLimiter:

@@ -29,7 +29,7 @@ from weightline.controller.api import (
     versions,
     waits,
 )
-from weightline.controller.api.admission import Caller, ConcurrencyLimiter, RejectionPacer
+from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs, RejectionPacer
 from weightline.controller.api.connections import Connection, Strangers
 from weightline.controller.api.context import Api, token_of
 from weightline.controller.api.errors import failure_response
@@ -146,6 +146,7 @@ class _Front:
         self.strangers = Strangers()
         self._api = api
         self._places = {lane: ConcurrencyLimiter(2 * most) for lane, most in MAX_IN_PROGRESS.items()}
+        self._programs = Programs()
         self._rejections = RejectionPacer()
         self._unread = UnreadReplies()
         message = f"{api.core.config.name} has too many calls of this kind; nothing was changed"
@@ -173,7 +174,8 @@ class _Front:
             return web.Response(status=204)
         route = self._route_of.get(request.match_info.route)
         waited_s = self._waited_s(route, request) if route else 0.0
-        if route and not self._admits(route, request, waited_s):
+        caller = self._programs.identify(_caller(request))
+        if route and not self._admits(route, caller, waited_s):
             await self._rejections.pass_through()
             self._refused[route.handler].inc()
             return failure_response(self._overloaded)
@@ -181,7 +183,9 @@ class _Front:
         try:
             if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 self._authorise(request, route.role if route else "read")
-            response = await (self._answer(request, waited_s) if route else _in_time(handler, request))
+            response = await (
+                self._answer(request, caller, waited_s) if route else _in_time(handler, request)
+            )
             self._make_room(request, response)
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
@@ -225,10 +229,10 @@ class _Front:
         waited_s = self.waited_s(connection) if connection else 0.0
         return 0.0 if route.lane in _UNTIMED else waited_s
 
-    def _admits(self, route: Route, request: web.Request, waited_s: float) -> bool:
+    def _admits(self, route: Route, caller: Caller, waited_s: float) -> bool:
         places = self._places[route.lane]
         swamped = waited_s > BEHIND_S and places.taken >= MOST_WHILE_STARVED and self._api.core.is_starved()
-        return waited_s < ANSWER_WITHIN_S and not swamped and places.has_room_for(_caller(request))
+        return waited_s < ANSWER_WITHIN_S and not swamped and places.has_room_for(caller)
 
     def _authorise(self, request: web.Request, needed: Role) -> None:
         role = self._api.role_of(request)
@@ -238,10 +242,12 @@ class _Front:
         if role not in ACCEPTED_TOKENS[needed]:
             raise WeightlineError(Code.FORBIDDEN, f"this needs the {needed} token, not the {role} token")
 
-    async def _answer(self, request: web.Request, waited_s: float = 0.0) -> web.StreamResponse:
+    async def _answer(
+        self, request: web.Request, caller: Caller | None = None, waited_s: float = 0.0
+    ) -> web.StreamResponse:
         route = self._route_of[request.match_info.route]
         try:
-            with self._places[route.lane].held_by(_caller(request)) as backlog:
+            with self._places[route.lane].held_by(caller or _caller(request)) as backlog:
                 async with asyncio.timeout(ANSWER_WITHIN_S - waited_s) as deadline:
                     arguments = await read_arguments(route, request)
                     if "backlog" in route.takes:
