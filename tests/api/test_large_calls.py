@@ -63,12 +63,12 @@ async def test_a_whole_fleet_is_drained_in_slices_unless_one_name_is_unknown():
     api = AsyncMock(machine=Mock(), pacer=Pacer(), state=Mock(machines={}))
     await fleet.drain(api, MachinesBody(names), "key")
     commands, keys = zip(*(call.args for call in api.core.submit.call_args_list), strict=True)
-    assert [command.machines for command in commands] == [names[:100], names[100:200], names[200:]]
-    assert len(set(keys)) == 3
+    assert [command.machines for command in commands] == [(), names[:100], names[100:200], names[200:]]
+    assert keys == ("key", "key/0", "key/100", "key/200")
 
     api.core.submit.reset_mock()
     api.machine.side_effect = [*[None] * 249, WeightlineError(Code.UNKNOWN_MACHINE, "unknown")]
     with pytest.raises(WeightlineError):
         await fleet.drain(api, MachinesBody(names), "key")
-    # Only the key is used up, by a command that does nothing.
-    api.core.submit.assert_called_once_with(StopStarts(), "key")
+    # Only the first slice's key is used up, by a command that does nothing.
+    api.core.submit.assert_called_once_with(StopStarts(), "key/0")

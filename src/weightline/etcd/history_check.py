@@ -74,12 +74,13 @@ async def _check_since(etcd: Etcd, oldest: int) -> None:
 
 
 async def _check_existed(etcd: Etcd, expected: dict[bytes, bool], revision: int) -> None:
-    async for part in slices(list(expected)):
-        request = rpc.TxnRequest()
-        for key in part:
-            query = request.success.add().request_range
-            query.key, query.revision, query.serializable, query.count_only = key, revision, True, True
-        replies = (await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)).responses
-        for key, reply in zip(part, replies, strict=True):
-            if bool(reply.response_range.count) != expected[key]:
-                raise codec.DamagedError(key)
+    async for keys in slices(list(expected)):
+        for part in staging.parts_of((key, None) for key in keys):
+            request = rpc.TxnRequest()
+            for key, _ in part:
+                query = request.success.add().request_range
+                query.key, query.revision, query.serializable, query.count_only = key, revision, True, True
+            replies = (await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)).responses
+            for (key, _), reply in zip(part, replies, strict=True):
+                if bool(reply.response_range.count) != expected[key]:
+                    raise codec.DamagedError(key)
