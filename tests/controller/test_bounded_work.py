@@ -30,7 +30,7 @@ from weightline.records.versions import Version
 def test_the_reports_of_crowded_machines_are_introduced_in_messages_that_fit():
     telemetry, sent = Telemetry(), []
     mesh = SimpleNamespace(name="c0", send=lambda _, news: sent.append(news))
-    relay = Relay(SimpleNamespace(awake_s=0.0), mesh, telemetry)
+    relay = Relay(SimpleNamespace(listening_s=0.0), mesh, telemetry)
     held = Holding("s", 1, StartSpec("a:1", params={"prompt": "x" * 2_000}), (), Phase.WAITING)
     for name in ("m0", "m1", "m2", "m3"):
         telemetry.claim("c0", [name])
@@ -74,7 +74,9 @@ def test_manifests_that_would_not_fit_in_one_message_are_sent_in_parts_before_th
         state.apply(Version(version.version, version, 1, 0.0))
         state.apply(Start(f"s-{number}", StartSpec(version.version), State.QUEUED, 0.0, "m0"))
     mirror = SimpleNamespace(state=state, generation=1, revision=1)
-    sessions = agents.AgentSessions(SimpleNamespace(awake_s=0.0), mirror, Mock(), Mock(), Mock())
+    sessions = agents.AgentSessions(
+        SimpleNamespace(awake_s=0.0, listening_s=0.0), mirror, Mock(), Mock(), Mock()
+    )
     channel = Mock(send=lambda *messages: sent.extend(messages))
     session = sessions._sessions["m0"] = agents._Session("m0", channel, incarnation=1)
     sessions._send_orders(session)

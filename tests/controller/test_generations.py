@@ -39,7 +39,7 @@ class Link:
     """Two controllers' relays. `first` serves the machine, and redials whenever `last` hangs up."""
 
     def __init__(self) -> None:
-        clock = SimpleNamespace(awake_s=0.0, monotonic=lambda: 0.0)
+        clock = SimpleNamespace(listening_s=0.0, monotonic=lambda: 0.0)
         self.seen, self.hung_up = Telemetry(), False
         self.first = Relay(
             clock, SimpleNamespace(name="c0", send=self._send, hang_up=lambda: None), Telemetry()
