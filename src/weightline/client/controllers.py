@@ -17,6 +17,7 @@ from queue import Empty, SimpleQueue
 import msgspec
 
 from weightline.client.connections import Controller
+from weightline.client.forking import await_before_fork
 from weightline.net import lookup
 from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.reasons import Code, WeightlineError
@@ -82,7 +83,8 @@ class Attempt:
         self._looked_up_at: float | None = self.began if self.connection.sock else None
         self._lock = threading.Lock()
         self._abandoned = self._pooled = False
-        threading.Thread(target=self._run, args=(call, finished), daemon=True).start()
+        (thread := threading.Thread(target=self._run, args=(call, finished), daemon=True)).start()
+        await_before_fork(thread)
 
     @property
     def lookup_s(self) -> float:

@@ -9,6 +9,7 @@ from queue import SimpleQueue
 from typing import Self
 
 from weightline.client.events import EventStream
+from weightline.client.forking import await_before_fork
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import StartView
@@ -55,8 +56,12 @@ class Tracker:
         self._closed = threading.Event()
         self._stream: EventStream | None = None
         self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
-        for work in (self._listen, self._check):
-            threading.Thread(target=self._guard, args=(work,), daemon=True).start()
+        self._threads = [
+            threading.Thread(target=self._guard, args=(work,), daemon=True)
+            for work in (self._listen, self._check)
+        ]
+        for thread in self._threads:
+            thread.start()
 
     def __enter__(self) -> Self:
         return self
@@ -70,6 +75,8 @@ class Tracker:
         self._fail(RuntimeError("the tracker is closed"))
         if self._stream:
             self._stream.close()
+        for thread in self._threads:
+            await_before_fork(thread)
 
     def follow(self, starts: Iterable[StartView]) -> None:
         """Returns at once."""

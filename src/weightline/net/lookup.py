@@ -6,6 +6,7 @@ share it, it counts towards no time limit for connecting, and the last answer is
 
 import asyncio
 import ipaddress
+import os
 import socket
 import threading
 import time
@@ -33,6 +34,17 @@ class _Name:
 
 _names: dict[str, _Name] = {}
 _lock = threading.Lock()
+
+
+def _drop_queries() -> None:
+    """A forked child lacks the threads that would answer them."""
+    global _lock
+    _lock = threading.Lock()
+    for name in _names.values():
+        name.query = None
+
+
+os.register_at_fork(after_in_child=_drop_queries)
 
 
 def resolve(host: str) -> list[str]:
