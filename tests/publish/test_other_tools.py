@@ -1,6 +1,9 @@
 """What tools that copy or push models leave behind."""
 
 import json
+import os
+import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -31,9 +34,50 @@ async def test_a_copy_that_was_killed_during_the_weights_is_refused(origin, tmp_
 
 
 async def test_a_hidden_part_does_not_count_once_its_file_is_there(origin, tmp_path):
-    names = ["m.bin", ".m.bin.Xy12Ab", "._____temp/m.bin", "n.bin.20260131"]
-    source = write_folder(tmp_path / "m", dict.fromkeys(names, b"x"))
+    parts = [".m.bin.Xy12Ab", "._____temp/m.bin"]
+    source = write_folder(tmp_path / "m", dict.fromkeys(["m.bin", "n.bin.20260131", *parts], b"x"))
+    for part in parts:
+        os.utime(f"{source}/{part}", (0, 0))
     assert await paths(origin, source) == ["m.bin", "n.bin.20260131"]
+
+
+@pytest.mark.parametrize("name", [".tmp471Y65", ".b.bin.Xy12Ab"])
+async def test_a_checkpoint_that_was_being_written_over_the_last_is_refused(origin, tmp_path, name):
+    source = write_folder(tmp_path / "m", {"a.bin": b"new", "b.bin": b"old", name: b"ne"})
+    os.utime(f"{source}/{name}", (0, time.time() + 60))
+    with pytest.raises(WeightlineError, match="is unfinished"):
+        await paths(origin, source)
+    assert await paths(origin, source, exclude=[name]) == ["a.bin", "b.bin"]
+
+
+async def test_a_part_counts_if_the_patterns_would_take_its_file(origin, tmp_path):
+    source = write_folder(tmp_path / "m", {"config.json": b"{}", "m.safetensors.part": b"half"})
+    with pytest.raises(WeightlineError, match="download is unfinished"):
+        await paths(origin, source, include=["*.safetensors", "*.json"])
+    assert await paths(origin, source, include=["*.json"]) == ["config.json"]
+
+
+@pytest.mark.parametrize("name", ["mp_rank_0{}_model_states.pt", "__{}_0.distcp", "model-rank-{}-part-0.bin"])
+@pytest.mark.parametrize("ranks", [(1,), (1, 2, 3)])
+async def test_ranks_begin_at_zero(origin, tmp_path, name, ranks):
+    source = write_folder(tmp_path / "m", {name.format(rank): b"x" for rank in ranks})
+    with pytest.raises(WeightlineError, match=f"{name.format(0)}', which is missing"):
+        await paths(origin, source)
+
+
+async def test_patterns_do_not_silently_drop_a_link_that_may_be_a_folder(origin, images):  # noqa: F811
+    url = images.of({"models/a/w.bin": b"w", "models/b": "a", "models/notes.txt": "/gone"})
+    with pytest.raises(WeightlineError, match="'b' is not a file"):
+        await paths(origin, url, include=["*.bin"])
+    assert await paths(origin, url, include=["*.bin"], exclude=["b"]) == ["a/w.bin"]
+
+
+@pytest.mark.parametrize(("small", "passes"), [("ggml-base.bin", True), ("mmproj.bin", False)])
+async def test_a_small_model_may_be_chosen_from_a_series(origin, tmp_path, small, passes):
+    tree = json.dumps({"files": {small: {"size": 1}, "ggml-large.bin": {"size": 100}}}).encode()
+    source = write_folder(tmp_path / "m", {small: b"x", ".cache/huggingface/trees/a.json": tree})
+    with nullcontext() if passes else pytest.raises(WeightlineError, match="is in the hub's repository"):
+        await paths(origin, source)
 
 
 async def test_a_file_that_the_new_commit_has_dropped_is_refused(origin, tmp_path):

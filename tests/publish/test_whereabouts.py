@@ -1,5 +1,7 @@
 """Buckets of one name on several servers, and the providers' own ways."""
 
+import pytest
+
 from tests.publish.test_replies import as_origin, bucket
 from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, read_all, save, write_folder
@@ -49,3 +51,18 @@ async def test_only_time_ends_a_publishers_retries(bucket, monkeypatch):
     bucket.fault = be_away
     await as_origin(bucket).bucket.put("key", b"x")
     assert bucket.objects == {"key": b"x"}
+
+
+@pytest.mark.parametrize("name", ["AWS_SKIP_SIGNATURE", "AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
+async def test_a_sources_variables_do_not_override_the_origins_options(bucket, monkeypatch, name):
+    monkeypatch.setenv(name, bucket.endpoint if "URL" in name else "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "the-sources")
+    headers = {}
+
+    async def note(request):
+        headers.update((key.lower(), value) for key, value in request.headers.items())
+
+    async with fake_bucket() as origins:
+        origins.fault = note
+        await as_origin(origins).bucket.put("key", b"x")
+    assert "authorization" in headers and "x-amz-security-token" not in headers

@@ -9,7 +9,7 @@ from datetime import timedelta
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
@@ -323,7 +323,13 @@ class Bucket:
                 client["allow_http"] = allow_http
             elif is_loopback(urlsplit(endpoint).hostname or ""):
                 client["allow_http"] = True
-            return from_url(self.access.url, config=options, client_options=client, retry_config=retries)
+            arguments = Provider(self._scheme, options).arguments()
+            if "aws_endpoint_url_s3" in arguments["config"]:
+                # `from_url` does not take that setting.
+                url = urlsplit(self.access.url)
+                arguments["prefix"] = unquote(url.path).strip("/") or None
+                return S3Store(url.netloc, client_options=client, retry_config=retries, **arguments)
+            return from_url(self.access.url, client_options=client, retry_config=retries, **arguments)
         client["allow_http"] = self._scheme == "http"
         client["default_headers"] = {"authorization": f"Bearer {self._token}", NODE_HEADER: str(int(node))}
         endpoint = self.access.url.rstrip("/")

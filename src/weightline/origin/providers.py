@@ -13,6 +13,15 @@ _SPELLINGS = {
     "account_name": ("storage_account_name", "account_name"),
 }
 """The settings that say where a bucket is, each with all of obstore's names for it."""
+_SECRETS = (
+    "secret_access_key",
+    "account_key",
+    "storage_account_key",
+    "access_key",
+    "storage_access_key",
+    "service_account",
+    "service_account_key",
+)
 
 
 class Provider:
@@ -57,6 +66,31 @@ class Provider:
         replaced = {spelling for name in whereabouts for spelling in _SPELLINGS.get(name, (name,))}
         kept = (item for item in self._options.items() if item[0].removeprefix(self._prefix) not in replaced)
         return dict(kept) | dict(whereabouts)
+
+    def arguments(self) -> dict[str, Any]:
+        """For obstore, which adds the variables. Those for another bucket must not outdo the options."""
+        given = {key.removeprefix(self._prefix): value for key, value in self._options.items()}
+        config: dict[str, Any] = dict(self._options)
+        if not given.keys().isdisjoint(_SECRETS) and "skip_signature" not in given:
+            config["skip_signature"] = False
+        if self._prefix != "aws_":
+            return {"config": config}
+        endpoint = given.get("endpoint_url") or given.get("endpoint")
+        if endpoint and "AWS_ENDPOINT_URL_S3" in os.environ:
+            config["aws_endpoint_url_s3"] = endpoint
+        keys = {name: given.get(name) for name in ("access_key_id", "secret_access_key")}
+        has_own_token = "session_token" in given or "token" in given
+        if all(keys.values()) and not has_own_token and self._is_for_other_key(keys["access_key_id"]):
+            # No option takes a token away.
+            return {
+                "config": config,
+                "credential_provider": lambda: keys | {"token": None, "expires_at": None},
+            }
+        return {"config": config}
+
+    def _is_for_other_key(self, key_id: str | None) -> bool:
+        """Whether the variables hold a session's token that belongs to another key."""
+        return "AWS_SESSION_TOKEN" in os.environ and os.environ.get("AWS_ACCESS_KEY_ID") != key_id
 
     @property
     def google_key(self) -> dict[str, Any]:

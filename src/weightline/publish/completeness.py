@@ -3,7 +3,7 @@
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from itertools import count
 
 from weightline.publish.formats import Contents, distributed
@@ -17,6 +17,8 @@ _NUMBER = re.compile(
     r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
 )
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
+_RANKS = ("consolidated.", "mp_rank_", "pp_rank_", "model-rank-", "__")
+"""What stands before a number that counts processes, from 0."""
 _FIRST_PIECE = re.compile(r"(.*?)([01aA])(of\d+|)")
 """As in model.gguf.part1of3, model.gguf.001 and model.gguf-split-a, whose pieces `cat` joins."""
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
@@ -95,19 +97,22 @@ class Completeness:
             if max(parts) <= total and (missing := _first_missing(parts, first)) < first + total:
                 yield from self._gap(before, after, parts, missing)
         for (before, after), parts in numbered.items():
-            consolidated = before.endswith("consolidated.")
-            first = 0 if 0 in parts or consolidated else 1
+            are_ranks = before.endswith(_RANKS)
+            first = 0 if 0 in parts or are_ranks else 1
             # Numbers that lie far apart are no series: adapters are named rank8 and rank64.
-            is_series = consolidated or (len(parts) > 1 and 2 * len(parts) >= max(parts))
+            is_series = are_ranks or (len(parts) > 1 and 2 * len(parts) >= max(parts))
             if is_series and (missing := _first_missing(parts, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)
 
-    def of_downloads(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
+    def of_downloads(
+        self, weights: tuple[str, ...], wants: Callable[[str], bool]
+    ) -> Iterator[tuple[str, str]]:
         for path in sorted({*self._sizes, *self._left_out}):
             stem, suffix = posixpath.splitext(_RANDOM_SUFFIX.sub(".partial", path))
             # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
             taken = path in self._sizes or (suffix == ".aria2" and stem in self._sizes)
-            if taken and suffix in _UNFINISHED and stem.rstrip("_").lower().endswith(weights):
+            is_part = suffix in _UNFINISHED and (whole := stem.rstrip("_")).lower().endswith(weights)
+            if is_part and (taken or (whole not in self._sizes and wants(whole))):
                 yield path, "shows that a download is unfinished"
 
     def _gap(self, before: str, after: str, parts: dict[int, str], number: int) -> Iterator[tuple[str, str]]:

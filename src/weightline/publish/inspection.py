@@ -5,7 +5,7 @@ Only what the files or their names show to be wrong is refused. Bytes in no know
 
 import asyncio
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 
 import msgspec
@@ -50,8 +50,13 @@ class _Index(msgspec.Struct):
 
 
 async def inspect(
-    source: Source, files: Sequence[SourceFile], left_out: Collection[str], allow_incomplete: bool = False
+    source: Source,
+    files: Sequence[SourceFile],
+    left_out: Collection[str],
+    allow_incomplete: bool = False,
+    wants: Callable[[str], bool] = lambda _: False,
 ) -> None:
+    """`wants` says whether the patterns would take a file that is not there yet."""
     gaps = await source.unfinished(files)
     if not allow_incomplete:
         _refuse(gaps)
@@ -70,7 +75,7 @@ async def inspect(
         if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
             (text,) = await source.read_whole([file])
             gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
-    gaps += completeness.of_downloads(WEIGHTS)
+    gaps += completeness.of_downloads(WEIGHTS, wants)
     gaps += completeness.of_names(WEIGHTS)
     gaps += completeness.of_headers(contents)
     gaps += completeness.of_doubts(contents)

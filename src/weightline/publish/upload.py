@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import posixpath
 from collections.abc import Callable, Iterable
 from contextlib import aclosing
 
@@ -66,10 +67,13 @@ async def upload(
         if saved is None:
             check_folders([file.path for file in files], folders)
             _check_weights_taken(listed, files, selection)
+            _check_unfollowed_links(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
             visible = {file.path for file in listed if not selection.hidden_at(file.path)}
-            await inspect(opened, files, visible - {file.path for file in files}, allow_incomplete)
+            await inspect(
+                opened, files, visible - {file.path for file in files}, allow_incomplete, selection.wants
+            )
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
@@ -139,6 +143,15 @@ def _check_weights_taken(listed: list[SourceFile], files: list[SourceFile], sele
             f"--include {shown(unmet[0])} matches nothing, so the version would have no weights; "
             f"include the source's own, such as {shown(min(weights))}",
         )
+
+
+def _check_unfollowed_links(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:
+    """An entry that cannot be read may stand for a folder, whose files the patterns would take."""
+    names = {posixpath.basename(file.path) for file in files}
+    for entry in listed:
+        may_be_folder = entry.problem and not posixpath.splitext(entry.path)[1][1:].isalpha()
+        if may_be_folder and any(selection.wants(f"{entry.path}/{name}") for name in names):
+            raise bad_file(entry.path, entry.problem or "")
 
 
 def _check_unmet_patterns(listed: list[SourceFile], files: list[SourceFile], selection: Selection) -> None:

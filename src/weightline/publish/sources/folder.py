@@ -25,6 +25,8 @@ _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
 _HIDDEN_PART = re.compile(r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.[A-Za-z\d]{6}")
 """How AzCopy and rsync call a file until it is whole."""
+_NAMELESS_PART = re.compile(r"\.tmp[A-Za-z\d]{6}")
+"""How the safetensors library does."""
 _MODELSCOPE_PARTS = "._____temp"
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
@@ -73,21 +75,27 @@ class Folder(Source):
         return ((os.path.relpath(path, root), problem) for path, problem in found)
 
     def _hidden_parts(self) -> Iterator[tuple[str, str]]:
-        """Those of weights that are wanted and absent. A tool that is killed leaves its part for good."""
+        """A tool that is killed leaves its part for good, so it counts only until its file is written."""
         parts, wholes = Path(self._root, _MODELSCOPE_PARTS), {}
         if not self._only and os.path.isdir(parts):
             wholes = {str(p.relative_to(self._root)): str(p.relative_to(parts)) for p in parts.rglob("*")}
         for file in self._listed:
             folder, name = posixpath.split(file.path)
-            if (found := _HIDDEN_PART.fullmatch(name)) and not self._selection.excludes(file.path):
+            if not name.startswith(".") or self._selection.excludes(file.path):
+                continue
+            if found := _HIDDEN_PART.fullmatch(name):
                 wholes[file.path] = posixpath.join(folder, found[1] or found[2])
-        for part, whole in sorted(wholes.items()):
-            if (
-                whole.endswith(WEIGHTS)
-                and self._selection.wants(whole)
-                and not os.path.exists(f"{self._root}/{whole}")
+            elif _NAMELESS_PART.fullmatch(name) and any(
+                posixpath.dirname(other.path) == folder and self._selection.wants(other.path)
+                for other in self._listed
             ):
-                yield part, "shows that a download is unfinished"
+                yield file.path, "shows that a save is unfinished; if it is left over, delete or exclude it"
+        written_ns = {file.path: file.touched for file in self._listed}
+        for part, whole in sorted(wholes.items()):
+            with suppress(OSError):
+                is_newer = os.stat(f"{self._root}/{part}").st_mtime_ns >= written_ns.get(whole, 0)
+                if is_newer and whole.endswith(WEIGHTS) and self._selection.wants(whole):
+                    yield part, "shows that a download is unfinished"
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.

@@ -18,7 +18,9 @@ import msgspec
 from weightline.publish.formats import WEIGHTS
 
 _UNFINISHED = "shows that a download from the hub is unfinished"
-_MISSING = "is missing, since its download from the hub has not finished"
+_IF_UNWANTED = " (exclude it if it is not wanted)"
+_MISSING = "is missing, since its download from the hub has not finished" + _IF_UNWANTED
+_NOT_DOWNLOADED = "is in the hub's repository, but no weights of its kind were downloaded" + _IF_UNWANTED
 _TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
 _LEAST_SHARE = 1 / 20
 """Of the largest weights. The smallest quantisation is more, and a pooling layer is less."""
@@ -76,10 +78,12 @@ def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -
     }
     # All snapshots share the blobs. Older downloaders keep no listing, by which to tell whose a part is.
     for partial in model.glob("blobs/*.incomplete"):
-        etag = _field(partial, 0)
-        may_be_ours = not listing or any(etag in etags for etags in lacking.values())
-        if may_be_ours and not partial.with_name(etag).exists():
+        if partial.with_name(etag := _field(partial, 0)).exists():
+            continue
+        if not listing:
             yield str(partial), _UNFINISHED
+        for path in (path for path, etags in lacking.items() if etag in etags):
+            yield str(folder / path), _UNFINISHED + _IF_UNWANTED
     # A download that fails deletes its part, but leaves its lock.
     begun = {lock.stem for lock in (model.parent / ".locks" / model.name).glob("*.lock")}
     begun -= {blob.name for blob in model.glob("blobs/*")}
@@ -120,7 +124,10 @@ def _in_local_folder(
             if (folder / partial.parent.relative_to(notes)).is_relative_to(root):
                 yield str(partial), _UNFINISHED
         elif is_wanted(file := folder / name.relative_to(notes)) and not _is_superseded(partial, name):
-            yield str(file), "is still being downloaded from the hub, or its download was interrupted"
+            yield (
+                str(file),
+                "is still being downloaded from the hub, or its download was interrupted" + _IF_UNWANTED,
+            )
     for name in sorted(names):
         if is_wanted(file := folder / name.relative_to(notes)) and not (
             file.exists() or _last_download(name)
@@ -142,11 +149,15 @@ def _without_weights(
         if wanted := [path for path in group if is_wanted(folder / path)]:
             largest = max(wanted, key=lambda path: listing[path].size)
             present = [listing[path].size for path in group if (folder / path).exists()]
-            if not present or sum(present) < _LEAST_SHARE * listing[largest].size:
-                problem = (
-                    "is in the hub's repository, but neither it nor weights in its place were downloaded"
-                )
-                yield str(folder / largest), problem
+            sizes = [path for path in group if _series(path) == _series(largest) and (folder / path).exists()]
+            if not sizes and (not present or sum(present) < _LEAST_SHARE * listing[largest].size):
+                yield str(folder / largest), _NOT_DOWNLOADED
+
+
+def _series(path: str) -> tuple[str, str, str]:
+    """What the sizes of one model have in common, such as ggml-base.bin and ggml-large.bin."""
+    folder, name = posixpath.split(path)
+    return folder, name.partition("-")[0], posixpath.splitext(name)[1]
 
 
 def _is_weights(path: str) -> bool:

@@ -1,0 +1,18 @@
+# A small model from a repository of several sizes was refused as unfinished
+
+**Found by.** A model that tested the sources of `publish`. The fix of `failed_hub_download_is_saved.md` caused it.
+
+**How it showed.** `ggml-base.bin` was downloaded alone, and refused because the repository has a model over twenty times as large.
+
+**Cause.** Weights under a twentieth of the largest were taken for an accessory.
+
+**Fix.** They count if their folder, suffix and first word are the largest's.
+
+**Not changed.** The script's second case stops a download and repeats it without the interrupted file. That leaves the same traces as a download
+that failed, so it is still refused. The message now names the file, also in the cache, and says to exclude it. So the script still exits 1.
+
+**Test.** `test_a_small_model_may_be_chosen_from_a_series` in `tests/publish/test_other_tools.py`.
+
+**Cost.** None.
+
+**Scripts.** `finished_hub_download_is_refused`.
