@@ -324,6 +324,9 @@ class Agent:
                 for name, each in self._watcher.runtimes.items()
                 if each.further_versions
             },
+            cacheless_runtimes=tuple(
+                name for name, each in self._watcher.runtimes.items() if "cache_dir" not in each.placeholders
+            ),
             runtime_digests={name: runtime.digest for name, runtime in self._watcher.runtimes.items()},
             default_runtime=config.default_runtime,
             labels=config.labels,

@@ -394,8 +394,12 @@ class Client:
     ) -> Reply:
         """A call that could undo a later one, or be undone by an earlier one."""
         self._given_up.settle()
-        with self._given_up.watching(key := _new_key()):
-            return self.call(method, path, reply, body, if_match=if_match, key=key)
+        return self._given_up.make(
+            lambda key, limit_s: self.call(
+                method, path, reply, body, timeout_s=limit_s, if_match=if_match, key=key
+            ),
+            self._timeout_s,
+        )
 
     @cached_property
     def _publisher(self) -> "Publisher":

@@ -102,6 +102,12 @@ class Deployment(Data, tag="deployment"):
         return self.halted or (self.reason is not None and self.reason.cause == UNPLACEABLE)
 
     @property
+    def as_shown(self) -> "Deployment":
+        """With only what a reply shows, since that is kept for a day under the key of each write."""
+        desired = self.name, self.spec, self.replicas, self.limits, self.updated_at
+        return Deployment(*desired, halted=self.halted, reason=self.reason)
+
+    @property
     def etag(self) -> str:
         """Changes with the desired state and with nothing else, also across a deletion or a restore."""
         desired = msgpack.encode([self.spec, self.replicas, self.limits, self.updated_at], order="sorted")

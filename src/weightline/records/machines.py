@@ -41,6 +41,8 @@ class MachineSpec(Data):
     """The most of the page cache that is counted on for verified copies. 0 means no memory tier."""
     runtime_versions: dict[str, tuple[str, ...]] = {}
     """The names that a start must give under `with`, for each runtime that needs some."""
+    cacheless_runtimes: tuple[str, ...] = ()
+    """Those with no `{cache_dir}`. An agent of 0.5.0 names none."""
     kubernetes: bool = False
     """Kubernetes owns its GPUs, so it takes Pods' starts and no others."""
     hardware_id: str = ""

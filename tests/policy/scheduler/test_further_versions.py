@@ -37,3 +37,11 @@ def test_a_deployment_that_has_such_a_name_can_still_be_changed(fleet):
 def test_a_start_cannot_give_a_version_that_its_runtime_would_ignore(fleet):
     spec = StartSpec("base:1", runtime="plain", with_versions={"adapter": "lora:7"})
     assert fleet.submit(commands.CreateStarts("key", spec, 1)).refusal.cause == "unused_version"
+
+
+def test_a_cache_is_refused_where_no_server_would_see_it(fleet):
+    fleet.spec = replace(fleet.spec, cacheless_runtimes=("checksum", "plain"))
+    fleet.join("m0", "upgraded")
+    fleet.scale(StartSpec("base:1", runtime="plain"), 0)
+    assert "no {cache_dir}" in change(fleet, with_versions={"cache": "lora:7"}).message
+    assert change(fleet, runtime="lora", with_versions={"adapter": "lora:8", "cache": "lora:7"}) is None

@@ -16,7 +16,7 @@ from prometheus_client import Histogram
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
-from weightline.controller.leader.history import MAX_START_KEYS, START_KEY_PREFIX, History
+from weightline.controller.leader.history import MAX_START_KEYS, ONCE_KEY_PREFIX, START_KEY_PREFIX, History
 from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
@@ -33,6 +33,7 @@ from weightline.records.commands import (
 )
 from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
+from weightline.records.keys import refusal_for_time
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import EndedStart, Request, Start
 
@@ -184,7 +185,9 @@ class Term:
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
         if refusal := self._refusal_for_room(submit.command, len(encoded)):
             return Outcome(refusal=refusal)
-        outcome = self._scheduler.submit(submit.command, self._clock.now())
+        now = self._clock.now()
+        late = refusal_for_time(submit.key.removeprefix(ONCE_KEY_PREFIX), now)
+        outcome = Outcome(refusal=late) if late else self._scheduler.submit(submit.command, now)
         refusal = outcome.refusal
         if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
             return Outcome(refusal=STILL_RECOVERING)
@@ -193,7 +196,7 @@ class Term:
             request = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
             if refusal is None and isinstance(submit.command, SetDeployment | ChangeDeployment):
                 written = self._scheduler.state.deployments[submit.command.name]
-                outcome = replace(outcome, deployment=replace(written, last_good=None, previous=None))
+                outcome = replace(outcome, deployment=written.as_shown)
                 request = replace(request, deployment=msgpack.encode(outcome.deployment))
             used[key] = request.shortened() if self._catalog.format > 1 else request
             changes.append(used[key])

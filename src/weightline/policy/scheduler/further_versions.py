@@ -8,12 +8,12 @@ from weightline.records.starts import PIN_RUNTIME, StartSpec
 
 _TAKE_ANY_NAME = (PIN_RUNTIME, "checksum")
 _CACHE = "cache"
-"""It fills `{cache_dir}`, and machines do not say which runtimes have that."""
+"""It fills `{cache_dir}`."""
 
 
 def refuse_unused(state: CatalogState, spec: StartSpec, given_before: Collection[str] = ()) -> None:
     """Refuses a new name if machines have the runtime, and none of their definitions uses the name."""
-    unused, takes = set(spec.with_versions).difference(given_before, [_CACHE]), None
+    unused, takes = set(spec.with_versions).difference(given_before), None
     for machine in state.machines.values():
         if not unused:
             return
@@ -21,7 +21,10 @@ def refuse_unused(state: CatalogState, spec: StartSpec, given_before: Collection
         if runtime in machine.spec.runtimes and not machine.dead:
             takes = machine.spec.runtime_versions.get(runtime or "", ())
             unused = set() if runtime in _TAKE_ANY_NAME else unused.difference(takes)
+            if runtime not in machine.spec.cacheless_runtimes:
+                unused.discard(_CACHE)
     if unused and takes is not None:
         advice = f"it takes {', '.join(takes)}" if takes else "it takes no further version"
-        message = f"the runtime has no {{with.{min(unused)}}}, so no server would load that version; {advice}"
+        placeholder = "cache_dir" if min(unused) == _CACHE else f"with.{min(unused)}"
+        message = f"the runtime has no {{{placeholder}}}, so no server would load that version; {advice}"
         raise WeightlineError(Code.UNKNOWN_PARAM, message, "unused_version")
