@@ -54,7 +54,10 @@ def web(folder: Path, host: str = "{host}", **settings: object) -> dict[str, obj
 
 
 def is_gone(process: psutil.Process) -> bool:
-    return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
 
 
 @pytest.fixture(autouse=True)
@@ -113,11 +116,10 @@ async def test_a_server_cannot_read_a_key_that_no_variable_names(home, monkeypat
 
 
 async def test_a_server_cannot_read_the_origins_key_or_a_later_servers_cache(home, monkeypatch):
-    (home / "bucket.json").write_text("secret")
-    monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(home / "bucket.json"))
-    nosy = shell(
-        f"until [ -e {home}/go ]; do sleep 0.01; done; cd {home}; grep -rs secret bucket.json caches"
-    )
+    (home / "keys").mkdir()
+    (home / "keys/bucket.json").write_text("secret")
+    monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(home / "keys/bucket.json"))
+    nosy = shell(f"until [ -e {home}/go ]; do sleep 0.01; done; cd {home}; grep -rs secret keys caches")
     async with launcher(home, {"nosy": nosy, "r": shell('echo secret > "$0/x"', "{cache_dir}")}) as agent:
         start = agent.launch("nosy")
         await until(lambda: agent.trouble(start))
