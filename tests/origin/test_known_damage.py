@@ -7,6 +7,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -205,8 +206,7 @@ async def test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again(o
     assert await cluster.origin.claims_beyond(()) == [(version.manifest, 1)]
 
 
-async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read(on_s3):
-    bucket, cluster = on_s3
+async def publish_in_place(bucket, cluster: Controllers) -> ObjectLink:
     (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
     (copy,) = (await cluster.origin.copies.find([file.sha256]))[file.sha256]
     link = ObjectLink("s3://models", "theirs/w", "version-1")
@@ -214,6 +214,28 @@ async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read
     await cluster.origin.bucket.delete(copy.key)
     await cluster.origin.bucket.put(replace(copy, kind=Kind.LINKED).key, msgpack.encode(record))
     bucket.objects[link.key] = WEIGHTS
+    return link
+
+
+async def test_an_object_in_place_is_lost_only_if_its_store_says_so(on_s3):
+    bucket, cluster = on_s3
+    link = await publish_in_place(bucket, cluster)
+
+    async def gateway(request):
+        return web.Response(status=404, text="404 page not found") if link.key in request.path else None
+
+    bucket.fault = gateway
+    with pytest.raises(WeightlineError, match="a proxy"):
+        await cluster.leader.examine("m:1")
+    assert not cluster.damaged("m:1")
+    bucket.fault = None
+    del bucket.objects[link.key]
+    assert await cluster.leader.examine("m:1")
+
+
+async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read(on_s3):
+    bucket, cluster = on_s3
+    link = await publish_in_place(bucket, cluster)
     bucket.fault = refusing("AccessDenied", link.key, ("GET", "HEAD"))
     assert await cluster.leader.examine("m:1")
     bucket.fault = None

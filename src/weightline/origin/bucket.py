@@ -76,6 +76,7 @@ class Bucket:
         self._hedger = Hedger(margin=1.25, least_s=0.1, first_guess_s=0.1)
         self._opened_patient = False
         self._patient_until = 0.0
+        self._is_linked = False
         self._token: str | None = None
         self._authorities: bytes | None = None
 
@@ -85,7 +86,9 @@ class Bucket:
         options = Provider(scheme, self.access.options if scheme == self._scheme else {}).options_with(
             settings
         )
-        return Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
+        linked = Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
+        linked._is_linked = True
+        return linked
 
     @property
     def answer_s(self) -> float:
@@ -363,6 +366,10 @@ class Bucket:
         except (FileNotFoundError, NotFoundError) as error:
             if self._store is None:
                 raise WeightlineError(self._trouble, f"cannot open {self.access.url}: {error}") from None
+            # No listing bears out the absence of an object in place, so the store itself must have said it.
+            if self._is_linked and "<Code>" not in str(error):
+                message = f"cannot use {self.access.url}: a proxy, and not the object store, answered 404"
+                raise WeightlineError(self._trouble, message) from None
             raise Gone("is gone") from None
         except PreconditionError:
             raise Gone("has changed") from None
