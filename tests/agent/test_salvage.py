@@ -10,6 +10,7 @@ from tests.agent.scene import MB, Scene
 from tests.agent.test_hiding import needs_root
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import actions, events, layout
+from weightline.records.machines import Inventory
 from weightline.records.reasons import Code, Reason
 
 RARE = manifest_of("rare:1", base=500 * MB, adapter=100 * MB)
@@ -90,3 +91,11 @@ Disk(Directory("store")).perform(actions.DiskJob(1, tuple(durable.uncommit("m@1"
     )
     command = ["unshare", "--mount", "sh", "-ec", script, sys.executable, program]
     assert subprocess.check_output(command, cwd=tmp_path) == b"last\n"
+
+
+def test_the_catalog_is_told_of_what_remains(scene):
+    scene.agent.send = (sent := []).append
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.settle()
+    *_, inventory = (message for message in sent if isinstance(message, Inventory))
+    assert (inventory.versions, inventory.remains) == ((), ("rare:1",))

@@ -15,11 +15,12 @@ from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
 from weightline.policy.scheduler import machines
-from weightline.protocol.messages import Answer, GivingUp, Needed, Vouched
+from weightline.protocol.messages import Answer, GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.machines import Duty, Inventory, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.reports import Presence, Report
+from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.versions import Archived, PurgedManifest
 
 
 class Fleet(Controllers):
@@ -147,3 +148,71 @@ def test_rot_that_keeps_size_and_date_costs_no_last_copy(up, tmp_path):
         assert "no_disk_space" in weightline("start", "new:1", cluster=cluster).stderr
         eventually(lambda: client.get_version("m:1").origin_broken)
         assert len(run_replicas(cluster, "m:1")) == 1
+
+
+async def test_a_copy_that_arrives_during_the_check_is_checked_too(origin, fleet, monkeypatch):
+    await fleet.publish("rare:1", w=WEIGHTS[::-1])
+    await fleet.publish("own:1", w=b"its own")
+    rot(origin.holding(WEIGHTS[::-1]))
+    fleet.add("m0", "m:1")
+    arriving, look = [("m:1", "own:1", "rare:1"), ("m:1", "own:1")], fleet.examiner.damage_in
+
+    async def while_one_arrives(*arguments, **options):
+        if arriving:
+            fleet.add("m0", *arriving.pop())
+        return await look(*arguments, **options)
+
+    monkeypatch.setattr(fleet.examiner, "damage_in", while_one_arrives)
+    assert "rare:1" in (await fleet.refusal("m0")).message
+
+
+async def test_a_machine_vouches_for_nobody_once_its_last_check_has_begun(fleet):
+    fleet.add("m0", "m:1")
+    assert await fleet.departures.confirm(["m0"], fleet.drain) == ()
+    assert await fleet.holders.find(fleet.cache.version("m:1"), ["m1"], asker="m1") is None
+
+
+async def test_a_holder_reads_once_for_a_drain_and_counts_only_while_it_answers(origin, fleet):
+    fleet.add("m0", "m:1", condition="draining")
+    fleet.add("m1", "m:1")
+    rot(origin.holding(WEIGHTS))
+    assert await fleet.departures.confirm(["m0"]) == ("m1",)
+    fleet.conditions["m1"] = "hung"
+    assert await fleet.departures.confirm(["m0"]) == ("m1",)
+    fleet.conditions["m1"] = "silent"
+    assert (await fleet.refusal("m0")).cause == "last_copy"
+
+
+async def test_a_damaged_copy_counts_although_its_machine_has_not_reported_to_this_controller(origin, fleet):
+    fleet.add("m0")
+    fleet.cache.write(Inventory("m0", 1, 2, (), "", remains=("m:1",)))
+    del fleet.reports["m0"]
+    rot(origin.holding(WEIGHTS))
+    assert (await fleet.refusal("m0")).cause == "last_copy"
+
+
+async def test_what_remains_of_an_archived_version_counts_for_the_files_that_others_have(origin, fleet):
+    old = await fleet.publish("old:1", w=WEIGHTS, c=b"its own")
+    empty = replace(old.manifest, files=())
+    fleet.cache.write(replace(old, manifest=empty, purged=True, archived=Archived.of(old.manifest)))
+    fleet.catalog.read = AsyncMock(return_value={"old:1": PurgedManifest("old:1", old.manifest)})
+    fleet.add("m0", remains=("old:1",))
+    rot(origin.holding(WEIGHTS))
+    assert (await fleet.refusal("m0")).cause == "last_copy"
+    sent = []
+    await fleet.holders.answer("m0", GivingUp(1, "old:1", None), sent.append)
+    assert sent == [Needed(1, fleet.cache.version("m:1").manifest.files), Vouched(1, None)]
+
+
+async def test_an_evicting_machine_hears_how_far_the_holders_have_read(fleet, monkeypatch):
+    monkeypatch.setattr("weightline.controller.sessions.holders.PATIENCE_S", 60)
+    monkeypatch.setattr("weightline.controller.sessions.holders.ASK_NEXT_S", 0.01)
+    fleet.add("m1", "m:1", condition="hung")
+    sent = asyncio.Queue()
+    answering = asyncio.create_task(fleet.holders.answer("m0", GivingUp(1, "m:1", None), sent.put_nowait))
+    assert isinstance(await sent.get(), Needed)
+    for done in (5, 9):
+        work = CopyWork("m:1", Phase.VERIFYING, done, 10)
+        fleet.reports["m1"] = replace(fleet.reports["m1"], work=(work,))
+        assert await asyncio.wait_for(sent.get(), 30) == HoldersReading(1, done)
+    answering.cancel()

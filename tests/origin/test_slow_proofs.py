@@ -44,7 +44,7 @@ async def examine(origin, tmp_path, monkeypatch, pause_s: float) -> tuple[list, 
 
 
 async def test_a_range_may_take_any_time_while_its_pieces_come(origin, tmp_path, monkeypatch):
-    assert await examine(origin, tmp_path, monkeypatch, pause_s=60) == ([], [SIZE // PIECES] * PIECES)
+    assert await examine(origin, tmp_path, monkeypatch, pause_s=60) == ([], [1, *[SIZE // PIECES] * PIECES])
 
 
 async def test_a_range_that_stands_still_proves_nothing(origin, tmp_path, monkeypatch):

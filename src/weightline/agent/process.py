@@ -241,7 +241,7 @@ class Agent:
                 self._remember(message)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
-            case messages.Needed() | messages.Vouched():
+            case messages.Needed() | messages.HoldersReading() | messages.Vouched():
                 self._confirmations.hear(message)
             case messages.Question(ask=messages.VerifyCopies(str(version), str(identity), asker)):
                 self._emit(events.VouchAsked(message.id, version, identity, asker))

@@ -11,7 +11,7 @@ from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
-from weightline.policy.scheduler.machines import last_copy_refusal, stays
+from weightline.policy.scheduler.machines import check_idle, last_copy_refusal, stays
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.versions import Version
@@ -23,8 +23,8 @@ VERSIONS_AT_ONCE = 16
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
-_Round = tuple[list[_Verdict], bool]
-"""With whether the machines were draining before any holder was asked."""
+_Round = tuple[dict[str, _Verdict], bool]
+"""By version, and whether the machines were draining before anything was looked at."""
 Drain = Callable[[tuple[str, ...]], Awaitable[object]]
 
 
@@ -38,6 +38,8 @@ class _Departure:
     idle_since: float = math.inf
     unsettled: dict[str, str] = field(default_factory=dict)
     """The versions that are being checked, each with a machine that has it."""
+    vouched: dict[str, str] = field(default_factory=dict)
+    """By version: the holder that has read its copy since the machines began to drain."""
 
 
 class Departures:
@@ -63,23 +65,31 @@ class Departures:
     async def confirm(self, machines: Collection[str], drain: Drain | None = None) -> tuple[str, ...]:
         """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe.
 
-        A holder's word counts only while these machines are draining, or it might evict its copy on theirs.
+        Until they drain, these machines get new copies, and others evict theirs on their word. So only a
+        check that began after that counts. Without `drain`, one that relies on no holder does too.
         """
         leaving, until = frozenset(machines), self._monotonic() + WAIT_S
         while True:
-            relying_on, were_draining = await self._await_round(leaving, until)
-            if were_draining or not relying_on:
-                return relying_on
-            if staying := self._staying(leaving):
+            verdicts, were_draining = await self._await_round(leaving, until)
+            holders = {name: holder for name, holder in verdicts.items() if isinstance(holder, str)}
+            must_drain = bool(verdicts if drain else holders)
+            if must_drain and (staying := self._staying(leaving)):
                 if drain is None:
                     message = f"drain {staying[0]} first, or other holders may evict their copies for its own"
                     raise WeightlineError(Code.CONFLICT, message)
+                check_idle(self._catalog.state, leaving)
                 await drain(staying)
+            elif (
+                (were_draining or not must_drain)
+                and self._held_on(leaving).keys() <= verdicts.keys()
+                and all(self._holders.still_counts(holder, name) for name, holder in holders.items())
+            ):
+                return tuple(sorted({*holders.values()}))
 
     def _staying(self, machines: Collection[str]) -> tuple[str, ...]:
         return tuple(sorted(name for name in machines if stays(self._catalog.state, name)))
 
-    async def _await_round(self, leaving: frozenset[str], until: float) -> tuple[tuple[str, ...], bool]:
+    async def _await_round(self, leaving: frozenset[str], until: float) -> _Round:
         stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
         # What has been read counts for as long as somebody keeps asking.
@@ -102,29 +112,33 @@ class Departures:
         if departure.round is running:
             departure.round = None
         verdicts, were_draining = running.result()
-        risks = [verdict for verdict in verdicts if isinstance(verdict, WeightlineError)]
+        risks = [verdict for verdict in verdicts.values() if isinstance(verdict, WeightlineError)]
         if risks:
             worst = min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
             raise WeightlineError(Code.CONFLICT, str(worst), "last_copy")
-        return tuple(sorted({verdict for verdict in verdicts if isinstance(verdict, str)})), were_draining
+        return verdicts, were_draining
 
     async def _check(self, leaving: frozenset[str], departure: _Departure) -> _Round:
         async def check(name: str) -> _Verdict:
             try:
+                if (holder := departure.vouched.get(name)) and self._holders.still_counts(holder, name):
+                    return holder
                 return await self._check_version(name, departure.unsettled[name], leaving, departure.prover)
             finally:
                 del departure.unsettled[name]
 
         try:
-            # After long reads the first answers are old. Getting them again is quick.
+            # After long reads the origin's first answers are old. Getting them again is quick.
             for _ in range(2):
                 began_at, held = self._monotonic(), self._held_on(leaving)
                 departure.unsettled, were_draining = dict(held), not self._staying(leaving)
-                verdicts = await in_parallel(check, held, VERSIONS_AT_ONCE)
-                if (
-                    self._monotonic() < began_at + COUNTS_FOR_S
-                    and self._held_on(leaving).keys() <= held.keys()
-                ):
+                if not were_draining:
+                    departure.vouched = {}
+                verdicts = dict(zip(held, await in_parallel(check, held, VERSIONS_AT_ONCE), strict=True))
+                holders = {name: holder for name, holder in verdicts.items() if isinstance(holder, str)}
+                if were_draining:
+                    departure.vouched = holders
+                if (holders and not were_draining) or self._monotonic() < began_at + COUNTS_FOR_S:
                     break
             return verdicts, were_draining
         finally:
@@ -141,6 +155,7 @@ class Departures:
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
         if version is None:
             return None
+        version = await self._holders.with_files(version)
         files = version.manifest.files
         if version.purged:
             files = await self._holders.needed_among({file.sha256 for file in files})
@@ -169,6 +184,6 @@ class Departures:
         for name in sorted(leaving):
             if name in state.machines and not state.machines[name].dead:
                 inventory, report = state.inventories.get(name), self._reports.get(name)
-                held |= dict.fromkeys(inventory.versions if inventory else (), name)
+                held |= dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else (), name)
                 held |= dict.fromkeys((report and report.remains) or (), name)
         return held

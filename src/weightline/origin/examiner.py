@@ -145,6 +145,7 @@ class Examiner:
             # To those who may not list it, a bucket gives this answer for an object that has gone. The
             # origin has just listed the link, so it is not the nodes' credentials that have lapsed.
             return False
+        self.on_read(1)
         return True
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:

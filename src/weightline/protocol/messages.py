@@ -145,6 +145,13 @@ class Needed(Data, tag="needed"):
     """How many may be asked to vouch."""
 
 
+class HoldersReading(Data, tag="holders_reading"):
+    """Comes between Needed and Vouched, whenever a holder that was asked has got further with a read."""
+
+    id: int
+    read_bytes: int
+
+
 class Vouched(Data, tag="vouched"):
     id: int
     holder: str | None
@@ -163,5 +170,6 @@ ToAgent = (
     | Question
     | ClaimRefused
     | Needed
+    | HoldersReading
     | Vouched
 )

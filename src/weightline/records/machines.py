@@ -101,6 +101,8 @@ class Inventory(Data, tag="inventory"):
     """The copy of a version is the folder `copy_folder(version)` in here."""
     unsynced: tuple[str, ...] = ()
     """Verified copies that are pinned before their write-back has ended. Nothing is planned on them."""
+    remains: tuple[str, ...] = ()
+    """Versions that may have good files there, but no listed copy. Reports say so too, but do not last."""
 
 
 def copy_folder(version: str) -> str:

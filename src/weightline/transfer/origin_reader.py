@@ -18,6 +18,8 @@ from weightline.common import threads
 from weightline.origin.bucket import IDLE_S
 from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
+from weightline.origin.layout import purged_key
+from weightline.origin.listing import exists
 from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
 from weightline.records.manifests import FileEntry, Manifest
@@ -116,6 +118,10 @@ class OriginReader:
         """The manifest that the origin has on record for that name. Call it from any event loop."""
         claim = await asyncio.wrap_future(self.submit(self.origin.claim_of(version)))
         return claim.manifest if claim else None
+
+    async def has_purged(self, version: str) -> bool:
+        """Call it from any event loop."""
+        return await asyncio.wrap_future(self.submit(exists(self.origin.bucket, purged_key(version))))
 
     def join(self, source: threading.Event) -> None:
         self._sources.add(source)

@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+import math
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
-from weightline.protocol.messages import GivingUp, Needed, Vouched
+from weightline.protocol.messages import GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.manifests import FileEntry
 from weightline.transfer.origin_reader import OriginReader
 
@@ -21,15 +23,22 @@ HOLDER_BYTES_PER_S = 1e9
 
 Several holders get much longer, since in a burst hundreds of machines may be waiting for them.
 """
+HOLDERS_IDLE_S = 60.0
+"""Or once none of them has been seen to read for this long."""
 REPORT_EVERY_S = 1.0
+READING_S = 3.0
+"""A holder that got further this lately counts as reading."""
+_PURGED = "it was purged, and only an upgraded controller can tell whether another version needs its files"
 
 
 @dataclass
 class _Asked:
-    """The two answers that a controller gives."""
+    """The two answers that a controller gives, and its news in between."""
 
     needed: asyncio.Future[Needed] = field(default_factory=asyncio.Future)
     holder: asyncio.Future[str | None] = field(default_factory=asyncio.Future)
+    read_bytes: int = 0
+    read_at: float = -math.inf
 
     def settle(self, holder: str | None) -> None:
         if not self.holder.done():
@@ -56,10 +65,12 @@ class Confirmations:
         for asked in self._asked.values():
             asked.settle(None)
 
-    def hear(self, answer: Needed | Vouched) -> None:
+    def hear(self, answer: Needed | HoldersReading | Vouched) -> None:
         if asked := self._asked.get(answer.id):
             if isinstance(answer, Vouched):
                 asked.settle(answer.holder)
+            elif isinstance(answer, HoldersReading):
+                asked.read_bytes, asked.read_at = answer.read_bytes, time.monotonic()
             elif not asked.needed.done():
                 asked.needed.set_result(answer)
 
@@ -97,7 +108,7 @@ class Confirmations:
         needed = asked.needed.result()
         if not needed.files:
             return LookedElsewhere(version)
-        origin = asyncio.create_task(self._ask_origin(version, needed, asked.holder))
+        origin = asyncio.create_task(self._ask_origin(version, needed, asked))
         try:
             await _first_of(origin, asked.holder)
             if asked.holder.done() and (holder := asked.holder.result()):
@@ -111,43 +122,68 @@ class Confirmations:
 
         It outranks the copy's own, since a disk from another cluster may hold other files under that name.
         """
+        version, nobody = order.version, _Asked()
+        nobody.settle(None)
         try:
-            saved = await self._origin.claimed(order.version)
+            saved = await self._origin.claimed(version)
+            if (manifest := saved or order.manifest) is None:
+                return LookedElsewhere(version, problem="it has no record of that version")
+            answer = await self._ask_origin(version, Needed(0, manifest.files, saved), nobody)
+            if answer.lost and await self._origin.has_purged(version):
+                return LookedElsewhere(version, problem=_PURGED)
         except Exception as error:  # Nothing that the origin answers may stop the agent.
-            return LookedElsewhere(order.version, problem=str(error) or repr(error))
-        if (manifest := saved or order.manifest) is None:
-            return LookedElsewhere(order.version, problem="it has no record of that version")
-        nobody: asyncio.Future[str | None] = asyncio.Future()
-        nobody.set_result(None)
-        return await self._ask_origin(order.version, Needed(0, manifest.files, saved), nobody)
+            return LookedElsewhere(version, problem=str(error) or repr(error))
+        return answer
 
-    async def _ask_origin(
-        self, version: str, needed: Needed, holder: asyncio.Future[str | None]
-    ) -> LookedElsewhere:
-        files, saved = needed.files, needed.saved
+    async def _ask_origin(self, version: str, needed: Needed, asked: _Asked) -> LookedElsewhere:
+        files, saved, holder = needed.files, needed.saved, asked.holder
         patience_s = (HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S) * needed.holders**2
         await asyncio.wait([holder], timeout=HEAD_START_S)
         while True:
             try:
-                lost = await self._origin.lost_among(files, read=False)
-                self._emit(Confirming(version))
-                await asyncio.wait([holder], timeout=patience_s)
-                return LookedElsewhere(version, lost or await self._read(version, files), saved=saved)
+                lost = await self._lost_among(version, files, asked, read=False)
+                self._emit(Confirming(version, asked.read_bytes))
+                await self._await_holders(version, asked, patience_s)
+                lost = lost or await self._lost_among(version, files, asked, read=True)
+                return LookedElsewhere(version, lost, saved=saved)
             except Exception as error:  # Nothing that the origin answers may stop the agent.
                 problem = str(error) or repr(error)
             if holder.done():
                 return LookedElsewhere(version, problem=problem)
-            self._emit(Confirming(version, problem=problem))
+            if not self._report_holders(version, asked):
+                self._emit(Confirming(version, problem=problem))
             await asyncio.wait([holder], timeout=REPORT_EVERY_S)
 
-    async def _read(self, version: str, files: Sequence[FileEntry]) -> tuple[str, ...]:
-        reading = asyncio.create_task(self._origin.lost_among(files, read=True))
+    async def _await_holders(self, version: str, asked: _Asked, patience_s: float) -> None:
+        began_at = time.monotonic()
+        while not asked.holder.done():
+            until = min(began_at + patience_s, max(began_at, asked.read_at) + HOLDERS_IDLE_S)
+            if (left_s := until - time.monotonic()) <= 0:
+                return
+            await asyncio.wait([asked.holder], timeout=min(left_s, REPORT_EVERY_S))
+            self._report_holders(version, asked)
+
+    async def _lost_among(
+        self, version: str, files: Sequence[FileEntry], asked: _Asked, read: bool
+    ) -> tuple[str, ...]:
+        looking = asyncio.create_task(self._origin.lost_among(files, read=read))
         try:
-            while not (await asyncio.wait([reading], timeout=REPORT_EVERY_S))[0]:
-                self._emit(Confirming(version, self._origin.proof_bytes))
-            return reading.result()
+            before = self._origin.proof_bytes
+            while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:
+                # A look at thousands of files is progress too.
+                if read or self._origin.proof_bytes > before:
+                    self._emit(Confirming(version, asked.read_bytes + self._origin.proof_bytes))
+                else:
+                    self._report_holders(version, asked)
+            return looking.result()
         finally:
-            reading.cancel()
+            looking.cancel()
+
+    def _report_holders(self, version: str, asked: _Asked) -> bool:
+        """Says whether one is reading."""
+        if is_reading := time.monotonic() < asked.read_at + READING_S:
+            self._emit(Confirming(version, asked.read_bytes))
+        return is_reading
 
 
 async def _first_of(*futures: asyncio.Future[Any], within_s: float | None = None) -> None:

@@ -4,15 +4,25 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from weightline.catalog.catalog import Catalog
 from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
 from weightline.policy.telemetry import Telemetry
-from weightline.protocol.messages import Answer, GivingUp, Needed, Query, VerifyCopies, Vouched
+from weightline.protocol.messages import (
+    Answer,
+    GivingUp,
+    HoldersReading,
+    Needed,
+    Query,
+    VerifyCopies,
+    Vouched,
+)
 from weightline.records.manifests import FileEntry
-from weightline.records.reasons import WeightlineError
-from weightline.records.reports import Presence
-from weightline.records.versions import Archived, Version
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Phase, Presence
+from weightline.records.versions import Archived, PurgedManifest, Version
 
 MOST_AWAITED = 8
 """An agent gives holders a head start over the origin, which grows with their number up to this."""
@@ -33,10 +43,16 @@ class Holders:
         self._telemetry = telemetry
         self._ask = ask
 
-    async def answer(self, machine: str, asked: GivingUp, send: Callable[[Needed | Vouched], None]) -> None:
+    async def answer(
+        self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
+    ) -> None:
         version, holder = self._catalog.state.versions.get(asked.version), None
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
+            try:
+                version = version and await self.with_files(version)
+            except WeightlineError:
+                return send(Vouched(asked.id, None))
             own = {file.sha256 for file in version.manifest.files} if version else set()
             hashes = own if asked.hashes is None else set(asked.hashes)
             saved = version.manifest if version and not version.purged and hashes == own else None
@@ -44,8 +60,18 @@ class Holders:
             others = min(len(self._candidates(asked.version, [machine], machine)), MOST_AWAITED)
             send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
             if version and files and hashes <= own:
-                holder = await self.find(version, [machine], asker=machine)
-        send(Vouched(asked.id, holder))
+                holder = await self.find(
+                    version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
+                )
+        return send(Vouched(asked.id, holder))
+
+    async def with_files(self, version: Version) -> Version:
+        """A purged version's manifest leaves the mirror with its last listed copy. Others may remain."""
+        if version.archived is None:
+            return version
+        if archived := (await self._catalog.read(PurgedManifest, [version.name])).get(version.name):
+            return replace(version, manifest=archived.manifest)
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
     async def needed_among(self, hashes: Collection[str]) -> tuple[FileEntry, ...]:
         """Those of these files that some version has which is not purged."""
@@ -56,8 +82,17 @@ class Holders:
                 await asyncio.sleep(0)
         return tuple(needed.values())
 
-    async def find(self, version: Version, leaving: Collection[str], asker: str = "") -> str | None:
-        """A machine that stays, and that has just found its copy sound. `asker` is an agent that evicts."""
+    async def find(
+        self,
+        version: Version,
+        leaving: Collection[str],
+        asker: str = "",
+        on_read: Callable[[int], None] = lambda _: None,
+    ) -> str | None:
+        """A machine that stays, and that has just found its copy sound. `asker` is an agent that evicts.
+
+        `on_read` hears how much the holders have read so far, also of copies that come first on their disks.
+        """
         question = VerifyCopies(version.name, Archived.of(version.manifest).identity, asker)
 
         async def vouching(machine: str) -> str | None:
@@ -70,14 +105,19 @@ class Holders:
             return None
 
         waiting, asked = self._candidates(version.name, leaving, asker), set[asyncio.Task[str | None]]()
+        read_bytes, seen = 0, dict[str, int]()
         try:
             async with asyncio.timeout(PATIENCE_S + version.manifest.bytes / SLOWEST_BYTES_PER_S):
                 while waiting or asked:
                     if waiting and len(asked) < ASKED_AT_ONCE:
+                        seen[waiting[0]] = self._read_so_far(waiting[0])
                         asked.add(asyncio.create_task(vouching(waiting.pop(0))))
                     done, asked = await asyncio.wait(asked, timeout=ASK_NEXT_S, return_when="FIRST_COMPLETED")
                     if found := next(filter(None, (task.result() for task in done)), None):
                         return found
+                    before, seen = seen, {name: self._read_so_far(name) for name in seen}
+                    if more := sum(max(0, seen[name] - before[name]) for name in seen):
+                        on_read(read_bytes := read_bytes + more)
         except TimeoutError:
             pass
         finally:
@@ -85,15 +125,23 @@ class Holders:
                 task.cancel()
         return None
 
+    def still_counts(self, holder: str, version: str) -> bool:
+        """Whether its word holds. It gives up its copy only on a confirmation of its own."""
+        state, is_heard = self._catalog.state, self._telemetry.presence(holder) is Presence.HEARD
+        return is_heard and holder in state.holders.get(version, ()) and stays(state, holder)
+
+    def _read_so_far(self, machine: str) -> int:
+        works = report.work if (report := self._telemetry.reports.get(machine)) else ()
+        return sum(work.done_bytes for work in works if work.phase is Phase.VERIFYING)
+
     def _candidates(self, version: str, leaving: Collection[str], asker: str) -> list[str]:
-        """Always in one order, since a holder that has lately read its copy need not read it again."""
-        state, reports = self._catalog.state, self._telemetry.reports
+        """Always in one order, so that machines which ask together share a read."""
+        reports = self._telemetry.reports
         able = (
             name
-            for name in state.holders.get(version, ())
+            for name in self._catalog.state.holders.get(version, ())
             if name not in leaving
-            and stays(state, name)
-            and self._telemetry.presence(name) is Presence.HEARD
+            and self.still_counts(name, version)
             # An agent of 0.5.0 answers too, but may evict its copy in reliance on the asker's.
             and (name in reports and (reports[name].remains is not None or not asker))
         )

@@ -99,10 +99,10 @@ class AgentState:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced = tuple(sorted(in_use)), ()
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
-        if (versions, unsynced) != self._sent_versions:
-            self._sent_versions = versions, unsynced
+        if (lists := (versions, unsynced, self._remains)) != self._sent_versions:
+            self._sent_versions = lists
             self._sequence += 1
-            news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, unsynced))
+            news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, *lists[1:]))
         work = (*self.store.work(), *self.verifier.work())
         report = Report(
             name,
