@@ -1,4 +1,4 @@
-"""Real agents run without root and the suite mostly with it, so the tests of servers run once more without."""
+"""Real agents run without root and the suite mostly with it, so the tests of servers run again without."""
 
 import os
 import subprocess
