@@ -76,6 +76,7 @@ def node_agent(
     from weightline.kubernetes.joining import drop_useless, enrol
     from weightline.kubernetes.node import disk_fill, machine_name, rack_of
     from weightline.net.pki.identity import Credentials
+    from weightline.net.pki.refusals import REFUSED
 
     home, name = dir.absolute(), machine_name(node)
     logs.configure(name)
@@ -94,7 +95,7 @@ def node_agent(
     }
     drop_useless(Credentials(home / "credentials"), ca_file, name)
     settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
-    keep_renewing(lambda: machine.renew(home))
+    keep_renewing(lambda: machine.renew(home), REFUSED)
     try:
         run(settings, home / config.CONFIG_NAME)
     except WeightlineError as error:

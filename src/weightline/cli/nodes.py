@@ -140,6 +140,7 @@ def agent(
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
+    from weightline.net.pki.refusals import REFUSED
 
     home = _config_file(dir).parent
     machine.check_owner(home)
@@ -170,7 +171,7 @@ def agent(
     )
     logs.configure(settings.name)
     if settings.api:
-        keep_renewing(lambda: machine.renew(home))
+        keep_renewing(lambda: machine.renew(home), REFUSED)
     run(settings, home / config.CONFIG_NAME)
 
 

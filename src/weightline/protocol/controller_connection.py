@@ -12,6 +12,7 @@ from msgspec import msgpack
 from weightline.net.channel import Channel
 from weightline.net.network import Network
 from weightline.net.pki.identity import Role
+from weightline.net.pki.refusals import REFUSED
 from weightline.protocol.messages import (
     HEARTBEAT_S,
     FromAgent,
@@ -42,6 +43,8 @@ NAME_WAIT_S = 6.0
 MAX_BACKOFF_S = 1.0
 MAX_TURNED_AWAY_S = 3.0
 """A controller hangs up on callers for which it has no time. Dialling on at once adds to the crowd."""
+MUTE_CONNECTIONS = 5
+"""A controller that refuses the certificate hangs up without a word, after a handshake that seemed good."""
 
 _UNKNOWN_DIGEST = -1
 _decoder: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
@@ -93,6 +96,7 @@ class ControllerConnection:
         self._invited_to: str | None = None
         self._crowded = False
         self._turned_away = 0
+        self._mute = 0
         self._unanswered = 0
         self._failures = 0
         self._rejection: Reason | None = None
@@ -180,6 +184,9 @@ class ControllerConnection:
                 self._complaint = f"cannot reach the controller at {address}: {str(error) or 'no answer'}"
                 log.warning("%s; still trying", self._complaint)
         else:
+            self._mute += 1
+            if self._mute >= MUTE_CONNECTIONS:
+                REFUSED.set()
             superfluous = self._has_standby() and address != self._invited_to
             if (
                 superfluous
@@ -214,6 +221,7 @@ class ControllerConnection:
             )
 
     def _hear(self, message: ToAgent) -> None:
+        self._mute = 0
         match message:
             case Heartbeat():
                 self._unanswered, self._invited_to, self._crowded = 0, message.move_to, message.crowded

@@ -13,6 +13,8 @@ from itertools import chain
 from typing import NamedTuple
 
 from weightline.common.chunks import Buffer
+from weightline.net.pki.refusals import REFUSED
+from weightline.origin.errors import Unauthorized
 from weightline.origin.tasks import together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
@@ -239,6 +241,9 @@ class OriginSource:
             else:
                 buffers = await self._read_range(file, offset, length)
             return memoryview(buffers[0] if len(buffers) == 1 else b"".join(buffers))
+        except Unauthorized:
+            REFUSED.set()
+            raise
         except TimeoutError:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, "a read of the origin was never answered"
