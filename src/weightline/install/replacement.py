@@ -34,6 +34,16 @@ def template_in(folder: Path) -> Path:
     return template
 
 
+def authority_at(step: str | None, folder: Path, kind: str) -> Authority:
+    """The one that signs after that step of replacing the authorities, or with None before the first."""
+    old = Authority(template_in(folder).parent / kind)
+    if step is None:
+        return old
+    new = Authority(folder / NEXT_AUTHORITIES / kind)
+    old.also_trusted, new.also_trusted = new.pem, old.pem if step == "sign" else b""
+    return old if step == "trust" else new
+
+
 def add_replacement(
     folder: Path,
     members: Sequence[MemberConfig],
@@ -46,11 +56,6 @@ def add_replacement(
     `settings` are those that the cluster runs with, which may have changed since `init`.
     """
     home, template = folder / name, template_in(folder)
-    if (folder / NEXT_AUTHORITIES).exists():
-        raise WeightlineError(
-            Code.CONFLICT,
-            "the authorities are being replaced; finish with `weightline authorities drop` first",
-        )
     if home.exists():
         raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
     # Not `config.load`, which would tie the relative paths to this machine.
@@ -61,7 +66,8 @@ def add_replacement(
     controller = config.convert(
         table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig, Path()
     )
-    nodes, etcd = (Authority(template.parent / kind) for kind in ("nodes", "etcd"))
+    step = next((each for each in ("sign", "trust") if (folder / NEXT_AUTHORITIES / each).exists()), None)
+    nodes, etcd = (authority_at(step, folder, kind) for kind in ("nodes", "etcd"))
     home.mkdir(mode=0o700)
     certify_controller(home, controller.member, nodes, etcd)
     config.save(home / CONFIG_NAME, controller)

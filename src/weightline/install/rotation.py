@@ -12,7 +12,7 @@ import msgspec
 from weightline.common.config import MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.install.cluster import certify_controller, certify_origin
-from weightline.install.replacement import NEXT_AUTHORITIES, template_in
+from weightline.install.replacement import NEXT_AUTHORITIES, authority_at, template_in
 from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
 
@@ -32,7 +32,7 @@ def prepare_step(folder: Path, step: Step, members: Sequence[MemberConfig]) -> P
     if step == "trust" and not (coming / step).exists():
         for kind in _KINDS:
             Authority.create(coming / kind)
-    nodes, etcd = (_authority_at(step, template.parent / kind, coming / kind) for kind in _KINDS)
+    nodes, etcd = (authority_at(step, folder, kind) for kind in _KINDS)
     update = _write_update(folder, members, nodes, etcd)
     if step == "drop":
         nodes.copy_to(template.parent / "nodes")
@@ -85,9 +85,3 @@ def _check_order(coming: Path, step: Step, earlier: Sequence[str]) -> None:
         raise WeightlineError(
             Code.CONFLICT, f"`{step}` would cut nodes off; take the step `{skipped[0]}` first"
         )
-
-
-def _authority_at(step: Step, old_folder: Path, new_folder: Path) -> Authority:
-    old, new = Authority(old_folder), Authority(new_folder)
-    old.also_trusted, new.also_trusted = new.pem, old.pem if step == "sign" else b""
-    return old if step == "trust" else new
