@@ -3,10 +3,12 @@
 import asyncio
 import json
 import shutil
+import subprocess
 from contextlib import closing, suppress
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from tests.agent.scene import SPEC
 from tests.conftest import Up
@@ -14,6 +16,7 @@ from tests.controller.test_sessions import call, next_of
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.client import Client
+from weightline.etcd import backup as backups
 from weightline.protocol.messages import Hello, Manifests
 from weightline.records.orders import Orders
 from weightline.records.reasons import WeightlineError
@@ -180,3 +183,26 @@ def test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_e
             enrol_again(real, "gpu1")
             eventually(lambda: routed("chat") == routed("later") == 1)
             assert routed("never") == "unknown_deployment"
+
+
+def test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_one() -> None:
+    async def as_of_0_3_0(path: Path) -> bytes:
+        async def pages():
+            for pairs in backups.read_backup(path):
+                yield pairs
+
+        info = replace(backups.check_backup(path), cluster="", serials={})
+        return b"".join([block async for block in backups.write_backup(info, pages())])
+
+    with real_cluster(controllers=1) as real:
+        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        real.run("catalog", "backup", path := real.root / "backup")
+        path.write_bytes(asyncio.run(as_of_0_3_0(path)))
+        real.run("retire", "m:1")
+        lists = real.root / "origin/data"
+        eventually(lambda: subprocess.run(["grep", "-rqs", r'"retired":\["m:1"', lists]).returncode == 0)
+        set_up_afresh(real)
+        generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+        real.run("catalog", "restore", path, "--discard", generation)
+        with real.client() as client:
+            eventually(lambda: client.get_version("m:1").retired, 20)

@@ -23,6 +23,7 @@ class Mirror:
         self.generation = 0
         self.format = CATALOG_FORMAT
         self.cluster = ""
+        self.serials: dict[str, str] = {}
         self.recovering = False
         """Whether versions that were saved may be missing still, after a restore."""
         self.fence: Fence | None = None
@@ -71,6 +72,7 @@ class Mirror:
 
     def _note(self, header: codec.Header) -> None:
         self.format, self.cluster, self.recovering = header.format, header.cluster, header.recovering
+        self.serials = header.serials
 
     def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
         """Applies a commit without waiting for the watch, if it is the next."""

@@ -14,7 +14,7 @@ from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
-from weightline.etcd.lasting import Kept, Lasting
+from weightline.etcd.lasting import Kept, Lasting, Serial
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
@@ -49,6 +49,7 @@ class Recovery:
         self._unsaved: list[Lasting] = []
         self._to_save = asyncio.Event()
         self._to_upload = asyncio.Event()
+        self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = ""
 
     async def run(self) -> None:
@@ -65,6 +66,11 @@ class Recovery:
         facts = lasting.facts_in(
             self._catalog.cluster, (new for _, new in transitions), self._catalog.generation
         )
+        if (serials := (self._catalog.generation, self._catalog.serials)) != self._serials:
+            self._serials, seen = serials, (self._catalog.generation, self._catalog.revision)
+            facts = facts.merged(
+                Lasting(serials={name: Serial(seen, each) for name, each in serials[1].items()})
+            )
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
@@ -132,6 +138,9 @@ class Recovery:
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
             anywhere = await self._facts_of_every_cluster()
             retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
+            if facts.keys_since:
+                # The lost cluster's backup may be from before that had an id.
+                facts = facts.merged(Lasting(retired=retired, purged=were_purged))
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
                     name = manifest.version

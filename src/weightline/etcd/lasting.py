@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: the cluster's id, retired, purged and kept versions, machines' keys.
+"""Facts that a restore must not undo: the cluster's id, what became of versions, and nodes' keys.
 
 They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
 credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
@@ -7,6 +7,7 @@ credentials, where it outlasts the catalog's disk, and at the origin, where it o
 import logging
 from collections.abc import Iterable
 from pathlib import Path
+from typing import TypeVar
 
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
@@ -38,6 +39,17 @@ class Kept(Data, order=True):
         return cls(version.warm_requested_at, version.keep) if asked else None
 
 
+class Serial(Data, order=True):
+    """Of a controller's etcd certificate, which must be refused once that is replaced."""
+
+    seen: tuple[int, int]
+    """A generation and a revision at which the catalog had it."""
+    number: str
+
+
+_Dated = TypeVar("_Dated", Kept, Serial)
+
+
 class Lasting(Data):
     """The facts that are kept outside the catalog too, so that a restore can repeat them."""
 
@@ -52,6 +64,7 @@ class Lasting(Data):
     enrolled: dict[str, Enrolled] = {}
     """By credential. A key that the catalog has lost still works, and could not be revoked."""
     kept: dict[str, Kept] = {}
+    serials: dict[str, Serial] = {}
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
@@ -64,7 +77,6 @@ class Lasting(Data):
             if each.generation >= self.enrolled.get(key, each).generation
         }
         retired = self.retired | newer.retired
-        kept = self.kept | {name: max(each, self.kept.get(name, each)) for name, each in newer.kept.items()}
         return Lasting(
             newer.cluster or self.cluster,
             retired,
@@ -72,8 +84,13 @@ class Lasting(Data):
             self.purged | newer.purged,
             since,
             {key: e for key, e in enrolled.items() if e.generation >= since and (e.name, key) not in revoked},
-            {name: each for name, each in kept.items() if name not in retired},
+            {name: each for name, each in _latest(self.kept, newer.kept).items() if name not in retired},
+            _latest(self.serials, newer.serials),
         )
+
+
+def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Dated]:
+    return some | {name: max(each, some.get(name, each)) for name, each in others.items()}
 
 
 def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> Lasting:

@@ -1,0 +1,15 @@
+# A backup of 0.3.0 brought retired versions back in a new cluster
+
+**Found by** a model that followed the manual as the units' user.
+
+**How it showed.** Versions that were retired or purged after the upgrade were saved again, and a server started on one.
+
+**Cause.** Such a backup names no cluster, so the lost cluster's list at the origin was used only for versions that the backup lacked.
+
+**Fix.** A cluster that has taken over from a lost one repeats the retirements and purges of every list at the origin.
+
+**Test.** `test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_one` in `tests/catalog/test_restoring.py`.
+
+**Cost.** None.
+
+**Scripts.** `new_cluster_from_an_old_backup_forgets_retirements`
