@@ -19,6 +19,7 @@ from weightline.records.reasons import Code, WeightlineError
 T = TypeVar("T")
 
 CONFIG_NAME = "config.toml"
+JOIN_TOKEN_NAME = "join.token"
 
 Size = Annotated[int, Meta(gt=0, extra={"kind": "size"})]
 """Bytes, or bytes a second if its key ends in `_per_s`. A file may write it with units."""

@@ -40,7 +40,7 @@ def prepare(
 
     `enrol` takes the place of a join token. It gets the machine's name, credentials and controllers.
     """
-    path, own_token = home / CONFIG_NAME, home / "join.token"
+    path, own_token = home / CONFIG_NAME, home / config.JOIN_TOKEN_NAME
     saved = config.load(path, AgentConfig) if path.exists() else None
     table = (msgspec.to_builtins(saved) if saved else _first_settings(settings)) | settings
     if host or port:
@@ -55,7 +55,8 @@ def prepare(
     if saved:
         _check_store(home, saved, store)
     credentials = Credentials(agent.credentials)
-    if saved and credentials.certificate.exists():
+    was_enrolled = credentials.certificate.exists()
+    if saved and was_enrolled:
         if agent.name != saved.name:
             raise WeightlineError(
                 Code.BAD_CONFIG,
@@ -97,7 +98,14 @@ def prepare(
             write_secret(home / _LAST_STORE, bytes(store))
     # Servers run as the agent's user, and must not find a way to enrol.
     own_token.unlink(missing_ok=True)
-    return agent
+    return _also_dialling(agent, join) if was_enrolled and not enrol else agent
+
+
+def _also_dialling(agent: AgentConfig, join: Sequence[str]) -> AgentConfig:
+    """Every controller that an enrolled machine knows of may have been replaced while it was off."""
+    sites = (Site.parse("--join", url, CONTROLLER_PORT) for url in join)
+    unknown = [site.address(1) for site in sites if site.url not in agent.api]
+    return msgspec.structs.replace(agent, controllers=(*agent.controllers, *unknown))
 
 
 def renew(home: Path) -> None:

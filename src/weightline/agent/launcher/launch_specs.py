@@ -16,7 +16,7 @@ from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec
 from weightline.agent.launcher.processes import START_VARIABLE
 from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
-from weightline.common.config import AgentConfig, OriginAccess
+from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.records.base import Data
 from weightline.records.machines import copy_folder
@@ -114,7 +114,8 @@ class LaunchSpecBuilder:
             raise WeightlineError(Code.BAD_CONFIG, "`cache_dir` must lie outside the agent's `dir`")
         # A folder that also holds the store may hold anything else, such as the servers' programs.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
-        private = (config.origin.token_file, config_file, config.runtimes_file, key)
+        join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
+        private = (config.origin.token_file, config_file, join_token, config.runtimes_file, key)
         cloud_keys = _cloud_key_files(config.origin)
         self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
         # These begin empty and lie among much else, so the slash leaves the folders around them as they are.
