@@ -9,7 +9,7 @@ from aetcd import rpc
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import staging
 from weightline.etcd.client import UnavailableError
-from weightline.etcd.supervisor import wal
+from weightline.etcd.supervisor import member, wal
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Deletion
 from weightline.records.demand import Demand
@@ -71,6 +71,23 @@ async def test_a_record_does_not_vanish_behind_a_later_one(tmp_path: Path, how: 
                 await replicas.write()
         await meet_damage(replicas, RECORD, how)
         assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3
+
+
+async def test_a_history_that_takes_long_to_read_is_dropped_with_its_damage(
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def check_history(etcd) -> None:
+        while not await is_compacted(replicas, replicas.raft_leader(), revision):
+            await asyncio.sleep(0.05)
+        await check(etcd)
+
+    await replicas.write(note("web-0"), note("web-1"))
+    revision = await replicas.write(Deletion(Demand, "web-0"))
+    await replicas.write()
+    check = member.check_history
+    monkeypatch.setattr(member, "check_history", check_history)
+    await meet_damage(replicas, MARK, "rejoining")
+    assert [await replicas.notes(name) for name in replicas.names] == [{"web-1"}] * 3
 
 
 async def test_a_deletion_that_an_older_release_made_is_no_damage(replicas: Replicas) -> None:

@@ -53,7 +53,7 @@ async def _compare(etcd: Etcd, census: _Census) -> None:
                 raise codec.DamagedError(b"the keys at revision %d" % census.revision)
     except UnavailableError as error:
         # Release 0.5.0 compacts without a census, and so does a leader whose disk takes no more.
-        if "revision has been compacted" not in str(error):
+        if not error.is_compacted:
             raise
 
 

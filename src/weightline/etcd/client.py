@@ -42,6 +42,7 @@ class UnavailableError(WeightlineError):
 
     def __init__(self, cause: str) -> None:
         super().__init__(Code.CATALOG_UNAVAILABLE, f"the catalog is unavailable: {cause}")
+        self.is_compacted = "revision has been compacted" in cause
 
 
 class Etcd:

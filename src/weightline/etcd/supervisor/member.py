@@ -23,12 +23,15 @@ from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted
 from weightline.etcd.supervisor.roster import EtcdMember
+from weightline.etcd.supervisor.upkeep import drop_history
 
 _FLUSH_S = 2.0
 _POLL_S = 0.02
 _IDLE_POLL_S = 0.1
 _COMPARE_S = 1.0
 """A resumed member waits this long for the others' hashes to match its own, and then checks every value."""
+_HISTORY_S = 2.0
+_QUICKLY_COMPACTED_BYTES = 2 * 1024**3
 _TELL_AFTER_S = 10.0
 _REST_S = 0.5
 """While nothing changes, the catalog's header and etcd's members are read only this often."""
@@ -122,11 +125,28 @@ class MemberSupervisor:
         """A learner can check its values itself, but not the marks of deletions."""
         whole = self._unchecked or any(news.got_damage or not news.checks_copy for news in waiting.values())
         if self._rejoin.own.phase == ReplicaPhase.VOTING:
-            await check_history(self.etcd)
+            await self._check_history()
         if whole:
             await check_keys_and_values(self.etcd)
             self._unchecked, self.trusted = False, not self.differs
         self.vouch(waiting, whole)
+
+    async def _check_history(self) -> None:
+        """After a flood, reading the history takes minutes. It is quicker to drop it, damage and all.
+
+        Only a trusted member may, since it goes by the keys that it holds in memory.
+        """
+        etcd, revision = self.etcd, self.etcd.revision
+        if self.trusted and etcd.used_bytes < _QUICKLY_COMPACTED_BYTES:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_HISTORY_S * self._rejoin.stretch):
+                    return await check_history(etcd)
+            others = (
+                news for name, news in self._rejoin.recent(monotonic()).items() if name != self._rejoin.name
+            )
+            in_use = filter(None, (*etcd.being_read, *(news.reading for news in others)))
+            await drop_history(etcd, min([revision, *in_use]))
+        return await check_history(etcd)
 
     @contextmanager
     def checking(self) -> Iterator[None]:

@@ -95,6 +95,17 @@ async def keep_up(
                 await _lift_alarms(etcd)
 
 
+async def drop_history(etcd: Etcd, revision: int) -> None:
+    """Returns once this member's file has nothing left of the history before that revision."""
+    await take_census(etcd, (await etcd.status()).header.revision)
+    try:
+        request = rpc.CompactionRequest(revision=revision, physical=True)
+        await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
+    except UnavailableError as error:
+        if not error.is_compacted:
+            raise
+
+
 async def make_room(etcd: Etcd) -> None:
     """Lets a founder write to a copy that had reached etcd's quota."""
     if _is_full(status := await etcd.status()):
