@@ -6,7 +6,7 @@
 
 **Cause.** The leader read the whole history of the last two minutes before it gave out a copy. The likely reason why that is so slow is that etcd measures a reply afresh for each event that it adds to a fragment; that was not profiled.
 
-**Fix.** A leader whose copy is trusted gives that check 2 s. Then it compacts the history, which removes any damaged mark from its file, and checks what is left. The same case then took RESULT.
+**Fix.** A leader whose copy is trusted gives that check 2 s. Then it compacts the history, which removes any damaged mark from its file, and checks what is left. The same case then took 14.6 s beside other tests on those cores, and 12.9 s alone.
 
 **Test.** `test_a_history_that_takes_long_to_read_is_dropped_with_its_damage` in `tests/catalog/test_rotten_keys.py`.
 
