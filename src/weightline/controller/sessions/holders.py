@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
+from heapq import nlargest
 
 from msgspec.structs import replace
 
@@ -24,8 +25,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Presence
 from weightline.records.versions import Archived, PurgedManifest, Version
 
-MOST_AWAITED = 8
-"""An agent gives holders a head start over the origin, which grows with their number up to this."""
+MOST_ASKED = 8
 ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
 PATIENCE_S = 10.0
@@ -57,7 +57,7 @@ class Holders:
             hashes = own if asked.hashes is None else set(asked.hashes)
             saved = version.manifest if version and not version.purged and hashes == own else None
             files = saved.files if saved else await self.needed_among(hashes)
-            others = min(len(self._candidates(asked.version, [machine], machine)), MOST_AWAITED)
+            others = len(self._candidates(asked.version, [machine], machine))
             send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
             if version and files and hashes <= own:
                 holder = await self.find(
@@ -145,6 +145,6 @@ class Holders:
             # An agent of 0.5.0 answers too, but may evict its copy in reliance on the asker's.
             and (name in reports and (reports[name].remains is not None or not asker))
         )
-        return sorted(
-            able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version)), reverse=True
+        return nlargest(
+            MOST_ASKED, able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version))
         )
