@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -29,9 +30,13 @@ def stored(cluster, content: bytes) -> Path:
 
 
 def age(objects) -> None:
-    """Dates at the origin are whole seconds, and a test takes less."""
+    """Dates at the origin are whole seconds, and a test takes less.
+
+    All get one date, since a small file's bytes may land in the second after its record.
+    """
+    earlier = time.time() - 10
     for path in objects:
-        os.utime(path, (path.stat().st_mtime - 10,) * 2)
+        os.utime(path, (earlier, earlier))
 
 
 def notices(cluster) -> str:

@@ -122,7 +122,7 @@ class Examiner:
             recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if closely else None
             await together(*filter(None, (head, recorded_at)))
             meta = head.result()
-            # An upload writes the bytes no later than the record, and never writes either again.
+            # An upload writes each once. Only a small file's bytes may land later, which costs one read.
             rewritten = (
                 recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
             )
