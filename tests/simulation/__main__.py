@@ -11,6 +11,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulation.contests import simulate_contest
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -35,6 +36,7 @@ def main() -> None:
     for option, play, about in (
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
+        ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),
     ):
         parser.add_argument(option, action="store_const", dest="play", const=play, help=about)
     options = parser.parse_args()

@@ -101,9 +101,8 @@ class JudgedFleet(Fleet):
             assert live <= count + (-(-count // 4) if surge is None else surge), "surge"
         for start in created:
             assert not self.catalog.versions[start.spec.version].retired, "retirement"
-            on_trial = (
-                deployment.previous if deployment.trial and deployment.trial.replica == start.name else None
-            )
+            is_tried = deployment.trial is not None and deployment.trial.replica == start.name
+            on_trial = deployment.previous if is_tried and deployment.last_good == deployment.target else None
             assert start.spec in (deployment.spec, deployment.last_good, on_trial), (
                 "a release that nobody asked for"
             )

@@ -40,6 +40,8 @@ class Trial(Data):
 
     machine: str
     replica: str | None = None
+    lasts_s: float = 0.0
+    """How long it must run, if the new release's servers ended only after they were ready."""
 
 
 class Deployment(Data, tag="deployment"):
@@ -79,6 +81,8 @@ class Deployment(Data, tag="deployment"):
     trial: Trial | None = None
     has_served: bool = False
     """A replica of `spec` has been relied on, so from then on `spec` replaces losses unless it fails."""
+    room_due: dict[str, int] = {}
+    """By machine, for how many replicas it claims room that is free, but that it has yet to use."""
 
     @property
     def target(self) -> StartSpec:
@@ -88,7 +92,7 @@ class Deployment(Data, tag="deployment"):
     @property
     def fallback(self) -> StartSpec | None:
         """The release that a halt would go back to."""
-        return self.previous if self.last_good == self.spec else self.last_good
+        return self.previous if self.last_good == self.target else self.last_good
 
     @property
     def most_replicas(self) -> int:

@@ -416,7 +416,6 @@ def test_a_roll_keeps_its_room_on_a_held_back_machine_when_a_new_server_fails(fa
     assert (chat(fleet).halted, len(fleet.running(chat(fleet).target.version))) == (failures > 1, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="three_broken_machines_roll_back: so many failures blame the release")
 def test_three_broken_machines_roll_no_release_back():
     fleet = deployed(6, 3, max_surge=3)
     broken = {name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]}

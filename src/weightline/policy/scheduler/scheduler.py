@@ -206,6 +206,7 @@ class Scheduler:
             *self._waiting.rejected_by(start),
             *self._faulty.suspects(start.spec),
             *reserved,
+            *self._deployments.shunned_by(start),
             *self._starts.load.crowded,
         ]
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.deployments import desired, trial
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
-from weightline.policy.scheduler.deployments.room import Room
+from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.records.catalog import Deletion, MirroredRecord
@@ -15,8 +15,6 @@ from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 from weightline.records.versions import Version
-
-_NO_ROOM = (Code.NO_CAPACITY, Code.NO_DISK_SPACE)
 
 
 class Deployments:
@@ -46,9 +44,7 @@ class Deployments:
             self._drop(name)
         deployments = self._cache.state.deployments
         self._due = dict.fromkeys(deployments)
-        self._waiting = {
-            name: None for name, d in deployments.items() if d.reason and d.reason.code in _NO_ROOM
-        }
+        self._waiting = {name: None for name, d in deployments.items() if lacks_room(d)}
         self._context.starts.claims.clear()
         for deployment in deployments.values():
             Room(self._context, deployment).presume()
@@ -75,6 +71,11 @@ class Deployments:
 
     def refuse_if_needed(self, version: str) -> None:
         desired.refuse_if_needed(self._cache, version)
+
+    def shunned_by(self, start: Start) -> list[str]:
+        """The replica of a trial must not move to a better machine, where it would show nothing."""
+        known = self._cache.state.deployments.get(start.deployment or "")
+        return list(self._cache.state.machines) if known and trial.is_on_trial(known, start) else []
 
     def touch_machine(self, machine: str) -> None:
         for start in self._cache.state.starts_on[machine].values():
@@ -112,7 +113,9 @@ class Deployments:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
         before, deployment = len(replicas), self._without_retired_fallback(self._with_stuck(known))
         if deployment.trial:
-            deployment = trial.conduct(self._context, deployment, deployment.trial)
+            deployment = trial.conduct(
+                self._context, deployment, deployment.trial, self._rollout(deployment).running_since
+            )
         rollout = self._rollout(deployment)
         deployment = rollout.advance(deployment)
         if deployment != known:
@@ -227,6 +230,8 @@ class Deployments:
 
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployments.get(start.deployment or "")
+        if known and start.state is State.STOPPED:
+            Room(self._context, known).note_stopped(start)
         if known and start.state is State.FAILED and start.name not in known.stuck:
             if start.machine and known.last_good not in (None, known.target):
                 # The roll may have freed this room, and needs it for another try or to go back.

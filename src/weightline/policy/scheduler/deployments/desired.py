@@ -43,7 +43,9 @@ def updated(
         if known is None:
             return fresh
         standing = min(replicas, _standing(cache, known))
-        return replace(fresh, last_good=_good_release(cache, known), standing=standing, stuck=known.stuck)
+        good = _good_release(cache, known)
+        previous = None if known.previous in (good, spec) else known.previous
+        return replace(fresh, last_good=good, previous=previous, standing=standing, stuck=known.stuck)
     if replicas > known.replicas:
         _refuse_if_retired(cache, known.target)
     changed = (replicas, limits) != (known.replicas, known.limits)
@@ -96,7 +98,12 @@ def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
 
 def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
     looping = known.reason is not None and known.reason.cause == CRASH_LOOP
-    if known.previous and looping and not cache.retirement(known.previous):
+    if (
+        known.previous
+        and looping
+        and known.last_good == known.target
+        and not cache.retirement(known.previous)
+    ):
         return known.previous
     return known.last_good or next((start.spec for start in _running(cache, known)), None)
 

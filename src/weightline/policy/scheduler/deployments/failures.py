@@ -21,6 +21,9 @@ STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
 MACHINES_REMEMBERED = 32
+TRIAL_MARGIN_S = 3.0
+LONGEST_SHARED_TRIAL_S = 60.0
+"""Nothing else is started during a trial, so only a deployment of one replica can afford a longer one."""
 
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
@@ -107,7 +110,7 @@ class Failures:
         machine, failed_on = start.machine or "", deployment.failed_on
         if machine in failed_on or len(failed_on) < MACHINES_REMEMBERED:
             deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
-        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4))
+        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), now_s - since_s)
 
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that its target serves at full count."""
@@ -185,8 +188,10 @@ class Failures:
             self._live(deployment, fallback)
         )
 
-    def _judge(self, deployment: Deployment, start: Start, reason: Reason, limit: float) -> Deployment:
-        rolling = deployment.last_good != deployment.spec
+    def _judge(
+        self, deployment: Deployment, start: Start, reason: Reason, limit: float, ran_s: float
+    ) -> Deployment:
+        rolling = deployment.last_good != deployment.target
         total = deployment.failures + deployment.crashes
         limit += self._excused(deployment)
         # One event can end every server at once. It is a loop only if their replacements end too.
@@ -198,13 +203,20 @@ class Failures:
             self.reason = Reason(reason.code, message, CRASH_LOOP)
         bad = looping or (rolling and (deployment.failures >= limit or repeats))
         fallback = deployment.fallback
-        if not bad or deployment.halted or fallback is None or not self._can_go_back(deployment, fallback):
+        if not bad or fallback is None or not self._can_go_back(deployment, fallback):
             return deployment
         message = (
             f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
             f"{reason.message}"
         )
-        deployment = replace(deployment, rollback=Reason(Code.BAD_RELEASE, message))
-        if start.machine and start.running_at is None and len(deployment.failed_on) < HALT_AFTER_FAILURES:
-            return replace(deployment, trial=deployment.trial or Trial(start.machine))
+        if not deployment.halted:
+            deployment = replace(deployment, rollback=Reason(Code.BAD_RELEASE, message))
+        lasts_s = (
+            0.0
+            if start.running_at is None
+            else min(1.5 * ran_s + TRIAL_MARGIN_S, STEADY_AFTER_S - TRIAL_MARGIN_S)
+        )
+        affordable = lasts_s <= LONGEST_SHARED_TRIAL_S or deployment.replicas == 1
+        if start.machine and (not lasts_s or (len(deployment.failed_on) == 1 and affordable)):
+            return replace(deployment, trial=deployment.trial or Trial(start.machine, lasts_s=lasts_s))
         return trial.rolled_back(deployment)

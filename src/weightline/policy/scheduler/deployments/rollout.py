@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.crowding import crowding
 from weightline.policy.scheduler.deployments.failures import Failures, suspects
 from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.policy.scheduler.deployments.trial import is_on_trial
@@ -40,6 +41,7 @@ LEAST_DRAIN_S = 2.0
 PROBATION_LOOK_S = 10.0
 STARTS_PER_STEP = 1_000
 """More would keep the leader from its commits for so long that a standby might take over."""
+_AND_NOW = "; and now: "
 
 
 class Rollout:
@@ -97,7 +99,7 @@ class Rollout:
         waits_for_others = self.waits_for_room and not room.clearing
         context.planner.hold_back(deployment.name, self.target if waits_for_others else None)
         self.to_warm = [start.machine or "" for start in census.serving_old if not census.is_evicted(start)]
-        return self._conclude(refusal)
+        return replace(self._conclude(refusal), room_due=room.due)
 
     # Stopping
 
@@ -132,8 +134,7 @@ class Rollout:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
         census, deployment = self._census, self._deployment
         spare = census.available - deployment.replicas
-        groups = self._serving_old_by_machine() if spare > 0 else []
-        for start in [start for group in groups for start in group][:spare]:
+        for start in self._serving_old_by_spread()[:spare] if spare > 0 else ():
             self._stop(start, census.old)
         short = deployment.replicas - census.available + sum(map(census.is_evicted, census.serving_old))
         replaced = census.proven >= deployment.replicas
@@ -152,6 +153,22 @@ class Rollout:
         for start in list(census.absent) if replaced else ():
             if not census.is_wanted(start) or not (deployment.replicas or census.is_spared(start)):
                 self._stop(start, census.absent)
+
+    def _serving_old_by_spread(self) -> list[Start]:
+        """Those that crowd a machine or rack come first, unless the target needs several on one to go."""
+        census, slots = self._census, self._context.planner.slots
+        order = [start for group in self._serving_old_by_machine() for start in group]
+        if self._missing > 0 and any(
+            not slots(self.target, machine, group[:1]) and slots(self.target, machine, group)
+            for machine, group in by_machine(order).items()
+        ):
+            return order
+        new = [start for start in census.current if census.condition(start) is Condition.PROVEN]
+        staying = [start for start in order if not census.is_evicted(start)]
+        first = crowding(staying, new, self._deployment.replicas, self._cache.state.machines)
+        return list(
+            {start.name: start for start in (*filter(census.is_evicted, order), *first, *order)}.values()
+        )
 
     def _serving_old_by_machine(self) -> list[list[Start]]:
         """The old replicas in the order in which to stop them.
@@ -376,8 +393,7 @@ class Rollout:
             message = "the catalog was restored, so no replica is stopped until this deployment is set again"
             reason = Reason(Code.CONFLICT, message)
         if deployment.halted and not self._cache.retirement(self.target):
-            # Release 0.5.0 kept the rollback in `reason` alone.
-            rollback = deployment.rollback or deployment.reason
+            rollback = deployment.rollback or _rollback_in(deployment.reason)
             return replace(deployment, rollback=rollback, reason=_beside(rollback, reason))
         return replace(deployment, reason=reason)
 
@@ -418,10 +434,15 @@ def _is_placeable(refusal: Reason | None) -> bool:
     return refusal is None or refusal.cause != UNPLACEABLE
 
 
+def _rollback_in(reason: Reason | None) -> Reason | None:
+    """A leader of 0.5.0 keeps only `reason`, which may also tell of trouble that has passed since."""
+    return reason and Reason(reason.code, reason.message.partition(_AND_NOW)[0])
+
+
 def _beside(rollback: Reason | None, present: Reason | None) -> Reason | None:
     """A rollback's reason, with what is wrong with the good release now."""
     if rollback is None or present is None:
         return rollback or present
     return Reason(
-        rollback.code, f"{rollback.message}; and now: {present.message}", present.cause or str(present.code)
+        rollback.code, f"{rollback.message}{_AND_NOW}{present.message}", present.cause or str(present.code)
     )

@@ -2,6 +2,7 @@
 
 A deployment that lacks replicas, and has no room for them elsewhere, claims what its own replicas free,
 whoever stopped them. That follows from the records, so a new leader or a new release finds the same claims.
+Room that is free already is noted in the deployment's record.
 """
 
 from collections import defaultdict
@@ -11,7 +12,8 @@ from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.scheduler.claims import Claim
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import Deployment
-from weightline.records.reasons import Reason
+from weightline.records.limits import MAX_REPLICAS
+from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
 
@@ -20,6 +22,10 @@ def by_machine(starts: Iterable[Start]) -> defaultdict[str, list[Start]]:
     for start in starts:
         groups[start.machine or ""].append(start)
     return groups
+
+
+def lacks_room(deployment: Deployment) -> bool:
+    return deployment.reason is not None and deployment.reason.code in (Code.NO_CAPACITY, Code.NO_DISK_SPACE)
 
 
 class Room:
@@ -42,10 +48,23 @@ class Room:
 
     def presume(self) -> None:
         """Claims all that could be needed. A new leader may see a replica end before its first pass."""
-        self._claims.set(
-            self._name,
-            {machine: Claim(_names(starts), len(starts)) for machine, starts in self._stopping().items()},
-        )
+        due, stopping = self._deployment.room_due, self._stopping()
+        claims = {
+            machine: Claim(_names(stopping[machine]), len(stopping[machine]), due.get(machine, 0))
+            for machine in dict.fromkeys([*stopping, *due])
+        }
+        self._claims.set(self._name, claims)
+
+    @property
+    def due(self) -> dict[str, int]:
+        return {machine: claim.due for machine, claim in self._claims.of(self._name).items() if claim.due}
+
+    def note_stopped(self, start: Start) -> None:
+        """Its room was not claimed while there was other room, but that may have been taken since."""
+        claim = self._claims.of(self._name).get(start.machine or "")
+        is_claimed = claim is not None and start.name in claim.leaving
+        if start.machine and not is_claimed and gpus_of(start) >= (self._deployment.target.gpus or 0):
+            self._claims.give_back(self._name, start.machine)
 
     def collect(self) -> None:
         """Makes the room due that has come free since the last pass."""
@@ -60,24 +79,32 @@ class Room:
         """Renews the claims, for `wanted` replicas of any of these releases."""
         earlier, stopping = self._claims.of(self._name), self._stopping() if specs else {}
         due = self._claims.due_to(self._name)
-        scarce = [spec for spec in specs if (due or stopping) and self._has_no_room(spec, due)]
+        # Room that is free now will be gone before a pause is over, if others wait for it.
+        coveted = bool(due and specs) and self._do_others_wait()
+        scarce = [spec for spec in specs if coveted or ((due or stopping) and self._has_no_room(spec, due))]
         claims: dict[str, Claim] = {}
         for machine in dict.fromkeys([*due, *stopping]) if scarce else ():
             starts = stopping.get(machine, [])
             coming = max(self._expected(spec, machine, starts) for spec in scarce)
             kept = (
-                earlier[machine].due if machine in due and self._still_needs(scarce, machine, wanted) else 0
+                earlier[machine].due
+                if machine in due and self._still_needs(scarce, machine, MAX_REPLICAS if coveted else wanted)
+                else 0
             )
             if wanted > 0 and coming + kept:
                 claims[machine] = Claim(_names(starts), coming, kept)
                 wanted -= coming + kept if machine in self._context.liveness.usable else 0
         self._claims.set(self._name, claims)
 
-    def _stopping(self) -> dict[str, list[Start]]:
+    def _stopping(self) -> defaultdict[str, list[Start]]:
         stuck = self._deployment.stuck
         return by_machine(
             s for s in self._replicas.values() if s.state is State.STOPPING and s.name not in stuck
         )
+
+    def _do_others_wait(self) -> bool:
+        deployments = self._context.cache.state.deployments.values()
+        return any(lacks_room(other) for other in deployments if other.name != self._name)
 
     def _has_no_room(self, spec: StartSpec, apart_from: list[str]) -> bool:
         return isinstance(self._context.starts.find_spot(spec, apart_from, self._name), Reason)

@@ -1,0 +1,185 @@
+"""Who is blamed for failures, where a rollback goes, and what a roll keeps: its room and its spread."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.policy.scheduler.test_small_deployments import change, chat, crash, deployed, rival
+from tests.simulation.contests import simulate_contest
+from tests.support.scheduling import Fleet, manifest
+from weightline.policy.planner import PlannerSettings
+from weightline.records import commands
+from weightline.records.machines import Duty
+from weightline.records.starts import State
+
+
+@pytest.mark.parametrize("lasts_s", [0, 8, 100])
+@pytest.mark.parametrize("at_fault", ["machine", "release"])
+def test_the_good_release_shows_whether_the_only_machine_kills_ready_servers(at_fault, lasts_s):
+    fleet = deployed(1, 1, gpus=2)
+    change(fleet, version="a:2")
+    fleet.run(20)
+    fleet.breaks = lambda start: (
+        start.state is State.RUNNING
+        and fleet.age_s(start) > lasts_s
+        and (at_fault == "machine" or start.spec.version == "a:2")
+    )
+    fleet.run(40 + 5 * lasts_s)
+    assert chat(fleet).halted == (at_fault == "release")
+
+
+def test_a_release_that_fails_on_many_machines_is_rolled_back():
+    fleet = deployed(12, 6, max_surge=6)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2")
+    fleet.run(5)
+    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (True, 6)
+
+
+@pytest.mark.parametrize("free", [2, 3])
+def test_a_machine_is_not_set_aside_for_two_failures(free):
+    fleet = deployed(3 + free, 3, max_surge=free)
+    old = set(fleet.catalog.starts)
+    fleet.breaks = lambda start: start.name not in old
+    change(fleet, version="a:2")
+
+    def check():
+        failures = Counter(start.machine for start in fleet.ended.values())
+        assert all(failures[m.name] >= 3 for m in fleet.catalog.machines.values() if m.set_aside_until)
+
+    fleet.run(60, check)
+
+
+def test_a_machine_where_other_servers_start_is_not_set_aside():
+    fleet = deployed(0, 0)
+    fleet.join("m0")
+    change(fleet, replicas=1)
+    fleet.run(5)
+    fleet.spec = replace(fleet.spec, gpus=8)
+    fleet.join("m1")
+    old = set(fleet.catalog.starts)
+    fleet.breaks = lambda start: start.deployment == "chat" and start.name not in old
+    change(fleet, version="a:2")
+    for _ in range(20):
+        others = fleet.start("other:1")
+        fleet.run(1)
+        fleet.submit(commands.StopStarts(tuple(start.name for start in others)))
+        assert not fleet.catalog.machines["m1"].set_aside_until
+
+
+def test_the_replica_of_a_trial_shows_nothing_on_another_machine():
+    fleet = Fleet(2, 2, disk_bytes=10**12, planner=PlannerSettings(link_bytes_per_s=10**7))
+    fleet.submit(commands.SaveVersion(manifest("a:1", size=10**11), gpus=1, warm=0))
+    fleet.publish("a:2")
+    fleet.scale("a:1", 1)
+    fleet.run(5)
+    (holder,) = (start.machine for start in fleet.running())
+    fleet.breaks = lambda start: start.machine != holder
+    change(fleet, version="a:2", gpus=2)
+    while not chat(fleet).trial:
+        fleet.run(0.25)
+    fleet.stuck = {chat(fleet).trial.machine}
+    fleet.run(10)
+    assert fleet.catalog.starts[chat(fleet).trial.replica].machine != holder
+    # A start that makes no progress moves all the same.
+    fleet.run(20)
+    assert not chat(fleet).halted
+
+
+def test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort():
+    fleet = deployed(4, 2)
+    change(fleet, version="a:2")
+    fleet.run(30)
+    fleet.breaks = lambda start: start.spec.version == "a:3"
+    change(fleet, version="a:3")
+    fleet.run(30)
+    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (True, 2)
+    fleet.breaks = lambda start: start.spec.version != "a:1" and start.state is State.RUNNING
+    fleet.run(60)
+    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (True, 2)
+    assert all(version in chat(fleet).reason.message for version in ("a:1", "a:2", "a:3"))
+
+
+def test_a_halt_keeps_no_passing_trouble_after_a_leader_that_drops_new_fields():
+    fleet = deployed(4, 2)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2")
+    fleet.run(30)
+    rollback = chat(fleet).reason
+    change(fleet, replicas=6)
+    fleet.run(5)
+    fleet.catalog.apply(replace(chat(fleet), rollback=None, replicas=2))
+    fleet.fail_over()
+    fleet.run(10)
+    assert chat(fleet).reason == rollback
+
+
+def test_a_roll_keeps_its_room_across_a_failover_in_its_pause():
+    fleet = deployed(1, 1, max_unavailable=1)
+    rival(fleet, 1)
+    fleet.loads = lambda start: start.spec.version == "a:1"
+    fleet.breaks = lambda start: start.deployment == "chat" and 0 < len(fleet.ended) < 3
+    change(fleet, version="a:2")
+    while len(fleet.ended) < 3:
+        fleet.run(0.25)
+    fleet.submit(commands.RetireVersion("a:1", force=True))
+    assert not fleet.catalog.starts
+    fleet.fail_over()
+    fleet.run(30)
+    assert fleet.running("a:2")
+
+
+def test_a_roll_keeps_its_room_when_a_rivals_comes_free_in_its_pause():
+    fleet = deployed(1, 1, gpus=2, max_unavailable=1)
+    rival(fleet, 9)
+    fleet.loads = lambda start: start.spec.version == "a:1"
+    fleet.breaks = lambda start: start.deployment == "chat" and 0 < len(fleet.ended) < 3
+    change(fleet, version="a:2")
+    while len(fleet.ended) < 3:
+        fleet.run(0.25)
+    crash(fleet, *fleet.running("other:1"))
+    fleet.run(30)
+    assert (len(fleet.running("a:2")), len(fleet.running("other:1"))) == (1, 1)
+
+
+def most_on_one_machine(fleet) -> int:
+    return max(Counter(start.machine for start in fleet.running()).values())
+
+
+def test_a_roll_with_a_lower_count_keeps_the_old_replicas_spread():
+    fleet = deployed(2, 8, gpus=8)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2", replicas=4)
+    fleet.run(30)
+    assert (chat(fleet).halted, most_on_one_machine(fleet)) == (True, 2)
+
+
+@pytest.mark.parametrize("first", ["m0", "m1"])
+def test_a_roll_stops_the_old_replica_beside_the_new_one_first(first):
+    fleet = deployed(2, 2, gpus=8, drain_s=0)
+    fleet.loads = lambda start: fleet.age_s(start) < 10
+    fleet.submit(commands.SetDuty((first,), Duty.CORDONED))
+    change(fleet, version="a:2")
+    fleet.submit(commands.SetDuty((first,), Duty.ACTIVE))
+    for _ in range(160):
+        fleet.run(0.25)
+        assert len({start.machine for start in fleet.running()}) == 2
+    assert len(fleet.running("a:2")) == 2
+
+
+def test_a_roll_still_empties_one_machine_first_if_no_disk_holds_both_versions():
+    fleet = Fleet(2, 4, disk_bytes=15 * 10**6)
+    for version in ("a:1", "a:2"):
+        fleet.submit(commands.SaveVersion(manifest(version, size=10**7), gpus=1, warm=0))
+    fleet.scale("a:1", 6, max_surge=1)
+    fleet.run(5)
+    fleet.join("m2")
+    change(fleet, version="a:2")
+    fleet.run(120)
+    assert len(fleet.running("a:2")) == 6
+
+
+@pytest.mark.parametrize("seed", [369, 659, 1352, 1687])
+def test_a_rival_gets_none_of_a_rolls_room_while_its_own_comes_and_goes(seed):
+    assert "halts" in simulate_contest(seed)
