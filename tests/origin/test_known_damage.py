@@ -240,3 +240,17 @@ async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read
     assert await cluster.leader.examine("m:1")
     bucket.fault = None
     assert not await cluster.leader.examine("m:1")
+
+
+async def test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes(on_s3):
+    bucket, cluster = on_s3
+    (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
+
+    async def missing(request):
+        is_read = "/data/" in request.path and request.headers.get("range", "bytes=0-0") != "bytes=0-0"
+        return refusal(404, "NoSuchKey") if is_read else None
+
+    bucket.fault = missing
+    assert await cluster.leader.examine("m:1", [file.sha256]) and await cluster.leader.examine("m:1")
+    bucket.fault = None
+    assert not await cluster.leader.examine("m:1")

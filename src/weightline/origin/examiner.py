@@ -27,6 +27,10 @@ _RANGE_S = 120.0
 """For a whole range, or for each piece of it once the origin has proved slower than that."""
 
 
+class _WrongBytes(Exception):
+    pass
+
+
 class Unfinished(WeightlineError):
     """Some files could not be looked at, so they are neither sound nor damaged."""
 
@@ -155,19 +159,21 @@ class Examiner:
         return head.result()["last_modified"]
 
     async def _reads_right(self, copy: StoredCopy, place: Place) -> bool:
+        """Raises Gone for what is missing, which unlike wrong bytes may be back at the next look."""
+
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
             async with self._reading:
                 data = await self._read_range(place, start, length, copy.bytes)
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
-                raise Gone("has wrong bytes")
+                raise _WrongBytes
 
         try:
             async with asyncio.timeout(_RANGE_S):
                 chunk_list = (await self._copies.record(copy)).chunk_list
             await in_parallel(check, range(0, copy.bytes, _RANGE_BYTES), self._ranges_at_once)
-        except Gone:
+        except _WrongBytes:
             return False
         except TimeoutError:
             message = f"{place.bucket.access.url} sends too slowly to be checked"
@@ -176,7 +182,7 @@ class Examiner:
             # A reply that breaks off says nothing of why. The next one may.
             if await self._is_served(copy, place):
                 raise
-            return False
+            raise Gone("is denied") from None
         return True
 
     async def _read_range(self, place: Place, start: int, length: int, size: int) -> Buffer:
