@@ -6,8 +6,8 @@
 
 **Cause.** Only the agent's own secrets were hidden.
 
-**Fix.** The folders that the other two units keep beside the agent's are hidden too. Any other must be listed in `hide`.
+**Fix.** The folders that the other two units keep beside the agent's are hidden too. So is the controller's cache, where a later tester saw that a server could replace the etcd program. Any other must be listed in `hide`.
 
-**Test.** `test_a_server_cannot_read_the_keys_of_a_controller_on_its_host` in `tests/agent/test_hiding.py`.
+**Test.** `test_a_server_cannot_read_the_keys_of_a_controller_on_its_host` and the next in `tests/agent/test_hiding.py`.
 
 **Cost.** None.

@@ -140,6 +140,15 @@ async def test_a_server_cannot_read_the_keys_of_a_controller_on_its_host(home):
         assert await agent.output(await agent.run("r")) == "ready\n"
 
 
+async def test_a_server_cannot_change_the_etcd_of_a_controller_on_its_host(home):
+    (etcd := home / "cache/weightline-controller/etcd").parent.mkdir(parents=True)
+    etcd.write_text("the program")
+    credentials = f"{home}/lib/weightline-agent/credentials"
+    async with launcher(home, {"r": shell(f"(echo > {etcd})")}, credentials=credentials) as agent:
+        await agent.run("r")
+    assert etcd.read_text() == "the program"
+
+
 @needs_root
 @either_user
 def test_a_secret_that_is_a_mount_of_a_replaced_file_is_hidden(home, user):

@@ -42,8 +42,11 @@ _KEY_FILE_VARIABLES = (
 _KEY_FILE_OPTIONS = ("_file", "_path", "service_account", "application_credentials")
 """The endings of the origin's options that name such a file."""
 _GCLOUD_KEY = "~/.config/gcloud/application_default_credentials.json"
-_NEIGHBOURS = ("weightline-controller", "weightline-origin")
-"""The folders that the other systemd units keep beside the agent's. They run as its user."""
+_NEIGHBOURS = ("weightline-controller", "weightline-origin", "../cache/weightline-controller")
+"""The folders that the other systemd units keep beside the agent's. They run as its user.
+
+The last has the etcd program, which a controller runs with all its keys in reach.
+"""
 _GPU_ORDER = "CUDA_DEVICE_ORDER"
 """Inherited too, since it decides which GPU a number means."""
 
@@ -119,7 +122,7 @@ class LaunchSpecBuilder:
         cloud_keys = _cloud_key_files(config.origin)
         self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
         # These begin empty and lie among much else, so the slash leaves the folders around them as they are.
-        neighbours = (credentials.parent.parent / name for name in _NEIGHBOURS)
+        neighbours = (os.path.normpath(credentials.parent.parent / name) for name in _NEIGHBOURS)
         self._hidden += [f"{folder}/" for folder in (self.caches, *neighbours)]
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
