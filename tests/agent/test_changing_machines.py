@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.support.launcher import until
 from weightline.agent.launcher import ports, probes
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.store import importing
@@ -55,6 +56,26 @@ async def test_an_agent_does_not_go_on_without_its_address(monkeypatch):
     monkeypatch.setattr(ports, "_is_local", lambda _: False)
     with pytest.raises(WeightlineError, match="no longer has the address"):
         await asyncio.wait_for(tracking, 30)
+
+
+async def test_an_address_that_was_given_is_missed_too_unless_it_is_translated(tmp_path, monkeypatch):
+    def start_agent() -> tuple[ports.ServerNetwork, asyncio.Task[None]]:
+        network = ports.ServerNetwork("192.0.2.7", True, tmp_path / "note")
+        return network, asyncio.create_task(network.track())
+
+    monkeypatch.setattr(ports, "_LOOK_UP_EVERY_S", 0.01)
+    monkeypatch.setattr(ports, "_is_local", lambda _: True)
+    _, tracking = start_agent()
+    await until((tmp_path / "note").exists)
+    monkeypatch.setattr(ports, "_is_local", lambda _: False)
+    for restarts in (False, True):
+        with pytest.raises(WeightlineError, match=r"no longer has the address.*delete"):
+            await asyncio.wait_for(start_agent()[1] if restarts else tracking, 30)
+    (tmp_path / "note").unlink()
+    network, tracking = start_agent()
+    assert (await network.addresses()).listen == "0.0.0.0"
+    await asyncio.sleep(0.1)
+    assert tracking.cancel()
 
 
 @pytest.mark.parametrize("holder", ["the unreadable process", "a stranger"])

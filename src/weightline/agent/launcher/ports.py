@@ -62,8 +62,10 @@ class Addresses(NamedTuple):
 class ServerNetwork:
     """The host in this machine's endpoints. It is how others reach the machine, and may mean nothing here."""
 
-    def __init__(self, name: str, may_be_translated: bool) -> None:
+    def __init__(self, name: str, may_be_translated: bool, note: Path | None = None) -> None:
+        """`note` remembers that an address was the machine's own, since a lost one looks translated."""
         self.name = name
+        self._note = note if may_be_translated else None
         self._may_be_translated = may_be_translated
         self._known = asyncio.Event()
         self._addresses = Addresses(name, name)
@@ -78,6 +80,10 @@ class ServerNetwork:
         Raises WeightlineError if the machine has lost its address, since it would then fail every server.
         """
         was_own = was_missing = False
+        if self._note and not is_loopback(self.name):
+            with suppress(OSError):
+                noted = await in_thread("look-up", self._note.read_bytes)
+                was_own = was_missing = noted == self.name.encode()
         while not is_loopback(self.name):
             try:
                 self._addresses = await in_thread("look-up", self._look_up)
@@ -85,16 +91,21 @@ class ServerNetwork:
                 if not self._known.is_set():
                     self._addresses = Addresses("0.0.0.0", "127.0.0.1")
             self._known.set()
-            if self._addresses.probe == self.name and not self._may_be_translated:
+            is_watched = self._addresses.probe == self.name and (self._note or not self._may_be_translated)
+            if was_own or is_watched:
                 is_own = _is_local(self.name)
                 if was_own and was_missing and not is_own:
-                    message = (
-                        f"this machine no longer has the address {self.name}; give its new one as --host"
-                    )
-                    raise WeightlineError(Code.BAD_CONFIG, message)
+                    raise WeightlineError(Code.BAD_CONFIG, self._loss())
+                if is_own and not was_own and self._note:
+                    with suppress(OSError):
+                        await in_thread("look-up", self._note.write_text, self.name)
                 was_own, was_missing = was_own or is_own, not is_own
             await asyncio.sleep(_LOOK_UP_EVERY_S)
         self._known.set()
+
+    def _loss(self) -> str:
+        advice = f", or delete {self._note} if it is now translated" if self._note else ""
+        return f"this machine no longer has the address {self.name}; give its new one as --host{advice}"
 
     def _look_up(self) -> Addresses:
         found = socket.getaddrinfo(self.name, None, type=socket.SOCK_STREAM)

@@ -68,7 +68,8 @@ class Servers:
         self._tasks = tasks
         self._emit = emit
         self.gpus = Gpus(config)
-        self._host = ports.ServerNetwork(config.host, may_be_translated=config.listen_peer is not None)
+        note = None if config.pods_socket else Path(config.credentials, "own-address")
+        self._host = ports.ServerNetwork(config.host, config.listen_peer is not None, note)
         self._caches = Caches(builder.caches, config.cache_bytes)
         self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
         self._preparations: dict[str, _Preparation] = {}
