@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
+from operator import methodcaller
 from typing import TypeVar
 
 from weightline.common import threads
@@ -18,7 +19,7 @@ from weightline.transfer.chunks import Run
 from weightline.transfer.codec import Sampler
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage
-from weightline.transfer.files import StoredFile
+from weightline.transfer.files import ArrivingFile, StoredFile
 from weightline.transfer.frames import Frame, Kind, ProtocolError
 from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.native import Room, fastest
@@ -170,7 +171,7 @@ class Upload:
             if request.awaited:
                 self._uploads.awaited_at = time.monotonic()
             if index == CHUNK_LIST:
-                chunk_list = self._reading(file, file.chunk_list_bytes)
+                chunk_list = self._reading(file, lambda each: each.chunk_list_bytes())
                 self._pay(len(chunk_list), len(chunk_list))
                 self._stream.send([Frame(Kind.PIECE, chunk_list, self._take_starved_s())])
                 index += 1
@@ -191,7 +192,8 @@ class Upload:
         paid_bytes = round((run.end - run.offset) * (sampler.share if sampler else 1))
         self._pay(paid_bytes, 0)
         run.starved_s = self._take_starved_s()
-        self._reading(file, partial(file.send, run, self._stream.outflow()))
+        flow = self._stream.outflow()
+        self._reading(file, lambda each: each.send(run, flow))
         self._context.outbound.reserve(run.wire_bytes - paid_bytes, run.plain_bytes, self._rack)
         if sampler:
             sampler.tried(run.chunks, run.wire_bytes / run.plain_bytes)
@@ -238,18 +240,23 @@ class Upload:
         starved_s, self._starved_s = self._starved_s, 0.0
         return starved_s
 
-    def _reading(self, file: StoredFile, read: Callable[[], T]) -> T:
+    def _reading(self, file: StoredFile, read: Callable[[StoredFile], T]) -> T:
         """Calls `read`, and waits out a shortage of descriptors for as long as the peer stays.
 
-        Any other failure counts as damage to the file.
+        Any other failure counts as damage to the file. But if its fetch has just ended, it may only have
+        moved, and the read goes on from the whole file that is on offer.
         """
         while True:
             try:
-                return read()
+                return read(file)
             except OSError as error:
                 if not is_shortage(error):
                     self._uploads.on_damage(file)
-                    raise
+                    whole = self._context.served.whole.get(file.entry.digest)
+                    if whole is None or not isinstance(file, ArrivingFile):
+                        raise
+                    file = whole
+                    continue
             time.sleep(RETRY_S)
             self._keep_alive(Keepalive())
 
@@ -258,6 +265,6 @@ class Upload:
         if not file or not file.holds(index):
             return
         for piece in (CHUNK_LIST, index):
-            if not file.matches(piece, self._reading(file, partial(file.read, piece, self._scratch))):
+            if not file.matches(piece, self._reading(file, methodcaller("read", piece, self._scratch))):
                 self._uploads.on_damage(file)
                 return

@@ -1,0 +1,40 @@
+"""A relay finishes its own fetch while a peer that is behind still reads from it."""
+
+import logging
+import threading
+
+import pytest
+
+from tests.support.transfer import Rig, until, via
+from weightline.records.plans import FetchPlan
+from weightline.transfer.upload import Upload
+
+
+async def test_a_peer_keeps_its_source_when_the_staged_file_moves(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    caplog.set_level(logging.INFO)
+    model = await rig.publish({"w": bytes(range(256)) * 8192})
+    relay, child = await rig.machine(), await rig.machine()
+    paying, moved, pay = threading.Event(), threading.Event(), Upload._pay
+
+    def pay_slowly(upload: Upload, wire_bytes: int, plain_bytes: int) -> None:
+        if not plain_bytes:
+            paying.set()
+            assert moved.wait(60)
+        pay(upload, wire_bytes, plain_bytes)
+
+    monkeypatch.setattr(Upload, "_pay", pay_slowly)
+    fetch = relay.fetch(model, FetchPlan())
+    (chunk_list,) = (await fetch.wait()).values()
+    behind = child.fetch(model, via(relay))
+    await until(paying.is_set)
+    staged = relay.path(model.digest("w"))
+    listed = staged.with_name("listed")
+    relay.transfers.offer(model.manifest.files[0], [str(staged), str(listed)], lambda: chunk_list)
+    await fetch.close()
+    staged.rename(listed)
+    moved.set()
+
+    await child.finish(behind, model)
+    assert "the connection was closed" not in caplog.text
