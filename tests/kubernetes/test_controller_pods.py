@@ -10,7 +10,7 @@ import pytest
 from lightkube.resources.core_v1 import PersistentVolume, Pod
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
-from tests.support.installed_chart import DISK, Installation, empty_cluster, report
+from tests.support.installed_chart import CHART, DISK, Installation, empty_cluster, report
 from tests.support.kubelet import NODE, NODE_ADDRESS
 from weightline.etcd.supervisor.binary import install_once
 from weightline.kubernetes.controller import unpack
@@ -146,6 +146,25 @@ def test_one_lost_volume_is_refilled_but_a_majority_waits_for_an_operator(site: 
 def test_a_controller_names_the_host_that_init_was_not_given(site: Installation, tmp_path: Path) -> None:
     with pytest.raises(WeightlineError, match=r"give `weightline init` the host other-0\.svc"):
         unpack(site.cluster.root / "setup.tar", "other-0.svc", tmp_path)
+
+
+def test_the_controllers_cannot_be_made_fewer(site: Installation) -> None:
+    eventually(lambda: ready(site) == CONTROLLERS)
+    eventually(lambda: kubectl(site, "get", STATEFUL_SET, "--output=jsonpath={.status.readyReplicas}") == "3")
+    with pytest.raises(AssertionError, match="do not lower"):
+        site.helm("upgrade", "weightline", CHART, "--reuse-values", "--set=controller.replicas=1")
+    for verb, option in (("scale", "--replicas=2"), ("patch", '--patch={"spec": {"replicas": 2}}')):
+        with pytest.raises(AssertionError, match="cannot shrink"):
+            kubectl(site, verb, STATEFUL_SET, option)
+
+
+def test_the_chart_can_be_installed_again_over_its_volumes(site: Installation) -> None:
+    """The next test then shows that the policy still reads the budget as it is."""
+    site.helm("uninstall", "weightline")
+    # No garbage collector runs here.
+    kubectl(site, "delete", "replicasets,controllerrevisions,pods", "--all", "--grace-period=1")
+    site.helm("install", "weightline", CHART, f"--values={site.cluster.setup / 'values.json'}")
+    run_pod(site, "reinstalled")
 
 
 def test_an_update_takes_no_second_controller_while_one_is_down(site: Installation) -> None:

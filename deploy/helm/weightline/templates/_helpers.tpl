@@ -26,6 +26,19 @@
 {{- end }}
 {{- end }}
 
+{{/* A controller that is ready votes, so it is a member. A count that was raised by mistake can go back. */}}
+{{- define "weightline.checkCount" -}}
+{{- $name := printf "%s-controller" .Release.Name }}
+{{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
+{{- range $index := untilStep (int .Values.controller.replicas) (dig "spec" "replicas" 0 $installed | int) 1 }}
+{{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace (printf "%s-%d" $name $index)) }}
+{{- if and (eq .type "Ready") (eq .status "True") }}
+{{- fail (printf "%s-%d is a member of the catalog, which cannot shrink; do not lower `controller.replicas`" $name $index) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* The gate controller's settings. A list or a table that was left empty allows nothing. */}}
 {{- define "weightline.settings" -}}
 {{- $allowed := dict }}

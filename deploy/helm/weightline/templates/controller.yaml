@@ -1,6 +1,7 @@
 {{- $name := printf "%s-controller" .Release.Name }}
 {{- $controller := .Values.controller }}
 {{- if $controller.replicas }}
+{{- include "weightline.checkCount" . }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -138,6 +139,9 @@ apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata:
   name: {{ $name }}.{{ .Release.Namespace }}
+  # Once no policy reads budgets, the API server stops following them until it restarts. The next install
+  # would then judge by a frozen one. Without the budget this policy allows everything.
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   paramKind: {apiVersion: policy/v1, kind: PodDisruptionBudget}
   matchConstraints:
@@ -163,8 +167,41 @@ apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
 metadata:
   name: {{ $name }}.{{ .Release.Namespace }}
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   policyName: {{ $name }}.{{ .Release.Namespace }}
   paramRef: {name: {{ $name }}, namespace: {{ .Release.Namespace }}, parameterNotFoundAction: Allow}
+  validationActions: [Deny]
+---
+# The catalog would still count the controllers that are gone, and the budget would not.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: {{ $name }}-count.{{ .Release.Namespace }}
+spec:
+  matchConstraints:
+    namespaceSelector:
+      matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}
+    resourceRules:
+      - apiGroups: [apps]
+        apiVersions: [v1]
+        operations: [UPDATE]
+        resources: [statefulsets, statefulsets/scale]
+        resourceNames: [{{ $name }}]
+  variables:
+    - name: wanted
+      expression: object.spec.?replicas.orValue(0)
+    - name: least
+      expression: 'request.kind.kind == "Scale" ? {{ $controller.replicas }} : dyn(oldObject).status.?readyReplicas.orValue(0)'
+  validations:
+    - expression: variables.wanted == 0 || variables.wanted == oldObject.spec.?replicas.orValue(0) || variables.wanted >= variables.least
+      message: a Weightline catalog cannot shrink, so run all its controllers or none
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: {{ $name }}-count.{{ .Release.Namespace }}
+spec:
+  policyName: {{ $name }}-count.{{ .Release.Namespace }}
   validationActions: [Deny]
 {{- end }}
