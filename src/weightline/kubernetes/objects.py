@@ -51,6 +51,7 @@ class PodSpec(Struct):
 
 class Condition(Struct):
     type: str = ""
+    status: str = ""
     reason: str | None = None
 
 

@@ -6,8 +6,8 @@ No container can start on a damaged copy, and it is repaired only once no Pod on
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from collections.abc import Callable
+from math import inf
 
 from httpx2 import HTTPError
 from lightkube import ApiError, AsyncClient
@@ -16,13 +16,13 @@ from lightkube.resources import core_v1
 
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.events import Notice, write_event
-from weightline.kubernetes.gate.constraints import selects
+from weightline.kubernetes.gate.circles import Repair, to_delete
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.objects import Budget, Pod, PodStatus
+from weightline.kubernetes.objects import Budget, Pod
 from weightline.kubernetes.pods import VERSION, gpus_of, owner_of, sources_of
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, State
 from weightline.records.views import StartView
@@ -67,18 +67,22 @@ class Evictions:
         self._pods.pop(uid, None)
 
     async def evict(self, view: KubernetesView) -> None:
-        notices, before, self._circling_since = {}, self._circling_since, {}
-        for owner in view.damaged:
+        notices, held = {}, set()
+        for owner in (each for each in view.damaged if each.uid in self._pods):
             try:
-                if pod := self._pods.get(owner.uid):
-                    await self._evict(pod, view, before.get(owner.uid, time.monotonic()))
-            except (HTTPError, WeightlineError) as error:
+                await self._ask_to_evict(owner)
+                self.remove_pod(owner.uid)
+                log.warning("evicted Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
+            except HTTPError as error:
                 if owner not in self.notices:
                     log.warning("cannot evict Pod %s/%s yet: %s", owner.namespace, owner.name, error)
                 message = f"its copy is damaged, and is repaired once this Pod can be evicted: {error}"
                 notices[owner] = Notice("Warning", "CopyDamaged", message)
+                if isinstance(error, ApiError) and error.status.code == _HELD_BY_A_BUDGET:
+                    held.add(owner)
         self.notices = notices
         await self._evict_the_roomless(view)
+        await self._break_circles(view, held)
 
     async def _evict_the_roomless(self, view: KubernetesView) -> None:
         now, before = time.monotonic(), self._roomless_since
@@ -110,49 +114,45 @@ class Evictions:
         eviction = core_v1.Pod.Eviction(metadata=about, deleteOptions=options)
         await self._kube.create(eviction, name=owner.name, namespace=owner.namespace)
 
-    async def _evict(self, pod: Pod, view: KubernetesView, circling_since: float) -> None:
-        owner = owner_of(pod)
-        try:
-            await self._ask_to_evict(owner)
-        except ApiError as error:
-            if error.status.code != _HELD_BY_A_BUDGET or not await self._is_circling(pod, view):
-                raise
-            self._circling_since[owner.uid] = circling_since
-            if time.monotonic() < circling_since + CIRCLE_S:
-                raise
-            await self._connection.delete_pod(owner)
-            log.warning("the budget of Pod %s/%s waits for its copy's repair", owner.namespace, owner.name)
-        log.warning("evicted Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
+    async def _break_circles(self, view: KubernetesView, held: set[Owner]) -> None:
+        before, self._circling_since = self._circling_since, {}
+        if not held:
+            return
+        budgets = {
+            namespace: [budget async for budget in self._kube.list(Budget, namespace=namespace)]
+            for namespace in {owner.namespace for owner in held}
+        }
+        pods = dict(self._pods)
+        damaged = {
+            owner.uid: _repairs_for(pods[owner.uid], view) for owner in view.damaged if owner.uid in pods
+        }
+        successors = await self._successors({repair for each in damaged.values() for repair in each}, view)
+        doomed, now = to_delete(damaged, successors, pods, budgets), time.monotonic()
+        self._circling_since = {uid: before.get(uid, now) for uid in doomed}
+        for owner in (each for each in held if now >= self._circling_since.get(each.uid, inf) + CIRCLE_S):
+            try:
+                await self._connection.delete_pod(owner)
+                log.warning("deleted Pod %s/%s, whose budget waits for a repair", owner.namespace, owner.name)
+            except HTTPError as error:
+                log.warning("cannot delete Pod %s/%s yet: %s", owner.namespace, owner.name, error)
 
-    async def _is_circling(self, pod: Pod, view: KubernetesView) -> bool:
-        """Whether the Pod's budget counts on a Pod that waits for this repair.
-
-        That is the Pod itself if it has a container to start. Another counts only if the budget allows some
-        disruption.
-        """
-        if _has_container_to_start(pod):
-            return True
-        if not (needing := dict(islice(self._needing_the_same(pod, view), MAX_PODS_A_CALL))):
-            return False
+    async def _successors(self, repairs: set[Repair], view: KubernetesView) -> dict[str, set[Repair]]:
+        """The Pods that have yet to mount a damaged version on its node, and can start nowhere else."""
+        needing: dict[str, set[Repair]] = {}
+        for uid, pod in self._pods.items():
+            if _phase(pod) == "Pending" and uid not in view.unsound and len(needing) < MAX_PODS_A_CALL:
+                machine = machine_name(pod.spec.nodeName) if pod.spec.nodeName else self._refused_by(uid)
+                if awaited := repairs & {(machine, version) for version in _versions(pod)}:
+                    needing[uid] = awaited
         # If the copy is only missing, they can fetch it.
-        starts = (await asyncio.to_thread(self._calls.progress, uids=list(needing))).starts
-        waiting = [other for uid, other in needing.items() if not _is_under_way(starts.get(uid))]
-        budgets = self._kube.list(Budget, namespace=owner_of(pod).namespace)
-        own = [budget async for budget in budgets if _covers(budget, [pod])]
-        return bool(own) and all(_allows_some(budget) and _covers(budget, waiting) for budget in own)
+        starts = (await asyncio.to_thread(self._calls.progress, uids=list(needing))).starts if needing else {}
+        return {uid: awaited for uid, awaited in needing.items() if not _is_under_way(starts.get(uid))}
 
-    def _needing_the_same(self, pod: Pod, view: KubernetesView) -> Iterator[tuple[str, Pod]]:
-        """The Pods that have yet to mount its damaged version on its node, and can start nowhere else."""
-        node, versions = pod.spec.nodeName or "", view.unsound.get(owner_of(pod).uid, ())
-        for uid, other in self._pods.items():
-            if (
-                _phase(other) == "Pending"
-                and uid not in view.unsound
-                and other.metadata.namespace == pod.metadata.namespace
-                and (other.spec.nodeName == node or self._refused_by(uid) == machine_name(node))
-                and not _versions(other).isdisjoint(versions)
-            ):
-                yield uid, other
+
+def _repairs_for(pod: Pod, view: KubernetesView) -> set[Repair]:
+    """A Pod on a copy that the store has already replaced is in nobody's way but its own."""
+    uid, machine = owner_of(pod).uid, machine_name(pod.spec.nodeName or "")
+    return {(machine, version) for version in view.unsound.get(uid) or (uid,)}
 
 
 def _is_under_way(start: StartView | None) -> bool:
@@ -164,27 +164,9 @@ def _is_under_way(start: StartView | None) -> bool:
     )
 
 
-def _has_container_to_start(pod: Pod) -> bool:
-    status = pod.status or PodStatus()
-    containers = (*(status.initContainerStatuses or ()), *(status.containerStatuses or ()))
-    return any(each.state and each.state.waiting is not None for each in containers)
-
-
 def _phase(pod: Pod) -> str | None:
     return pod.status.phase if pod.status else None
 
 
 def _versions(pod: Pod) -> set[str]:
     return {(source.volumeAttributes or {}).get(VERSION, "").strip() for source in sources_of(pod).values()}
-
-
-def _covers(budget: Budget, pods: Iterable[Pod]) -> bool:
-    """Whether it covers any of them."""
-    selector = budget.spec.selector if budget.spec else None
-    return selector is not None and any(selects(selector, pod.metadata.labels or {}) for pod in pods)
-
-
-def _allows_some(budget: Budget) -> bool:
-    """Whether it would allow an eviction if all its Pods were healthy."""
-    status = budget.status
-    return status is not None and status.expectedPods > status.desiredHealthy

@@ -1,0 +1,78 @@
+"""Finds the disruption budgets and repairs that wait for each other. It does no I/O.
+
+A damaged copy is repaired once all its Pods have left the node, and their budgets may count on Pods that can
+start only after that.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
+
+from weightline.kubernetes.gate.constraints import selects
+from weightline.kubernetes.objects import Budget, Pod, PodStatus
+from weightline.kubernetes.pods import owner_of
+
+Repair = tuple[str, str]
+"""A machine, and a version whose copy is damaged there."""
+
+
+def to_delete(
+    damaged: Mapping[str, Collection[Repair]],
+    successors: Mapping[str, Collection[Repair]],
+    pods: Mapping[str, Pod],
+    budgets: Mapping[str, Collection[Budget]],
+) -> set[str]:
+    """The damaged Pods that must go although their budgets refuse.
+
+    `damaged` has the repairs that each Pod is in the way of, and `successors` those that each Pod waits for
+    before its mount. These and `pods` are by UID, and `budgets` are by namespace.
+    """
+    unready = {uid: repairs for uid, repairs in damaged.items() if _is_unready(pods[uid])}
+    waiting = {**successors, **unready}
+    stuck: set[str] = set()
+    needed: set[Repair] = set()
+    for namespace, its_budgets in budgets.items():
+        neighbours = {uid: pod for uid, pod in pods.items() if owner_of(pod).namespace == namespace}
+        counts: Counter[str] = Counter()
+        for budget in its_budgets:
+            covered = _covered(budget, neighbours)
+            counts.update(covered)
+            if _is_stuck(budget, len(covered), len(covered & waiting.keys())):
+                stuck |= covered
+                needed.update(repair for uid in covered & waiting.keys() for repair in waiting[uid])
+        # Kubernetes evicts no Pod that has two budgets.
+        stuck -= {uid for uid, count in counts.items() if count > 1}
+    holders: dict[Repair, set[str]] = defaultdict(set)
+    for uid, repairs in damaged.items():
+        for repair in repairs:
+            holders[repair].add(uid)
+    doomed = {uid for uid in damaged if _has_container_to_start(pods[uid])}
+    for uids in (holders[repair] for repair in needed):
+        # Otherwise no repair would follow. Those that serve go last, since they may not have to.
+        if uids <= stuck:
+            doomed |= uids & unready.keys() or uids
+    return doomed
+
+
+def _covered(budget: Budget, pods: Mapping[str, Pod]) -> set[str]:
+    selector = budget.spec.selector if budget.spec else None
+    labelled = ((uid, pod.metadata.labels or {}) for uid, pod in pods.items())
+    return {uid for uid, labels in labelled if selector is not None and selects(selector, labels)}
+
+
+def _is_stuck(budget: Budget, covered: int, waiting: int) -> bool:
+    """Whether it would allow an eviction if all its Pods were healthy, but not without those that wait."""
+    if (status := budget.status) is None or status.expectedPods <= status.desiredHealthy:
+        return False
+    return max(status.expectedPods, covered) - waiting <= status.desiredHealthy
+
+
+def _is_unready(pod: Pod) -> bool:
+    conditions = (pod.status or PodStatus()).conditions or ()
+    return any((each.type, each.status) == ("Ready", "False") for each in conditions)
+
+
+def _has_container_to_start(pod: Pod) -> bool:
+    """Such a Pod never becomes ready again, since no container can start on a damaged copy."""
+    status = pod.status or PodStatus()
+    containers = (*(status.initContainerStatuses or ()), *(status.containerStatuses or ()))
+    return any(each.state and each.state.waiting is not None for each in containers)
