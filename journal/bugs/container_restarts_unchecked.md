@@ -11,7 +11,6 @@ The same was possible during an image pull.
 that file (`kubernetes/csi/barrier.py`), so the kubelet waits there while the agent checks the copies (`policy/agent/container_checks.py`).
 The kernel ends that wait after 45 s. So after one second, or at a refusal, the path is replaced by a link to nowhere, and the kubelet's
 attempt fails before a container exists. The file's time stamp shows a later driver that it has missed a start, which is then checked at once.
-The driver also compares the mounted folder with the one that the agent checked.
 
 That made a new circle: if all replicas crash on a damaged copy, none becomes ready again, and their budget allows no eviction. So a Pod
 on a damaged copy that has a container waiting to start is deleted after 5 s, whatever its budget.
@@ -34,4 +33,4 @@ A FUSE mount beneath the copy could hold the runtime, at the price of a file sys
 **Cost.** Each container's start, a sidecar's too, waits for the agent and a check, which is a full read of a copy that is not resident. The fix rests on
 how the kubelet writes a file, which Kubernetes does not promise. After an upgrade each running Pod's copies are read once.
 
-**Scripts.** None.
+**Scripts.** `pod_from_before_the_upgrade_is_never_adopted`.

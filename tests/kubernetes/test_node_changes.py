@@ -142,6 +142,18 @@ def test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount(s
     assert set(re.findall(r"(\w{64})  ./v0/", site.node.container_logs("restarted_"))) <= set(hashes.values())
 
 
+def test_an_adopted_pod_is_evicted_if_its_mount_is_not_the_stores_copy(site: Installation) -> None:
+    """As on a new disk that has the version already."""
+    run_pod(site, "strayed")
+    (agent,), copy = site.node.processes("node-agent"), f"{STORE}/copies/ok+strayed@1"
+    agent.suspend()
+    site.node.box.run(
+        "sh", "-ec", f"mv {copy} {DISK}/strayed; cp -a {DISK}/strayed {copy}; rm -r {STORE}/pins"
+    )
+    kill(site, "node-agent")
+    eventually(lambda: not site.node.processes("strayed"), 60)
+
+
 def test_the_store_cannot_be_moved_from_under_a_running_pod(site: Installation) -> None:
     run_pod(site, "settled")
     with pytest.raises(AssertionError, match="Pod default/settled still runs on a copy"):

@@ -15,6 +15,9 @@ from weightline.records.starts import Owner, StartSpec
 
 MAX_LINE_BYTES = 4 * 1024 * 1024
 
+Shown = dict[str, tuple[int, int]]
+"""For each mounted target, the device and inode of its folder, which may be on a disk that was replaced."""
+
 
 class Acquire(Data, tag="acquire"):
     """Answered by any number of Waiting, and then by Refused or Granted. After Granted comes Mounted."""
@@ -36,11 +39,12 @@ class Mounted(Data, tag="mounted"):
 class Check(Data, tag="check"):
     """Before a container starts on this mounted target, and on its Pod's others.
 
-    Answered by any number of Waiting, and then by Refused or Checked. The pin stays either way.
+    Answered by any number of Waiting, and then by Refused or Done. The pin stays either way.
     """
 
     target: str
     spec: StartSpec
+    shown: Shown
     direct_io: bool = False
 
 
@@ -61,6 +65,8 @@ class Adopt(Data, tag="adopt"):
 class ListTargets(Data, tag="list"):
     """Answered by Done."""
 
+    shown: Shown = {}
+
 
 class Waiting(Data, tag="waiting"):
     work: tuple[CopyWork, ...] = ()
@@ -77,10 +83,6 @@ class Granted(Data, tag="granted"):
     folder: str
 
 
-class Checked(Data, tag="checked"):
-    folders: tuple[str, ...]
-
-
 class Done(Data, tag="done"):
     targets: tuple[str, ...] = ()
     granted: tuple[Adopt, ...] = ()
@@ -88,7 +90,7 @@ class Done(Data, tag="done"):
 
 
 Call = Acquire | Mounted | Check | Release | Adopt | ListTargets
-Reply = Waiting | Refused | Granted | Checked | Done
+Reply = Waiting | Refused | Granted | Done
 
 
 def send(writer: asyncio.StreamWriter, message: Call | Reply) -> None:

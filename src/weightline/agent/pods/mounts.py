@@ -3,7 +3,8 @@
 import errno
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -33,6 +34,21 @@ def mounted_versions(copies: Path) -> frozenset[str]:
     roots = {mount.root for table in _tables() for mount in _parse(table) if mount.device == device}
     inside = (root.removeprefix(prefix) for root in roots if root.startswith(prefix))
     return frozenset(version_in(path.partition("/")[0]) for path in inside if not path.endswith(_GONE))
+
+
+def strays(shown: Mapping[str, tuple[int, int]], folders: Mapping[str, Iterable[str]]) -> list[str]:
+    """The targets that show none of their folders. One that is missing or unreadable proves nothing here."""
+    found = []
+    for target, paths in folders.items():
+        with suppress(OSError):
+            if shown[target] not in map(identity, paths):
+                found.append(target)
+    return found
+
+
+def identity(folder: str) -> tuple[int, int]:
+    status = os.stat(folder)
+    return status.st_dev, status.st_ino
 
 
 def mount_id(path: Path) -> str:

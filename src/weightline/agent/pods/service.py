@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from weightline.agent.pods import pin_files
-from weightline.agent.pods.mounts import mounted_versions
+from weightline.agent.pods.mounts import mounted_versions, strays
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
 from weightline.protocol import volumes
@@ -101,7 +101,8 @@ class PodService:
                     case volumes.Adopt() as call:
                         self._adopt(call)
                         volumes.send(writer, volumes.Done())
-                    case volumes.ListTargets():
+                    case volumes.ListTargets(shown=shown):
+                        await self._compare(shown)
                         volumes.send(writer, self._listing())
             except (ValueError, msgspec.DecodeError, WeightlineError) as error:
                 volumes.send(writer, volumes.Refused(Reason(Code.BAD_REQUEST, str(error))))
@@ -132,9 +133,20 @@ class PodService:
         def report() -> None:
             volumes.send(writer, volumes.Waiting(self._work_on(call.spec)))
 
+        await self._compare(call.shown)
         if refusal := await self._answer_to(events.ContainerStarting(call.target, call.direct_io), report):
             return volumes.send(writer, volumes.Refused(refusal))
-        return volumes.send(writer, volumes.Checked(tuple(map(self._state.model_dir, call.spec.versions))))
+        return volumes.send(writer, volumes.Done())
+
+    async def _compare(self, shown: volumes.Shown) -> None:
+        """Tells the state machine of the mounts that are not of the store's copies."""
+        folders = {
+            target: tuple(map(self._state.model_dir, pod.spec.versions))
+            for pod in self._state.holdings.pods.granted()
+            for target in pod.targets & shown.keys()
+        }
+        for target in await in_thread("disk", strays, shown, folders) if folders else ():
+            self._emit(events.MountStrayed(target))
 
     async def _ask(self, call: volumes.Acquire, report: Callable[[], None]) -> Reason | None:
         asked = events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io)

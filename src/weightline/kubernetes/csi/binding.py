@@ -3,7 +3,6 @@
 import ctypes
 import errno
 import os
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -43,12 +42,6 @@ def bind(folder: str, seen_by: int, target: Path) -> None:
         _call("move_mount", _MOVE_MOUNT, tree, b"", _AT_FDCWD, bytes(target), _MOVE_MOUNT_F_EMPTY_PATH)
     finally:
         os.close(tree)
-
-
-def are_among(targets: Iterable[str], folders: Iterable[str], seen_by: int) -> bool:
-    """Whether each target shows one of the folders that the process finds at these paths."""
-    found = [os.stat(f"/proc/{seen_by}/root{folder}") for folder in folders]
-    return all(any(os.path.samestat(os.stat(target), each) for each in found) for target in targets)
 
 
 def unbind(target: Path) -> None:

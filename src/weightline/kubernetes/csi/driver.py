@@ -5,7 +5,7 @@ import logging
 import os
 import socket
 import struct
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 from lightkube import ApiError, AsyncClient
 from msgspec.structs import replace
 
-from weightline.common.threads import in_thread
+from weightline.agent.pods.mounts import identity
 from weightline.kubernetes.csi import binding, protocol
 from weightline.kubernetes.csi.guards import Guards
 from weightline.kubernetes.csi.notes import Notes
@@ -33,7 +33,6 @@ PATIENCE_S = 4.0
 """For the API server and for the agent, which speaks twice a second while it waits for a copy."""
 LOOK_AT_POD_EVERY_S = 3.0
 SWEEP_EVERY_S = 5.0
-_OTHER_DISK = Reason(Code.DISK_ERROR, "its copy is on a disk that the node no longer uses; delete the Pod")
 
 
 class Driver:
@@ -93,16 +92,21 @@ class Driver:
     async def sweep(self) -> None:
         """Keeps the agent's list of targets right, also where no call from the kubelet will come."""
         while True:
-            if isinstance(listed := await self._try_to_call(volumes.ListTargets()), volumes.Done):
+            if isinstance(listed := await self._list_targets(), volumes.Done):
                 noted = self._notes.mounted.items()
                 for owner in {call.owner for target, call in noted if target not in listed.targets}:
                     await self._offer_for_adoption(owner)
+                    await self._list_targets()
                 for target in listed.targets:
                     if target not in self._locks and not Path(target).parent.exists():
                         await self.unpublish(target)
                 for pod in listed.granted:
                     await self._make_missing_notes(pod)
             await asyncio.sleep(SWEEP_EVERY_S)
+
+    async def _list_targets(self) -> volumes.Reply | None:
+        """It also lets the agent see whether each mount is of its own copy."""
+        return await self._try_to_call(volumes.ListTargets(_shown_by(self._notes.mounted.values())))
 
     async def _offer_for_adoption(self, owner: Owner) -> None:
         """One mounted volume is enough, since the kubelet never asks for those that no container uses."""
@@ -147,15 +151,10 @@ class Driver:
     async def _ask_for_check(self, calls: list[volumes.Acquire]) -> Reason | None:
         call = calls[0]
         async with self._connection() as (reader, writer):
-            volumes.send(writer, volumes.Check(call.target, call.spec, call.direct_io))
-            while not isinstance(reply := await _reply(reader), volumes.Checked | volumes.Refused):
-                assert isinstance(reply, volumes.Waiting)
+            volumes.send(writer, volumes.Check(call.target, call.spec, _shown_by(calls), call.direct_io))
+            while isinstance(reply := await _reply(reader), volumes.Waiting):
                 self._progress.waiting(call.owner, reply)
-            if isinstance(reply, volumes.Refused):
-                return reply.reason
-            targets, agent = [each.target for each in calls], _process_behind(writer)
-            same = await in_thread("disk", binding.are_among, targets, reply.folders, agent)
-            return None if same else _OTHER_DISK
+            return reply.reason if isinstance(reply, volumes.Refused) else None
 
     async def _read_pod(self, owner: Owner) -> Pod:
         while (pod := await self._try_to_read(owner)) is None:
@@ -239,6 +238,17 @@ class Driver:
 
     def _lock(self, target: str) -> asyncio.Lock:
         return self._locks.setdefault(target, asyncio.Lock())
+
+
+def _shown_by(calls: Iterable[volumes.Acquire]) -> volumes.Shown:
+    shown = {}
+    for target in (call.target for call in calls):
+        # In this order, since another thread may be unmounting it.
+        with suppress(OSError):
+            folder = identity(target)
+            if binding.is_bound(Path(target)):
+                shown[target] = folder
+    return shown
 
 
 def _read_context(context: dict[str, str]) -> tuple[str, Owner]:

@@ -310,6 +310,12 @@ class ContainerStarting(Data):
     direct_io: bool = False
 
 
+class MountStrayed(Data):
+    """The target shows another folder than the store's copy, so no check covers it."""
+
+    target: str
+
+
 class VolumeReleased(Data):
     """The kubelet has unmounted one of a Pod's volumes. A container may still have it."""
 
@@ -332,6 +338,7 @@ PodEvent = (
     | VolumeAsked
     | VolumeMounted
     | ContainerStarting
+    | MountStrayed
     | VolumeReleased
     | MountsScanned
     | ClaimRefused

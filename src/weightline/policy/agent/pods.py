@@ -111,6 +111,11 @@ class Pods:
                 if hold:
                     hold.direct_io |= event.direct_io
                 self.container_checks.ask(event.target, hold)
+            case events.MountStrayed():
+                for pod in self._with_target(event.target):
+                    if pod.granted and not pod.granted.damage:
+                        pod.granted.damage = _DAMAGE
+                        self._save(pod)
             case events.VolumeReleased():
                 for pod in self._with_target(event.target):
                     self._release(pod, {event.target})
