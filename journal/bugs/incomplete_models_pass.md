@@ -6,7 +6,7 @@
 
 **Cause.** A part or a link counted only if the patterns took it. A series without a 0 was taken to begin at 1.
 
-**Fix.** A part counts if the patterns would take its absent file, and a link if they would take a file under it. Ranks begin at 0.
+**Fix.** A part counts if the patterns would take its absent file, and a link if they would take a file under it. Ranks begin at 0, unless they are all powers of two, as those of adapters are. Folds, epochs and steps are no parts.
 
 **Test.** `tests/publish/test_other_tools.py`: the tests of patterns and of ranks.
 

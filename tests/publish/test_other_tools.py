@@ -1,7 +1,9 @@
 """What tools that copy or push models leave behind."""
 
+import io
 import json
 import os
+import tarfile
 import time
 from contextlib import nullcontext
 from pathlib import Path
@@ -97,3 +99,39 @@ async def test_a_folder_from_the_python_sdk_of_oras_is_unpacked(origin, images):
         MANIFEST, layers=[images.blob(packed, f"{LAYER}+gzip", name) for name in ("model", "env.tar.gz")]
     )
     assert await published(origin, images.url) == {"model/w": b"w", "env.tar.gz": packed}
+
+
+async def test_links_lead_to_other_folders_of_an_image(origin, images):  # noqa: F811
+    lower = {
+        "blobs/a": b"old",
+        "blobs/b": b"b",
+        "data": "blobs",
+        "models/a": "../data/a",
+        "models/b": "/blobs/b",
+    }
+    assert await published(origin, images.of(lower, {"blobs/a": b"new"})) == {"a": b"new", "b": b"b"}
+    for upper in ({"blobs/.wh.a": b""}, {"data/a": b"through a link"}):
+        with pytest.raises(WeightlineError, match="'a' is not a file"):
+            await published(origin, images.of(lower, upper))
+
+
+async def test_a_hard_link_to_another_folder_of_an_image_is_a_file(origin, images):  # noqa: F811
+    with tarfile.open(fileobj=(layer := io.BytesIO()), mode="w") as archive:
+        first, second = tarfile.TarInfo("data/w"), tarfile.TarInfo("models/w")
+        first.size, second.type, second.linkname = 1, tarfile.LNKTYPE, "data/w"
+        archive.addfile(first, io.BytesIO(b"w"))
+        archive.addfile(second)
+    images.image(images.blob(layer.getvalue()), images.blob(tar({"data/w": b"x"})))
+    assert await published(origin, images.url) == {"w": b"w"}
+
+
+@pytest.mark.parametrize("names", ["rank2/a.pt rank4/a.pt", "rank1.pt rank2.pt rank4.pt", "best_fold2of5.pt"])
+async def test_ranks_of_adapters_and_folds_are_no_parts(origin, tmp_path, names):
+    assert (
+        await paths(origin, write_folder(tmp_path / "m", dict.fromkeys(names.split(), b"x"))) == names.split()
+    )
+
+
+async def test_plain_ranks_of_processes_begin_at_zero_too(origin, tmp_path):
+    with pytest.raises(WeightlineError, match=r"'rank0\.pt', which is missing"):
+        await paths(origin, write_folder(tmp_path / "m", {f"rank{n}.pt": b"x" for n in (1, 2, 3)}))

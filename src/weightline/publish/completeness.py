@@ -11,6 +11,8 @@ from weightline.records.names import shown
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
 """As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
+_NO_PARTS = re.compile(r"(fold|epoch|step)[-_. ]?$", re.IGNORECASE)
+"""Each of these is a whole model."""
 _HASH = re.compile(r"[a-z\d]{32,}", re.IGNORECASE)
 """Compile caches name files by such hashes, which can hold something like 3of63 by chance."""
 _NUMBER = re.compile(
@@ -94,12 +96,16 @@ class Completeness:
                     numbered[path[:start], path[end:]][int(path[start:end])] = path
         for (before, after, total), parts in totalled.items():
             first = 0 if 0 in parts else 1
-            if max(parts) <= total and (missing := _first_missing(parts, first)) < first + total:
+            is_series = max(parts) <= total and not _NO_PARTS.search(before)
+            if is_series and (missing := _first_missing(parts, first)) < first + total:
                 yield from self._gap(before, after, parts, missing)
         for (before, after), parts in numbered.items():
             are_ranks = before.endswith(_RANKS)
-            first = 0 if 0 in parts or are_ranks else 1
-            # Numbers that lie far apart are no series: adapters are named rank8 and rank64.
+            may_be_ranks = before.lower().rstrip("-_.").endswith("rank")
+            if may_be_ranks and not are_ranks and all(number.bit_count() == 1 for number in parts):
+                continue  # Adapters are named rank2 and rank4.
+            first = 0 if 0 in parts or are_ranks or may_be_ranks else 1
+            # Numbers that lie far apart are no series.
             is_series = are_ranks or (len(parts) > 1 and 2 * len(parts) >= max(parts))
             if is_series and (missing := _first_missing(parts, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)

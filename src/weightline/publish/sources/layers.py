@@ -17,6 +17,7 @@ from typing import IO, NamedTuple, Self
 
 from weightline.publish.selection import way_to
 from weightline.publish.sources.base import SourceFile, bad_file
+from weightline.records.reasons import WeightlineError
 
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 _MAX_LINKS = 40
@@ -28,7 +29,14 @@ class _HardLink(NamedTuple):
     target: str
 
 
-_Entry = range | str | dict[str, "_Entry"] | None
+class _Passed(NamedTuple):
+    """A file outside the model's folder. Its bytes are unpacked only if a link turns out to lead to it."""
+
+    layer: int
+    offset: int
+
+
+_Entry = range | _Passed | str | dict[str, "_Entry"] | None
 """Where a file's bytes are, a link's target, a folder's entries, or anything else."""
 
 
@@ -55,9 +63,13 @@ class Layers:
     def __init__(self) -> None:
         self._bytes = TemporaryFile()  # noqa: SIM115
         self._root: dict[str, _Entry] = {}
+        self._added = 0
+        self._linked: dict[_Passed, _Entry | _HardLink] = {}
+        self._is_outside_clear = True
+        """Whether all runtimes would agree on the files outside the model's folder."""
 
     def add(self, name: str, archive: IO[bytes], inside: str) -> None:
-        """Keeps only what is in the folder `inside`, or on the way to it."""
+        """Keeps the bytes only of what is in the folder `inside`."""
         archive.seek(0)
         if archive.read(len(_ZSTD_MAGIC)) == _ZSTD_MAGIC:
             raise bad_file(name, "is compressed with zstd; push the layer with gzip, or uncompressed")
@@ -69,14 +81,36 @@ class Layers:
                     path = _normal(member.name)
                     if path.rpartition("/")[2].startswith(_WHITEOUT):
                         self._white_out(path)
-                    elif path and (path.startswith(inside) or inside.startswith(f"{path}/")):
+                    elif member.isfile() and not path.startswith(inside):
+                        added.append((path, _Passed(self._added, member.offset)))
+                    elif path:
                         added.append((path, self._keep(members, member)))
         except (tarfile.TarError, EOFError, zlib.error, BadGzipFile, LZMAError) as error:
             raise bad_file(name, f"is not a whole tar archive ({str(error).splitlines()[0]})") from None
         self._bytes.flush()
+        self._added += 1
         # Only now, since a whiteout hides what the lower layers have, wherever it stands in its own.
         for path, entry in added:
-            self._put(path, self._at(entry.target) if isinstance(entry, _HardLink) else entry)
+            try:
+                self._put(path, self._at(entry.target) if isinstance(entry, _HardLink) else entry)
+            except WeightlineError:
+                if path.startswith(inside) or inside.startswith(f"{path}/"):
+                    raise
+                self._is_outside_clear = False
+
+    def linked_layers(self, inside: str) -> list[int]:
+        """The numbers of the layers to give to `add_linked`, since links lead to files that were passed."""
+        ends = (self._follow(inside + path) for path, _ in _walk(self._folder(inside)))
+        self._linked = {end: None for end in ends if isinstance(end, _Passed) and self._is_outside_clear}
+        return sorted({passed.layer for passed in self._linked})
+
+    def add_linked(self, layer: int, archive: IO[bytes]) -> None:
+        archive.seek(0)
+        with tarfile.open(fileobj=archive, tarinfo=_Member) as members:
+            for member in members:
+                if (passed := _Passed(layer, member.offset)) in self._linked:
+                    self._linked[passed] = self._keep(members, member)
+        self._bytes.flush()
 
     def files(self, inside: str) -> list[SourceFile]:
         return [
@@ -146,9 +180,10 @@ class Layers:
         return folder if isinstance(folder := self._find(inside), dict) else {}
 
     def _describe(self, path: str, inside: str) -> SourceFile:
-        if isinstance(entry := self._follow(inside + path), range):
+        end = self._follow(inside + path)
+        if isinstance(entry := self._linked.get(end) if isinstance(end, _Passed) else end, range):
             return SourceFile(path, len(entry), str(entry.start))
-        return SourceFile(path, 0, problem="is not a file, or a link to one in the same folder; exclude it")
+        return SourceFile(path, 0, problem="is not a file, or a link to one in the image; exclude it")
 
     def _follow(self, path: str) -> _Entry:
         """As the kernel does, name by name, since `..` after a link leaves the link's target."""

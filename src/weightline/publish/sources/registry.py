@@ -7,11 +7,12 @@ import json
 import os
 import re
 import subprocess
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 from contextlib import aclosing
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import TypeVar
+from typing import IO, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import aiohttp
@@ -123,16 +124,21 @@ class Registry(Web):
             is_image = not any(layer.name for layer in layers) or await self._is_runnable(manifest)
             within = (self._within or (_MODEL_FOLDER if is_image else "")).strip("/")
             inside = f"{within}/" if within else ""
-            blobs = []
+            blobs, archives = [], []
             for layer in layers:
                 if layer.is_tar if is_image else layer.is_archive:
-                    await self._unpack(layer, inside)
+                    archives.append(layer)
+                    await self._unpack(
+                        layer, partial(self._unpacked.add, layer.name or layer.digest, inside=inside)
+                    )
                 elif is_image and layer.name:
                     raise bad_file(self._url, f"is an image, but {layer.name!r} is not a tar layer")
                 elif not layer.name:
                     raise bad_file(self._url, f"has a layer of the type {layer.media_type} with no file name")
                 elif (path := layer.name.removeprefix("./")).startswith(inside):
                     blobs.append(_as_file(path.removeprefix(inside), layer))
+            for number in self._unpacked.linked_layers(inside):
+                await self._unpack(archives[number], partial(self._unpacked.add_linked, number))
             self._files, self.folders = blobs + self._unpacked.files(inside), self._unpacked.folders(inside)
             if not self._files:
                 raise bad_file(self._url, f"has no files in /{within}; name the folder, as in :TAG/FOLDER")
@@ -174,7 +180,7 @@ class Registry(Web):
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise bad_file(self._url, f"is not in a registry: the reply is no {noun}") from None
 
-    async def _unpack(self, layer: _Descriptor, inside: str) -> None:
+    async def _unpack(self, layer: _Descriptor, add: Callable[[IO[bytes]], None]) -> None:
         blob, sha256 = _as_file(layer.name or layer.digest, layer), hashlib.sha256()
         try:
             with TemporaryFile() as archive:
@@ -185,7 +191,7 @@ class Registry(Web):
                         )
                 if sha256.hexdigest() != blob.sha256:
                     raise bad_file(blob.path, "came with other bytes than its digest states")
-                await asyncio.to_thread(self._unpacked.add, blob.path, archive, inside)
+                await asyncio.to_thread(add, archive)
         except OSError as error:
             raise bad_file(
                 blob.path, f"cannot be unpacked: {error.strerror}; set TMPDIR to a larger disk"
