@@ -10,8 +10,9 @@ from tests.simulation.contests import simulate_contest
 from tests.support.scheduling import Fleet, manifest
 from weightline.policy.planner import PlannerSettings
 from weightline.records import commands
+from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
-from weightline.records.starts import State
+from weightline.records.starts import StartSpec, State
 
 
 @pytest.mark.parametrize("lasts_s", [0, 8, 100])
@@ -183,3 +184,19 @@ def test_a_roll_still_empties_one_machine_first_if_no_disk_holds_both_versions()
 @pytest.mark.parametrize("seed", [369, 659, 1352, 1687])
 def test_a_rival_gets_none_of_a_rolls_room_while_its_own_comes_and_goes(seed):
     assert "halts" in simulate_contest(seed)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_deployment_that_waits_for_other_machines_makes_no_roll_close_one(fails):
+    fleet = deployed(3, 4, gpus=8, max_surge=1, drain_s=0)
+    fleet.spec = replace(fleet.spec, gpus=1, labels={"pool": "small"})
+    fleet.join("small")
+    fleet.submit(
+        commands.SetDeployment("batch", StartSpec("other:1", labels={"pool": "small"}), 2, RollLimits())
+    )
+    fleet.loads = lambda start: fleet.age_s(start) < 5
+    fleet.breaks = lambda start: fails and start.spec.version == "a:2"
+    change(fleet, version="a:2")
+    for _ in range(40):
+        fleet.run(1)
+        assert not chat(fleet).room_due

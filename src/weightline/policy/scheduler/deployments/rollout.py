@@ -354,7 +354,7 @@ class Rollout:
         specs = [self.target] if self._missing > 0 and _is_placeable(refusal) else []
         if self._lacking_stand_ins and (good := self._stand_in):
             specs.append(good)
-        self._room.claim(specs, max(self._missing, self._lacking_stand_ins))
+        self._room.claim(specs, max(self._missing, self._lacking_stand_ins), self._paused)
 
     def _shorten_drains(self) -> None:
         """Shortens the drains of a scale-down once the count has risen again.

@@ -12,7 +12,6 @@ from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.scheduler.claims import Claim
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import Deployment
-from weightline.records.limits import MAX_REPLICAS
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -75,22 +74,19 @@ class Room:
                 claim.due += claim.coming - coming
                 claim.leaving, claim.coming = _names(left), coming
 
-    def claim(self, specs: Sequence[StartSpec], wanted: int) -> None:
+    def claim(self, specs: Sequence[StartSpec], wanted: int, paused: bool) -> None:
         """Renews the claims, for `wanted` replicas of any of these releases."""
         earlier, stopping = self._claims.of(self._name), self._stopping() if specs else {}
         due = self._claims.due_to(self._name)
-        # Room that is free now will be gone before a pause is over, if others wait for it.
-        coveted = bool(due and specs) and self._do_others_wait()
-        scarce = [spec for spec in specs if coveted or ((due or stopping) and self._has_no_room(spec, due))]
+        scarce = [spec for spec in specs if (due or stopping) and self._has_no_room(spec, due)]
+        # Whatever other room there is now will be gone by the end of a pause, if others wait for it.
+        coveted = [machine for machine in due if paused and self._is_coveted(machine, specs)]
         claims: dict[str, Claim] = {}
-        for machine in dict.fromkeys([*due, *stopping]) if scarce else ():
+        for machine in dict.fromkeys([*due, *stopping]) if scarce else coveted:
             starts = stopping.get(machine, [])
-            coming = max(self._expected(spec, machine, starts) for spec in scarce)
-            kept = (
-                earlier[machine].due
-                if machine in due and self._still_needs(scarce, machine, MAX_REPLICAS if coveted else wanted)
-                else 0
-            )
+            coming = max((self._expected(spec, machine, starts) for spec in scarce), default=0)
+            keeps = machine in coveted or (machine in due and self._still_needs(scarce, machine, wanted))
+            kept = earlier[machine].due if keeps else 0
             if wanted > 0 and coming + kept:
                 claims[machine] = Claim(_names(starts), coming, kept)
                 wanted -= coming + kept if machine in self._context.liveness.usable else 0
@@ -102,9 +98,13 @@ class Room:
             s for s in self._replicas.values() if s.state is State.STOPPING and s.name not in stuck
         )
 
-    def _do_others_wait(self) -> bool:
-        deployments = self._context.cache.state.deployments.values()
-        return any(lacks_room(other) for other in deployments if other.name != self._name)
+    def _is_coveted(self, machine: str, specs: Sequence[StartSpec]) -> bool:
+        """Whether both this deployment and another that waits could use the machine's free room."""
+        slots, deployments = self._context.planner.slots, self._context.cache.state.deployments.values()
+        waiting = (other for other in deployments if other.name != self._name and lacks_room(other))
+        return any(slots(spec, machine) for spec in specs) and any(
+            slots(other.target, machine) for other in waiting
+        )
 
     def _has_no_room(self, spec: StartSpec, apart_from: list[str]) -> bool:
         return isinstance(self._context.starts.find_spot(spec, apart_from, self._name), Reason)
