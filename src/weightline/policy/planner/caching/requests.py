@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import chain, islice
 
 from weightline.policy.planner.caching.demand import HOUR_S
+from weightline.policy.planner.caching.value import NONE_SPARED, Spared
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
@@ -20,6 +21,8 @@ class _Ask:
     stamp: float
     lapses_s: float
     met: bool = False
+    contested: Mask = 0
+    """Machines on which it has found no room beside the copies of requests that go before it."""
 
 
 class Requests:
@@ -126,7 +129,8 @@ class Requests:
         missing = wanted - held - (version.incoming & fleet.staying).bit_count()
         unrescued = self._rescued(version, last) - (version.holders & fleet.dependable).bit_count()
         unsought = unrescued - (version.incoming & fleet.dependable).bit_count()
-        self._fetch(version, max(missing, unsought) if last else missing, unsought, now)
+        yielding = self._asks[version] if asked and not last and held >= keep else None
+        self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding)
         if not (keep or asked or last):
             del self.in_force[version]
         return held < wanted or unrescued > 0
@@ -145,25 +149,46 @@ class Requests:
         for index in members(chosen ^ version.protected):
             self._index.set_protected(fleet.hosts[index], version, bool(chosen >> index & 1))
 
-    def _fetch(self, version: VersionState, missing: int, rescues: int, now: float) -> None:
+    def _going_before(self, version: VersionState, ask: _Ask) -> Spared:
+        """The copies of rolls, and of later requests that are not met, which would evict this one in turn."""
+        later = {
+            other: other.holders
+            for other in self.in_force
+            if self._counts(other)[1]
+            and not (rival := self._asks[other]).met
+            and (rival.stamp, other.name) > (ask.stamp, version.name)
+        }
+        return self.asked_on | later
+
+    def _fetch(self, version: VersionState, missing: int, rescues: int, now: float, ask: _Ask | None) -> None:
         """Makes up the missing copies, across racks, or calls off those that are no longer asked for.
 
         So many of them are `rescues`, which go to a cordoned machine if no other can take them.
+        `ask` is given if nothing but that request wants them.
         """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
         for fetch in idle[max(0, len(idle) + missing) :]:
             warmer.call_off(fetch, now)
-        for begun in range(missing if missing > 0 and warmer.origin_has_room(version) else 0):
+        if missing <= 0 or not warmer.origin_has_room(version):
+            return
+        spared = self._going_before(version, ask) if ask else NONE_SPARED
+        for begun in range(missing):
             roomy = fleet.large_enough(version.room_bytes) & fleet.not_known_cramped((version,))
             able = warmer.lacking(version) & roomy
+            if ask:
+                # Each is tried again once all have been.
+                ask.contested = ask.contested if spared and without(able, ask.contested) else 0
+                able = without(able, ask.contested)
             best = fleet.emptiest(prefer(shun(able, fleet.slow_disks), warmer.suited(version)))
             if not best and begun < rescues:
                 best = warmer.lacking(version, fleet.dependable) & roomy
             if not best or self._index.effort <= 0:
                 return
             racks_used = racks_used if without(best, racks_used) else 0
-            if host := warmer.fetch(version, without(best, racks_used), Purpose.OPERATOR, now):
+            if host := warmer.fetch(version, without(best, racks_used), Purpose.OPERATOR, now, spared=spared):
                 racks_used |= fleet.having("rack", host.spec.rack)
             else:
                 fleet.rule_out_cramped((version,), best)
+                if ask and spared:
+                    ask.contested |= best

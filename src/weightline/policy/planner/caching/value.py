@@ -5,10 +5,16 @@ with a copy's size, so it is also the gain for each byte.
 """
 
 import math
+from collections.abc import Mapping
 
 from weightline.policy.planner.caching.demand import HOUR_S, Histories
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
+from weightline.policy.planner.index.masks import Mask
+
+Spared = Mapping[VersionState, Mask]
+"""Copies that a fetch may not evict."""
+NONE_SPARED: Spared = {}
 
 _WAVE_SHARE = 0.25
 """Of the starts that are expected within a fetch time: how many will want a copy at the same moment."""
@@ -62,17 +68,24 @@ class Values:
         return sorted(idle, key=lambda version: self.of_copy(host, version, now))
 
     def disk_victims(
-        self, host: MachineEntry, version: VersionState, now: float, forced: bool
+        self,
+        host: MachineEntry,
+        version: VersionState,
+        now: float,
+        forced: bool,
+        spared: Spared = NONE_SPARED,
     ) -> list[VersionState] | None:
         """What a fetch that no start waits for should evict, or None if it would not fit."""
         if version.room_bytes <= host.free_bytes():
             return []
-        return host.first_to_evict(self.evictable(host, now, forced), version)
+        return host.first_to_evict(self.evictable(host, now, forced, spared), version)
 
-    def evictable(self, host: MachineEntry, now: float, forced: bool) -> list[VersionState]:
+    def evictable(
+        self, host: MachineEntry, now: float, forced: bool, spared: Spared = NONE_SPARED
+    ) -> list[VersionState]:
         """Its idle copies. The least started for each copy that their version has come first."""
-        spared = {*host.live, *host.protected, *(() if forced else self.asked)}
-        idle = [other for other in host.held if other not in spared]
+        kept = {*host.live, *host.protected, *(() if forced else self.asked)}
+        idle = [other for other in host.held if other not in kept and not spared.get(other, 0) & host.bit]
         return sorted(idle, key=lambda other: (other in self.asked, self.starts_a_copy(other, now)))
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:

@@ -5,7 +5,7 @@ from operator import itemgetter
 
 from weightline.policy.planner.caching.budget import CREDIT_SHARE, Budget
 from weightline.policy.planner.caching.demand import HOUR_S
-from weightline.policy.planner.caching.value import Values
+from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, prefer, without
@@ -60,21 +60,27 @@ class Warmer:
         return host
 
     def fetch(
-        self, version: VersionState, others: Mask, why: Purpose, now: float, worth: float = math.inf
+        self,
+        version: VersionState,
+        others: Mask,
+        why: Purpose,
+        now: float,
+        worth: float = math.inf,
+        spared: Spared = NONE_SPARED,
     ) -> MachineEntry | None:
         """Has one of the machines that lack it fetch it, in place of copies that are worth less."""
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
         for relative, _ in index.shared_files.relatives(version):
             others = prefer(others, relative.holders)
         for host in index.some_of(others):
-            if (victims := self.values.disk_victims(host, version, now, asked)) is not None:
+            if (victims := self.values.disk_victims(host, version, now, asked, spared)) is not None:
                 offers.append((self.values.loss(host, version, victims, now), host, victims))
         if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:
             return None
         _, host, victims = best
         self.make_way(host, now)
         # Only the agent knows which copies it can give up safely. It takes no more than it needs.
-        offered = self.values.evictable(host, now, asked) if why is Purpose.OPERATOR else victims
+        offered = self.values.evictable(host, now, asked, spared) if why is Purpose.OPERATOR else victims
         index.begin_fetch(host, version, why, now).victims = tuple(offered)
         index.dirty_versions[version] = None
         if not asked:
