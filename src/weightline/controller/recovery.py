@@ -271,8 +271,8 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
             yield commands.EnrolMachine(name, credential)
         if (known := state.enrolments.get(name)) and known.credential == credential:
             if name in state.machines:
-                yield commands.DeclareDead((name,))
-            yield commands.ForgetMachines((name,))
+                yield commands.DeclareDead((name,), only_credential=credential)
+            yield commands.ForgetMachines((name,), only_credential=credential)
     for credential, each in facts.enrolled.items():
         known = state.enrolments.get(each.name)
         if known is None or (known.credential is None and credential not in known.revoked):

@@ -90,6 +90,8 @@ class SetDuty(Data, tag=True):
 
 class DeclareDead(Data, tag=True):
     machines: tuple[str, ...]
+    only_credential: str = ""
+    """If it is set, nothing happens unless the machine still has that one."""
 
 
 class ForgetMachines(Data, tag=True):
@@ -98,6 +100,8 @@ class ForgetMachines(Data, tag=True):
     machines: tuple[str, ...]
     relying_on: tuple[str, ...] = ()
     """Holders that have vouched for these machines' versions, and must still be staying."""
+    only_credential: str = ""
+    """As for `DeclareDead`."""
 
 
 class EnrolMachine(Data, tag=True):

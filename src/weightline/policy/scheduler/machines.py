@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
-from weightline.records.commands import EnrolMachine, ForgetMachines, SetDuty
+from weightline.records.commands import DeclareDead, EnrolMachine, ForgetMachines, SetDuty
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
@@ -34,6 +34,11 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
     for machine in cache.machines(command.machines):
         cache.write(replace(machine, duty=command.duty, set_aside_until=0.0))
+
+
+def has_other_key(cache: SchedulerCache, command: DeclareDead | ForgetMachines) -> bool:
+    enrolments = map(cache.state.enrolments.get, command.machines if command.only_credential else ())
+    return any(each is None or each.credential != command.only_credential for each in enrolments)
 
 
 def forget(cache: SchedulerCache, command: ForgetMachines) -> None:

@@ -237,6 +237,8 @@ class Scheduler:
                 return self._deployments.delete(command)
             case commands.SetDuty():
                 machines.set_duty(cache, command)
+            case commands.DeclareDead() | commands.ForgetMachines() if machines.has_other_key(cache, command):
+                pass
             case commands.DeclareDead():
                 for machine in cache.machines(command.machines):
                     self.liveness.declare_dead(machine, "was declared dead by an operator")

@@ -1,0 +1,20 @@
+"""Several controllers repeat a lost revocation at once."""
+
+from tests.support.scheduling import Fleet
+from weightline.controller.recovery import _commands_for
+from weightline.etcd.lasting import Enrolled, Lasting
+from weightline.records.commands import RegisterAgent
+
+
+def test_a_late_repeat_spares_the_key_that_has_the_name_since():
+    fleet = Fleet(1)
+    facts = Lasting(revoked=frozenset({("m0", "key-m0")}), enrolled={"new": Enrolled("m0", False, 1)})
+    late = list(_commands_for(facts, fleet.catalog))
+    for command in _commands_for(facts, fleet.catalog):
+        assert fleet.submit(command).refusal is None
+    assert fleet.submit(RegisterAgent("m0", "new", "second", 0, 0, fleet.spec)).refusal is None
+    for command in late:
+        assert fleet.submit(command).refusal is None
+    enrolment = fleet.catalog.enrolments["m0"]
+    assert (enrolment.credential, enrolment.revoked) == ("new", ("key-m0",))
+    assert not fleet.catalog.machines["m0"].dead
